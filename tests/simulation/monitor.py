@@ -108,9 +108,14 @@ class Monitor(logging.Handler):
         if layout.leaf_sizes[operator]:
             return BitMap((layout.find_leaves(range(layout.source_count)) == operator).nonzero()[0].tolist())
         slots, sources = epoch.operator_slots[view.deployment.operators], BitMap()
-        for child in layout.get_inputs(operator).tolist():
+        children = layout.input_operators[layout.input_offsets[operator] : layout.input_offsets[operator + 1]]
+        for child in children.tolist():
             computed = self._find_computed_sources(view, window, child)
             if slots[child] != slots[operator]:
-                computed &= self._sent_coverage[epoch.number, view.deployment.name, window, child]
+                # Sibling leaves on one worker may report together, under the index of the first.
+                siblings = children[(slots[children] == slots[child]) & (layout.leaf_sizes[children] > 0)]
+                senders = (child, siblings.min()) if layout.leaf_sizes[child] else (child,)
+                keys = [(epoch.number, view.deployment.name, window, sender) for sender in senders]
+                computed &= BitMap.union(*(self._sent_coverage[key] for key in keys))
             sources |= computed
         return sources

@@ -11,7 +11,14 @@ from tests.simulation.scheduler import Process
 
 # These are immutable and make up most of the traffic, so only some schedules encode them.
 PERIODIC_MESSAGES = frozenset(
-    {messages.Heartbeat, messages.RelayReport, messages.Probe, messages.ProbeReply, messages.PlacerHeartbeat}
+    {
+        messages.Heartbeat,
+        messages.RelayReport,
+        messages.ReportAcknowledgement,
+        messages.Probe,
+        messages.ProbeReply,
+        messages.PlacerHeartbeat,
+    }
 )
 MAX_RETRANSMISSION_DELAY = 0.2
 

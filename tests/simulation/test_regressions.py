@@ -1,6 +1,6 @@
 """Scripted schedules for the defects in journal/simulation.md."""
 
-from itertools import product
+from itertools import permutations, product
 
 import pytest
 from msgspec.structs import replace
@@ -201,3 +201,63 @@ def test_worker_outside_the_inventory_is_logged_once():
         assert sum("not in the inventory" in line for line in cluster.monitor.trace) == 1
 
     run_script(remove_cluster, placer_count=1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_worker_with_cut_data_links_is_evicted_and_not_its_only_peer(seed):
+    def cut_data_links(cluster):
+        worker, *others = [*reversed(cluster.workers), *cluster.producers]
+        routes = [*product([worker], others), *product(others, [worker])]
+        cluster.network.block_routes(routes)
+        cluster.scheduler.run_for(8.0)
+        assert [is_member(cluster, host.process) for host in cluster.workers] == [True, False]
+        cluster.network.unblock_routes(routes)
+
+    run_script(
+        cut_data_links, seed, placer_count=1, cluster_sizes=(1, 1), utilization=1.0, window_ms=1000, deadline_ms=1000
+    )
+
+
+def test_a_cluster_that_can_send_but_not_receive_is_removed_within_half_a_second():
+    def cut_inbound_traffic(cluster):
+        cluster.scheduler.run_for(8.0)
+        hosts = cluster.workers[:2]
+        routes = list(product(set(cluster.network.hosts.values()).difference(hosts), hosts))
+        cluster.network.block_routes(routes)
+        cluster.scheduler.run_for(0.5)
+        assert [host for host in cluster.workers if not is_member(cluster, host.process)] == hosts
+        cluster.network.unblock_routes(routes)
+
+    run_script(cut_inbound_traffic, cluster_sizes=(2, 2, 2))
+
+
+@pytest.mark.parametrize("duration", [1.6, 2.0, 2.4, 2.8, 3.2, 3.6])
+def test_a_partition_during_an_outage_of_the_majority_quarantines_nobody_afterwards(duration):
+    def partition_worker(cluster):
+        cluster.scheduler.run_for(6.0)
+        worker = cluster.workers[cluster.monitor.head.operator_slots[0]]
+        others = [host for host in cluster.network.hosts.values() if host is not worker]
+        routes = [*product([worker], others), *product(others, [worker]), *permutations(cluster.placers, 2)]
+        cluster.network.block_routes(routes)
+        cluster.scheduler.run_for(duration)
+        cluster.network.unblock_routes(routes)
+        cluster.scheduler.run_for(5.0)
+        assert not any(epoch.cause.startswith("silent") for epoch in cluster.monitor.epochs.values())
+
+    run_script(partition_worker)
+
+
+def test_restarted_placers_remove_a_dead_worker_within_3_seconds():
+    def restart_placers(cluster):
+        process = cluster.workers[0].process
+        for host in (*cluster.placers, process.host):
+            cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(2.5)
+        for host in cluster.placers:
+            cluster.network.start_process(host)
+        cluster.scheduler.run_for(3.0)
+        assert not is_member(cluster, process)
+        assert all(is_member(cluster, host.process) for host in cluster.workers[1:])
+        cluster.network.start_process(process.host)
+
+    run_script(restart_placers)

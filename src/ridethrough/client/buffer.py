@@ -4,7 +4,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, compute_offsets, expand_ranges, find_run_starts
+from ridethrough.model.arrays import (
+    BoolArray,
+    FloatArray,
+    IntArray,
+    compute_offsets,
+    expand_ranges,
+    find_run_starts,
+    take_ranges,
+)
 
 MAX_CHUNK_COUNT = 256  # many small calls are merged, so that their per-array overhead stays bounded
 
@@ -19,8 +27,12 @@ class Runs(NamedTuple):
 
     def take_runs(self, indices: IntArray) -> "Runs":
         lengths = self.lengths[indices]
-        rows = expand_ranges(compute_offsets(self.lengths)[indices], lengths)
-        return Runs(self.sources[indices], self.metrics[indices], lengths, self.readings.take(rows, axis=0))
+        readings = take_ranges(self.readings, compute_offsets(self.lengths)[indices], lengths)
+        return Runs(self.sources[indices], self.metrics[indices], lengths, readings)
+
+
+_NO_INDICES = np.zeros(0, dtype=np.int64)
+_NO_RUNS = Runs(_NO_INDICES, _NO_INDICES, _NO_INDICES, np.zeros((0, 1)))
 
 
 def _concatenate_runs(chunks: list[Runs]) -> Runs:
@@ -35,9 +47,25 @@ def sort_stably(keys: IntArray, key_limit: int) -> IntArray:
     return order
 
 
+def _merge_runs(first: Runs, second: Runs, order: IntArray) -> Runs:
+    """Return the runs of both in `order`, which must keep the sequence of each. It is fastest if `second` is small."""
+    sources, metrics, lengths = (np.concatenate(pair)[order] for pair in zip(first[:3], second[:3], strict=True))
+    offsets = compute_offsets(lengths)
+    second_rows = expand_ranges(offsets[:-1][order >= len(first.sources)], second.lengths)
+    is_first = np.ones(offsets[-1], dtype=np.bool_)
+    is_first[second_rows] = False
+    readings = np.empty((offsets[-1], second.readings.shape[1]))
+    for column, first_column, second_column in zip(readings.T, first.readings.T, second.readings.T, strict=True):
+        column[is_first], column[second_rows] = first_column, second_column
+    return Runs(sources, metrics, lengths, readings)
+
+
 class WindowBuffer:
+    """Holds one sorted run for each source and metric, and the chunks that were appended since the last sort."""
+
     def __init__(self) -> None:
         self.reading_count = 0
+        self._sorted = _NO_RUNS
         self._chunks: list[Runs] = []
         self._merged_count = 0
 
@@ -51,13 +79,33 @@ class WindowBuffer:
             self._chunks[self._merged_count :] = [_concatenate_runs(self._chunks[self._merged_count :])]
             self._merged_count += 1
 
+    def sort_readings(self, ranks: IntArray, metric_count: int) -> None:
+        """Order the readings by source rank, then metric, then arrival."""
+
+        def sort_runs(runs: Runs) -> tuple[Runs, IntArray]:
+            keys = ranks[runs.sources] * metric_count + runs.metrics
+            if (keys[1:] >= keys[:-1]).all():
+                return runs, keys
+            order = sort_stably(keys, len(ranks) * metric_count)
+            return runs.take_runs(order), keys[order]
+
+        runs, keys = sort_runs(self._sorted)
+        if self._chunks:
+            added, added_keys = sort_runs(_concatenate_runs(self._chunks))
+            keys = np.append(keys, added_keys)
+            order = keys.argsort(kind="stable")  # linear, because it merges two sorted sequences
+            runs = _merge_runs(runs, added, order) if len(runs.sources) else added
+            starts = find_run_starts(keys[order])
+            lengths = np.diff(compute_offsets(runs.lengths)[starts], append=len(runs.readings))
+            runs = Runs(runs.sources[starts], runs.metrics[starts], lengths, runs.readings)
+        self._sorted, self._chunks, self._merged_count = runs, [], 0
+
     def remove_sources(self, is_selected: BoolArray, ranks: IntArray, metric_count: int) -> Runs:
-        """Remove the selected sources' runs and return them ordered by source rank, then metric."""
-        runs = _concatenate_runs(self._chunks)
-        mask = is_selected[runs.sources]
-        indices = mask.nonzero()[0]
-        keys = ranks[runs.sources[indices]] * metric_count + runs.metrics[indices]
-        removed = runs.take_runs(indices[sort_stably(keys, len(ranks) * metric_count)])
-        self._chunks, self._merged_count = [runs.take_runs((~mask).nonzero()[0]) if len(indices) else runs], 1
+        """Remove and return the selected sources' readings, sorted, as one run for each source and metric."""
+        self.sort_readings(ranks, metric_count)
+        removed, self._sorted = self._sorted, _NO_RUNS
+        mask = is_selected[removed.sources]
+        if not mask.all():
+            removed, self._sorted = removed.take_runs(mask.nonzero()[0]), removed.take_runs((~mask).nonzero()[0])
         self.reading_count -= len(removed.readings)
         return removed

@@ -9,9 +9,6 @@ from dataclasses import dataclass
 from ridethrough.model.result import OutputScope, PipelineView, Result
 from ridethrough.transport.messages import Partial, Stage
 
-MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incomplete result is delivered
-DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
-
 
 @dataclass(slots=True)
 class _Candidate:
@@ -66,15 +63,14 @@ class ResultSelector:
 
     def _find_release_time(self, window: int, candidate: _Candidate) -> float:
         layout, epoch = candidate.view.layout, candidate.view.record.epoch
-        margin = min(MAX_DELIVERY_MARGIN, DELIVERY_MARGIN_SHARE * layout.deadline_ms / 1000)
         # An epoch that has just shed operators may be the outcome of a false detection that the next one undoes.
         is_stable = epoch.created_ms + layout.deadline_ms < (window + 1) * layout.window_ms
         if not candidate.has_coverage(self._min_coverage) and not (
             candidate.partial.stage == Stage.COMPLETE and is_stable
         ):
-            return layout.get_deadline(window) - margin
+            return layout.get_release_time(window)
         if self._last_window is not None and window > self._last_window + 1:
-            return layout.get_deadline(window - 1) - margin  # a replay may still deliver the previous window
+            return layout.get_release_time(window - 1)  # a replay may still deliver the previous window
         return -math.inf
 
     def _create_result(self, window: int, candidate: _Candidate, wall_time: float) -> Result:

@@ -16,6 +16,7 @@ DEFAULT_ALLOWED_LATENESS_MS = 100
 DEFAULT_MAX_LEAD_MS = 5000
 SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their batches
 MAINTENANCE_INTERVAL = 0.2
+SORT_PHASE = 0.92  # of a window, at which its readings so far are sorted; that takes 2% of it at 500,000 readings/s
 
 
 class ProducerCore:
@@ -39,7 +40,7 @@ class ProducerCore:
         self._router = Router(network)
         self._pipeline_indices = np.zeros(0, dtype=np.int64)
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
-        self._next_seal_time = self._next_maintenance_time = -math.inf
+        self._next_seal_time = self._next_maintenance_time = self._next_sort_time = -math.inf
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, Pong):
@@ -51,7 +52,7 @@ class ProducerCore:
             return
         self.follower.handle_message(link, message, now)
         if self.follower.view is not None and self.follower.view is not self.view:
-            self._adopt_view(self.follower.view)
+            self._adopt_view(self.follower.view, now)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self.follower.handle_close(link, now)
@@ -68,10 +69,14 @@ class ProducerCore:
                 self.counters.incomplete_source_windows += self._router.add_window(sealed, self.view)
         self._router.send_windows(self.view, now)
         if now.monotonic >= self._next_maintenance_time:
-            self._next_maintenance_time = now.monotonic + MAINTENANCE_INTERVAL
+            self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
+        if now.monotonic >= self._next_sort_time:
+            window_seconds = self.view.layout.window_ms / 1000
+            self._next_sort_time = now.find_next_multiple(window_seconds, SORT_PHASE * window_seconds)
+            self.sealer.sort_window(int(now.wall / window_seconds), self._router.ranks)
         seal_time = self._next_seal_time if self.sealer.has_sealed_windows else math.inf
-        return min(next_time, seal_time, self._next_maintenance_time)
+        return min(next_time, seal_time, self._next_maintenance_time, self._next_sort_time)
 
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
         self._router.admission.update_budgets(now.monotonic)
@@ -82,9 +87,9 @@ class ProducerCore:
             self._linked = (view, len(sources))
             self._router.update_links(sources, view, now)
         for address in self._router.links.collect_silent_addresses(now.monotonic):
-            self.follower.placer_links.broadcast(SilentLink(address))
+            self.follower.placer_links.broadcast(SilentLink(address, now.wall))
 
-    def _adopt_view(self, view: PipelineView) -> None:
+    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
         layout, previous = view.layout, self.view.layout if self.view else None
         if previous is None or previous.schema_digest != layout.schema_digest:
             buffer_format = (layout.metrics, layout.window_ms, layout.column_count)
@@ -98,4 +103,4 @@ class ProducerCore:
             self._pipeline_indices[own_indices] = np.arange(len(own_indices))
             self.sealer.update_sources(self._pipeline_indices < 0)
         self.view, self.sealer.layout = view, layout
-        self._router.set_view(view, self._pipeline_indices)
+        self._router.set_view(view, self._pipeline_indices, now.wall)

@@ -6,7 +6,7 @@ import numpy as np
 
 from ridethrough.client.admission import AdmissionControl
 from ridethrough.client.sealer import SealedWindow
-from ridethrough.model.arrays import IntArray, compute_offsets, expand_ranges, find_run_starts
+from ridethrough.model.arrays import IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.result import PipelineView
 from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch
@@ -28,28 +28,29 @@ class Router:
     """Source indices are the producer's own; `set_view` maps them to those of the current pipeline version."""
 
     def __init__(self, network: Network) -> None:
-        self.links = LinkPool(network, self._handle_open)
+        self.links = LinkPool(network, self._handle_open, confirms_reconnections=True)
         self.admission = AdmissionControl()
-        self.ranks = np.zeros(0, dtype=np.int64)  # orders sources by destination, so that batches need no second copy
+        self.ranks = np.zeros(0, dtype=np.int64)  # orders sources by subtree, so that a worker's are consecutive
         self._retained: list[_Retained] = []
         self._unsent: list[_Retained] = []
         self._incarnations: dict[str, int] = {}  # by address, of the workers that were sent to
         self._view: PipelineView | None = None
         self._pipeline_indices = self._leaves = self.ranks
-        self._are_ranks_stale = False
 
-    def set_view(self, view: PipelineView, pipeline_indices: IntArray) -> None:
+    def set_view(self, view: PipelineView, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
         if self._view is None or self._view.layout is not view.layout:
             self._leaves = view.layout.find_leaves(pipeline_indices).astype(np.int64)
+            self.ranks = view.layout.subtree_ranks[self._leaves].argsort(kind="stable").argsort(kind="stable")
             if self._view is not None and self._view.layout.schema_digest != view.layout.schema_digest:
                 for retained in self._retained:
                     retained.receivers[:] = 0
         self._view, self._pipeline_indices = view, pipeline_indices
-        self._unsent = list(self._retained)
-        self._are_ranks_stale = True
-        if len(self.ranks) != len(pipeline_indices):
-            self.ranks = np.arange(len(pipeline_indices))
+        self._unsent = [
+            retained
+            for retained in self._retained
+            if wall_time < view.layout.get_release_time(retained.sealed.window)  # a later replay would only use CPU
+        ]
 
     def discard_windows(self, first_open_window: float) -> None:
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
@@ -88,11 +89,6 @@ class Router:
         addresses = {epoch.get_address(slot) for slot in slots.tolist() if slot != UNASSIGNED}
         self.links.set_addresses(addresses, now.monotonic)
         self._forget_receivers([address for address in self._incarnations if address not in addresses])
-        if self._are_ranks_stale:
-            self._are_ranks_stale = False
-            leaf_slots = epoch.operator_slots[view.deployment.operators]
-            leaf_ranks = leaf_slots.argsort(kind="stable").argsort()
-            self.ranks[leaf_ranks[self._leaves].argsort(kind="stable")] = np.arange(len(self.ranks))
 
     def _find_slots(self, sources: IntArray, view: PipelineView) -> list[IntArray]:
         epoch = view.record.epoch
@@ -113,7 +109,7 @@ class Router:
         window, sources, counts, readings = retained.sealed
         offsets, row_bytes = retained.offsets, 8 * readings.shape[1]
         if self.admission.budgets or len(rows) < len(sources) or (slots[1:] < slots[:-1]).any():
-            order = np.lexsort((self._leaves[sources[rows]], slots))
+            order = slots.argsort(kind="stable")
             rows, slots = rows[order], slots[order]
             lengths = offsets[rows + 1] - offsets[rows]
             sources, counts = sources[rows], counts[rows]
@@ -122,7 +118,7 @@ class Router:
                 values = view.catalog.source_values[self._pipeline_indices[sources[limited]]]
                 refused = limited[~self.admission.select_sources(address, window, lengths[limited] * row_bytes, values)]
                 lengths[refused] = counts[refused] = 0  # the result reports them as incomplete
-            readings = readings.take(expand_ranges(offsets[rows], lengths), axis=0)
+            readings = take_ranges(readings, offsets[rows], lengths)
             offsets = compute_offsets(lengths)
         indices = self._pipeline_indices[sources]
         below_rate = (counts.min(axis=1) < view.catalog.declared_counts[indices]).tobytes()

@@ -142,6 +142,11 @@ class WindowSealer:
         self._first_observed[sources] = np.minimum(self._first_observed[sources], timestamp_ns)
         self._seal_until(sources, np.full(len(sources), timestamp_ns))
 
+    def sort_window(self, window: int, ranks: IntArray) -> None:
+        """Sort the readings of `window` so far, which leaves less work for `collect_sealed`."""
+        if window in self._buffers:
+            self._buffers[window].sort_readings(ranks, len(self._event_times))
+
     def collect_sealed(self, ranks: IntArray) -> list[SealedWindow]:
         """Remove and return the newly sealed source-windows, with sources ordered by `ranks`."""
         if self._sealing_range is None:
@@ -162,7 +167,7 @@ class WindowSealer:
                 starts = find_run_starts(runs.sources)
                 rows = np.arange(len(starts)).repeat(np.diff(starts, append=len(runs.sources)))
                 counts = np.zeros(len(starts) * metric_count, dtype=np.int64)
-                np.add.at(counts, rows * metric_count + runs.metrics, runs.lengths)
+                counts[rows * metric_count + runs.metrics] = runs.lengths
                 sealed.append(
                     SealedWindow(window, runs.sources[starts], counts.reshape(-1, metric_count), runs.readings)
                 )

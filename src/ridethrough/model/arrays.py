@@ -10,6 +10,8 @@ IntArray = NDArray[np.int64]
 IndexArray = NDArray[np.signedinteger[Any]]  # 32 bits wide where it is stored or sent
 FloatArray = NDArray[np.float64]
 
+MIN_SLICE_LENGTH = 64  # below this mean length of a range, an index array is faster than one slice for each
+
 
 def compute_offsets(lengths: ArrayLike) -> IntArray:
     """Return the `len(lengths) + 1` CSR offsets of consecutive rows with the given lengths."""
@@ -23,6 +25,16 @@ def expand_ranges(starts: IntArray, lengths: IntArray) -> IntArray:
     """Return the concatenation of `arange(start, start + length)` for each pair."""
     offsets = compute_offsets(lengths)
     return np.repeat(starts - offsets[:-1], lengths) + np.arange(offsets[-1])
+
+
+def take_ranges(rows: FloatArray, starts: IntArray, lengths: IntArray) -> FloatArray:
+    """Return the concatenation of `rows[start : start + length]` for each pair."""
+    offsets = compute_offsets(lengths)
+    firsts = find_run_starts(starts - offsets[:-1])  # adjacent ranges become one
+    if not 0 < MIN_SLICE_LENGTH * len(firsts) <= offsets[-1]:
+        return rows.take(expand_ranges(starts, lengths), axis=0)
+    bounds = zip(starts[firsts].tolist(), np.diff(offsets[firsts], append=offsets[-1]).tolist(), strict=True)
+    return np.concatenate([rows[start : start + length] for start, length in bounds])
 
 
 def find_run_starts(keys: IndexArray) -> IntArray:

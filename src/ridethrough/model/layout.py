@@ -1,5 +1,6 @@
 """The compact forms of a pipeline: a `Layout` for workers and clients, and a `Catalog` for clients only."""
 
+from functools import cached_property
 from typing import Any
 
 import msgspec
@@ -18,6 +19,8 @@ from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.graph import PipelineGraph
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND
 
+MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incomplete result is delivered
+DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 MAX_LEAD_MS = 120_000  # a window that starts later than this is refused, which bounds a worker's memory
 
 
@@ -28,7 +31,7 @@ class OperatorSpec(msgspec.Struct, frozen=True):
     input_names: dict[int, str]
 
 
-class Layout(msgspec.Struct, frozen=True, eq=False):
+class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
     """The operator graph without source names. Its size grows with operators, not with sources."""
 
     schema_digest: bytes  # of the pipeline name, source list, metrics and window length
@@ -51,8 +54,26 @@ class Layout(msgspec.Struct, frozen=True, eq=False):
     outputs: dict[str, int]
     specs: dict[int, OperatorSpec]  # of the operators whose kind is not `aggregate`
 
-    def get_inputs(self, operator: int) -> IndexArray:
-        return self.input_operators[self.input_offsets[operator] : self.input_offsets[operator + 1]]
+    @cached_property
+    def first_consumers(self) -> IndexArray:
+        """The consumer with the lowest index of each operator, or -1."""
+        consumers = np.append(self.consumer_operators, np.int32(-1))[self.consumer_offsets[:-1]]
+        consumers[np.diff(self.consumer_offsets) == 0] = -1
+        return consumers
+
+    @cached_property
+    def subtree_ranks(self) -> IntArray:
+        """Each operator's position in a post-order of the forest of `first_consumers`, so subtrees are consecutive."""
+        parents = self.first_consumers.tolist()
+        order = self.levels.argsort(kind="stable").tolist()
+        sizes = [1] * (len(parents) + 1)  # the last entry is the common parent of the roots
+        for operator in order:
+            sizes[parents[operator]] += sizes[operator]
+        ranks, unused_ends = [0] * len(parents), [len(parents)] * len(sizes)
+        for operator in reversed(order):
+            ranks[operator] = unused_ends[operator] = unused_ends[parents[operator]] - 1
+            unused_ends[parents[operator]] -= sizes[operator]
+        return np.array(ranks)
 
     def find_leaves(self, sources: IndexArray) -> IndexArray:
         return self.run_leaves[self.run_starts.searchsorted(sources, side="right") - 1]
@@ -71,6 +92,10 @@ class Layout(msgspec.Struct, frozen=True, eq=False):
     def get_deadline(self, window: int) -> float:
         """Return the Unix time in seconds at which the result of `window` is due."""
         return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
+
+    def get_release_time(self, window: int) -> float:
+        """Return the Unix time at which subscribers stop waiting for a better result of `window`."""
+        return self.get_deadline(window) - min(MAX_DELIVERY_MARGIN, DELIVERY_MARGIN_SHARE * self.deadline_ms / 1000)
 
     def find_first_open_window(self, wall_time: float) -> int:
         """Return the first window whose deadline is after `wall_time`."""

@@ -1,5 +1,6 @@
 """The `aggregate` kind: statistics of raw readings, and their merge over disjoint inputs."""
 
+import array
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -26,35 +27,47 @@ class SourceWindows(NamedTuple):
         return SourceWindows(self.sources[mask], self.counts[mask], self.below_rate[mask], readings)
 
 
-def summarize_leaves(windows: SourceWindows, layout: Layout) -> list[tuple[int, Summary]]:
-    """Reduce the readings of all leaves in one vectorized pass. A leaf may appear several times in the output."""
+def convert_sources(sources: IndexArray) -> "array.array[int]":
+    """Return `sources` as the one type from which a `BitMap` is built without iterating."""
+    return array.array("I", sources.astype(np.uint32).tobytes())
+
+
+def summarize_leaves(
+    windows: SourceWindows, layout: Layout, leaves: IndexArray | None = None
+) -> list[tuple[int, Summary]]:
+    """Reduce the readings of all leaves in one vectorized pass. A leaf may appear several times in the output.
+
+    `leaves` is the leaf under which each source is summarized; by default the one that it feeds.
+    """
     sources, counts, below_rate, readings = windows
+    leaves = layout.find_leaves(sources) if leaves is None else leaves
     summaries = []
     if not counts.all():
         is_complete = counts[:, 0] > 0
-        summaries += _annotate_leaves(sources[~is_complete], Annotation.INCOMPLETE, layout)
+        summaries += _annotate_leaves(sources[~is_complete], leaves[~is_complete], Annotation.INCOMPLETE, layout)
         sources, counts, below_rate = sources[is_complete], counts[is_complete], below_rate[is_complete]
+        leaves = leaves[is_complete]
     if not len(sources):
         return summaries
     if below_rate.any():
-        summaries += _annotate_leaves(sources[below_rate], Annotation.BELOW_RATE, layout)
+        summaries += _annotate_leaves(sources[below_rate], leaves[below_rate], Annotation.BELOW_RATE, layout)
 
-    leaves = layout.find_leaves(sources)
     leaf_starts = find_run_starts(leaves)
     with np.errstate(over="ignore", invalid="ignore"):
         moments, source_means = _reduce_readings(readings[:, 0], counts, leaf_starts)
-    source_list = sources.tolist()
-    bounds = [*leaf_starts.tolist(), len(source_list)]
+    source_array = convert_sources(sources)
+    bounds = [*leaf_starts.tolist(), len(sources)]
     mean_rows = np.empty((len(sources), 1 + counts.shape[1]))
     mean_rows[:, 0], mean_rows[:, 1:] = sources, source_means
     for leaf, start, stop, rows in zip(leaves[leaf_starts].tolist(), bounds, bounds[1:], moments, strict=False):
         means = mean_rows[start:stop].tobytes() if layout.needs_source_means[leaf] else b""
-        summaries.append((leaf, Summary(BitMap(source_list[start:stop]), EMPTY_BITMAP, rows, means)))
+        summaries.append((leaf, Summary(BitMap(source_array[start:stop]), EMPTY_BITMAP, rows, means)))
     return summaries
 
 
-def _annotate_leaves(sources: IndexArray, annotation: Annotation, layout: Layout) -> list[tuple[int, Summary]]:
-    leaves = layout.find_leaves(sources)
+def _annotate_leaves(
+    sources: IndexArray, leaves: IndexArray, annotation: Annotation, layout: Layout
+) -> list[tuple[int, Summary]]:
     starts = find_run_starts(leaves).tolist()
     entries = (sources + annotation * layout.source_count).tolist()
     return [
@@ -83,8 +96,11 @@ def _reduce_readings(
     leaf_counts = np.add.reduceat(counts, leaf_starts)
     leaf_sums = np.add.reduceat(source_sums, leaf_starts)
     # A second pass over the deviations: the sum of squares would cancel for a metric such as 50.000 +/- 0.001 Hz.
-    source_rows = leaf_starts.searchsorted(np.arange(len(counts)), side="right") - 1
-    deviations = (leaf_sums / leaf_counts)[source_rows].ravel().repeat(segment_counts)
+    leaf_means = leaf_sums / leaf_counts
+    if counts.shape[1] == 1:
+        deviations = leaf_means.repeat(leaf_counts.ravel())
+    else:
+        deviations = leaf_means.repeat(np.diff(leaf_starts, append=len(counts)), axis=0).repeat(segment_counts)
     deviations -= values
     deviations *= deviations
     columns = (

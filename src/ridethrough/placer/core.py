@@ -44,6 +44,7 @@ PREPARATION_DELAY = 1.0  # after an epoch, so that preparing repairs does not co
 GARBAGE_SCAN_INTERVAL = 5.0
 WARNING_INTERVAL = 10.0
 FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch remove every worker
+MAX_SILENT_LINK_DELAY = 1.0  # an older report was queued during an outage that may be over
 ADOPTION_TIMEOUT = 3.0  # for an epoch that the store lacks; afterwards a higher number supersedes it
 EAGER_UPDATE_BYTES = 16_384  # every placer pushes a smaller update at once; larger ones are left to the leader
 LARGE_UPDATE_DELAY = 0.5  # per placer index
@@ -135,6 +136,8 @@ class PlacerCore:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
                 self._report_time = now.monotonic
+                if message.needs_acknowledgement:
+                    link.send(messages.ReportAcknowledgement())
                 if not self.controller.has_heard_workers:
                     self._heard_incarnations.update(message.incarnations)
                 if message.epoch != self.feed.number:
@@ -155,7 +158,7 @@ class PlacerCore:
             case messages.Leave():
                 self._leaving_incarnations.add(self.detector.get_incarnation(link))
                 self.detector.record_leave(link)
-            case messages.SilentLink():
+            case messages.SilentLink() if now.wall - (message.wall_time or now.wall) < MAX_SILENT_LINK_DELAY:
                 self._record_silent_link(link, message.address, now)
             case messages.Overloaded() if incarnation := self.detector.get_incarnation(link):
                 self._quarantine.record_overload(incarnation, now.monotonic)
@@ -237,6 +240,7 @@ class PlacerCore:
             self._run_slow_tick(agreed, now)
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
+        self._quarantine.record_outage(agreed.failed | self.detector.get_votes().failed, now.monotonic)
         self._quarantine.remove_expired(now.monotonic)
         self.membership.update_joins(agreed.joined, self.detector.get_identity, now.monotonic)
         if not self.membership.has_unknown_candidates:

@@ -16,6 +16,7 @@ from ridethrough.transport.node import Instant, Link
 
 STARTUP_GRACE_PERIOD = 5.0  # for workers to reconnect to a placer that has just started
 GRACE_EXTENSION = 1.0  # after each of them, because thousands of handshakes take longer than the period
+MAJORITY_GRACE_PERIOD = 1.25  # replaces both once most have connected; it exceeds the longest reconnection backoff
 MEMBER_POLL_INTERVAL = 0.1
 CANDIDATE_POLL_INTERVAL = 0.25  # for workers that the epoch does not name
 MAX_POLL_RATE = 1000  # probes per second
@@ -110,6 +111,8 @@ class FailureDetector:
         previous, self.members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
         self._epoch, self._epoch_time, self._relay_addresses = epoch, now.monotonic, {}
         self._next_vote_time = 0.0
+        if not previous and now.monotonic < self._grace_end_time:
+            self._extend_grace_period(now.monotonic)
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
         for incarnation in previous ^ self.members:
             if incarnation not in self._workers:
@@ -123,10 +126,10 @@ class FailureDetector:
         worker = self._workers.setdefault(identity.incarnation, _Worker(identity.incarnation))
         if worker.link is not None:
             self._workers_by_link.pop(worker.link, None)
-        if worker.identity is None and worker.incarnation in self.members and now.monotonic < self._grace_end_time:
-            self._grace_end_time = max(self._grace_end_time, now.monotonic + GRACE_EXTENSION)
-        worker.identity, worker.link, worker.probe = identity, link, None
         self._workers_by_link[link] = worker
+        if worker.identity is None and worker.incarnation in self.members and now.monotonic < self._grace_end_time:
+            self._extend_grace_period(now.monotonic)
+        worker.identity, worker.link, worker.probe = identity, link, None
         if not worker.report_count:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
@@ -182,6 +185,12 @@ class FailureDetector:
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
 
+    def _extend_grace_period(self, now: float) -> None:
+        if 0 < len(self.members) < 2 * len(self._workers_by_link):
+            self._grace_end_time = now + MAJORITY_GRACE_PERIOD
+        else:
+            self._grace_end_time = max(self._grace_end_time, now + GRACE_EXTENSION)
+
     def _get_timeout_limit(self) -> float:
         limit = self._settings.max_probe_timeout_s
         return max(limit, min(limit * math.pow(2, self._false_detection_score - 1), OVERLOAD_PROBE_TIMEOUT))
@@ -217,7 +226,7 @@ class FailureDetector:
             return
         if worker.link is None:
             if worker.identity is None and now.monotonic < self._grace_end_time:
-                self._schedule_check(worker, self._grace_end_time)
+                self._schedule_check(worker, min(self._grace_end_time, now.monotonic + GRACE_EXTENSION))
             else:
                 self._set_alive(worker, False)
             return

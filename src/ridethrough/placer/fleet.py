@@ -1,6 +1,5 @@
 """The worker table of the next epoch, and the assignment of a cluster's operators to its workers."""
 
-import heapq
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -44,11 +43,14 @@ class Fleet:
     relay_slots: IntArray
     slot_mapping: IntArray  # from the previous epoch's slots
 
-    def assign_slots(self, clusters: IntArray, demands: IntArray, previous_slots: IntArray) -> IntArray:
+    def assign_slots(
+        self, clusters: IntArray, demands: IntArray, previous_slots: IntArray, ranks: IntArray
+    ) -> IntArray:
         """Give each operator a worker of its cluster.
 
         An operator stays in `previous_slots` unless that worker would exceed the cluster's mean load by more than its
-        largest operator. The others go, largest first, to the least loaded worker.
+        largest operator. The others fill one worker after another in the order of `ranks`, so that a worker's
+        operators share their producers and consumers, and a failover opens few links.
         """
         usable_clusters = np.where(self.schedulable, self.slot_clusters, UNASSIGNED)
         is_kept = (clusters != UNASSIGNED) & (translate_indices(previous_slots, usable_clusters) == clusters)
@@ -69,17 +71,13 @@ class Fleet:
                 slots[operator] = UNASSIGNED
 
         pending = ((slots == UNASSIGNED) & (clusters != UNASSIGNED)).nonzero()[0]
-        pending = pending[(-demands[pending]).argsort(kind="stable")]
-        heaps: dict[int, list[tuple[int, int]]] = {}
-        chosen = []
-        for cluster, demand in zip(clusters[pending].tolist(), demands[pending].tolist(), strict=True):
-            if cluster not in heaps:
-                candidates = self.list_schedulable_slots(cluster)
-                heaps[cluster] = sorted(zip(loads[candidates].tolist(), candidates.tolist(), strict=True))
-            load, slot = heaps[cluster][0]
-            heapq.heapreplace(heaps[cluster], (load + demand, slot))
-            chosen.append(slot)
-        slots[pending] = chosen
+        pending = pending[np.lexsort((ranks[pending], clusters[pending]))]
+        # Each cluster's pending demands and its workers' free shares are laid out on one axis.
+        free_offsets = compute_offsets(np.maximum(shares + 1 - loads, 0) * self.schedulable)
+        demand_offsets, pending_clusters = compute_offsets(demands[pending])[:-1], clusters[pending]
+        demand_offsets -= demand_offsets[pending_clusters.searchsorted(pending_clusters)]
+        positions = free_offsets[self.slot_offsets[pending_clusters]] + demand_offsets
+        slots[pending] = free_offsets.searchsorted(positions, side="right") - 1
         return slots
 
     def list_schedulable_slots(self, cluster: int) -> IntArray:

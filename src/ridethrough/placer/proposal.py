@@ -8,9 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IndexArray, IntArray
-from ridethrough.model.encoding import ENCODER
+from ridethrough.model.encoding import ENCODER, decode_blob
 from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord, decode_record
 from ridethrough.model.inventory import Inventory
+from ridethrough.model.layout import Layout
 from ridethrough.model.status import HistoryEntry
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.fleet import build_fleet, translate_indices
@@ -56,6 +57,7 @@ class State:
 
     def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
         """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
+        _compute_ranks(self.specification, self)  # the layouts cache them
         domains: dict[str, list[int]] = {}
         for index, cluster in enumerate(self.specification.inventory.clusters):
             for name in cluster.domains:
@@ -198,15 +200,19 @@ class Proposal:
     def _assign_slots(self, clusters: IntArray) -> tuple[IntArray, IntArray | None]:
         demands, budget = self._problem.demands, self._settings.standby_budget
         preferred = np.where(clusters == self._standbys, self._standby_slots, self._slots)
+        ranks = _compute_ranks(self._specification, self._base)
         if not budget:
-            return self._fleet.assign_slots(clusters, demands, preferred), None
+            return self._fleet.assign_slots(clusters, demands, preferred, ranks), None
         if self._change.failed:  # keep the standbys that still fit, and choose new ones off the recovery path
             kept = np.where((clusters == self._standbys) | (clusters == UNASSIGNED), UNASSIGNED, self._standbys)
             standbys = _limit_loads(kept, demands, self._fleet.capacities - self._problem.compute_loads(clusters))
         else:
             standbys = planner.choose_standbys(self._problem, clusters, self._fleet.capacities, budget)
         slots = self._fleet.assign_slots(
-            np.append(clusters, standbys), np.tile(demands, 2), np.append(preferred, self._standby_slots)
+            np.append(clusters, standbys),
+            np.tile(demands, 2),
+            np.append(preferred, self._standby_slots),
+            np.tile(ranks, 2),
         )
         return slots[: len(clusters)], slots[len(clusters) :]
 
@@ -238,6 +244,16 @@ class Proposal:
             names.append(f"{fleet.cluster_names[cluster]}/{slot - fleet.slot_offsets[cluster]}")
         omitted = f" and {len(names) - MAX_NAMES_IN_CAUSE} more" if len(names) > MAX_NAMES_IN_CAUSE else ""
         return f"{change.cause}: {', '.join(names[:MAX_NAMES_IN_CAUSE])}{omitted}"
+
+
+def _compute_ranks(specification: Specification, base: State | None) -> IntArray:
+    """Return `Layout.subtree_ranks` for the operators of all pipelines."""
+    ranks = [np.zeros(0, dtype=np.int64)]
+    for deployment in specification.deployments:
+        digest = deployment.layout_digest
+        layout = (base.record.layouts.get(digest) if base else None) or decode_blob(specification.blobs[digest], Layout)
+        ranks.append(layout.subtree_ranks + deployment.operator_offset)
+    return np.concatenate(ranks)
 
 
 def _limit_loads(clusters: IntArray, demands: IntArray, capacities: IntArray) -> IntArray:

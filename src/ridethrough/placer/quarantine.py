@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 
 from ridethrough.transport.node import Link
+from ridethrough.transport.pool import PING_TIMEOUT
 
 REPORT_LIFETIME = 5.0
 MAX_REPORT_AGE = 0.5  # of the newest report about a worker; a link that stays silent is reported again
@@ -24,19 +25,28 @@ class Quarantine:
         self._release_times: dict[int, float] = {}
         self._recent_durations: dict[int, tuple[float, float]] = {}  # the last quarantine's duration and end
         self._next_eviction_time = 0.0
+        self._outage_times: dict[int | Link, float] = {}  # when each worker was last known to be unreachable
 
     def record_silent_link(self, witness: int | Link, target: int, now: float) -> None:
         """`witness` is a worker's incarnation or a producer's link."""
-        count, _ = self._link_reports.get((witness, target), (0, now))
-        self._link_reports[witness, target] = (count + 1, now)
+        if witness not in self._outage_times and target not in self._outage_times:
+            count, _ = self._link_reports.get((witness, target), (0, now))
+            self._link_reports[witness, target] = (count + 1, now)
+
+    def record_outage(self, incarnations: frozenset[int], now: float) -> None:
+        """Discard the reports by and about `incarnations`, including those for pings that have been sent by now."""
+        if incarnations:
+            self._outage_times |= dict.fromkeys(incarnations, now)
+            self._link_reports = {
+                key: value for key, value in self._link_reports.items() if incarnations.isdisjoint(key)
+            }
 
     def record_overload(self, incarnation: int, now: float) -> None:
         self._overload_reports[incarnation] = now
 
     def record_epoch(self, cause: str, previous_members: frozenset[int], members: frozenset[int], now: float) -> None:
         """Every placer calls this for each epoch, so that a quarantine survives a leader change."""
-        changed = previous_members ^ members
-        self._link_reports = {link: report for link, report in self._link_reports.items() if changed.isdisjoint(link)}
+        self.record_outage(previous_members ^ members, now)
         # An eviction removes one worker. With more, this placer has skipped epochs and cannot tell which one it was.
         if cause.startswith((OVERLOAD_CAUSE, SILENT_LINK_CAUSE)) and len(previous_members - members) == 1:
             for incarnation in previous_members - members:
@@ -52,6 +62,7 @@ class Quarantine:
         oldest = now - REPORT_LIFETIME
         self._link_reports = {link: report for link, report in self._link_reports.items() if report[1] > oldest}
         self._overload_reports = {key: time for key, time in self._overload_reports.items() if time > oldest}
+        self._outage_times = {key: time for key, time in self._outage_times.items() if time > now - PING_TIMEOUT}
         self._release_times = {
             key: time for key, time in self._release_times.items() if time > now or key in self._overload_reports
         }
@@ -77,15 +88,23 @@ class Quarantine:
         """Return the member at the most silent links, if there are several or one was reported twice."""
         target_counts = Counter(witness for witness, _ in self._link_reports)
         scores: Counter[int] = Counter()
-        recently_reported: set[int | Link] = set()
+        report_times: dict[int | Link, float] = {}  # of the newest report about each
         for (witness, target), (count, time) in self._link_reports.items():
             if target not in members:
                 continue
-            if now - time <= MAX_REPORT_AGE:
-                recently_reported.update((witness, target))
+            for key in (witness, target):
+                report_times[key] = max(report_times.get(key, time), time)
             if isinstance(witness, int):
                 if witness in members:
                     scores.update({witness: min(count, 2), target: min(count, 2)})
             elif target_counts[witness] <= MAX_PRODUCER_TARGETS:
                 scores[target] += min(count, 2)
-        return next((key for key, score in scores.most_common(1) if score >= 2 and key in recently_reported), None)
+        if max(scores.values(), default=0) < 2:
+            return None
+        ((incarnation, score),) = scores.most_common(1)
+        # If two workers have reported each other once, a producer's report may yet show which of them is at fault.
+        is_tied = score == 2 and any(
+            scores[other] == 2 and {(incarnation, other), (other, incarnation)} <= self._link_reports.keys()
+            for other in scores
+        )
+        return None if is_tied or now - report_times[incarnation] > MAX_REPORT_AGE else incarnation

@@ -87,6 +87,11 @@ class RelayReport(Message, frozen=True):
     epoch: int
     wall_time: float
     incarnations: tuple[int, ...]  # with a recent heartbeat, and the relay's own
+    needs_acknowledgement: bool = False
+
+
+class ReportAcknowledgement(Message, frozen=True):
+    """Shows a relay that it can still receive."""
 
 
 class Probe(Message, frozen=True):
@@ -107,6 +112,7 @@ class SilentLink(Message, frozen=True):
     """The worker at `address` does not answer on the sender's data link."""
 
     address: str
+    wall_time: float | None = None
 
 
 class Overloaded(Message, frozen=True):
@@ -151,7 +157,7 @@ class BatchAcknowledgement(Message, frozen=True):
 
 class Stage(IntEnum):
     PARTIAL = 0
-    SETTLED = 1  # every leaf upstream has reported at least once
+    SETTLED = 1  # every leaf or leaf group upstream has reported at least once
     COMPLETE = 2  # covers every source upstream that is not shed
 
 
@@ -162,6 +168,7 @@ class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int
     stage: Stage
     summary: Summary
+    operator_count: int = 1  # above 1 for a leaf group, which reports under the index of its first leaf
 
 
 class Partials(Message, frozen=True):
@@ -207,6 +214,7 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     EpochUpdate,
     CatalogReply,
     Probe,
+    ReportAcknowledgement,
     Partials,
     BatchAcknowledgement,
 )

@@ -19,12 +19,20 @@ class _Peer:
     opened_at: float = -math.inf
     backoff: float = MIN_BACKOFF
     next_ping_at: float = -math.inf
+    is_unconfirmed: bool = False
 
 
 class LinkPool:
-    """Keeps one link to each address. `on_open(address, link)` sends whatever a new connection needs."""
+    """Keeps one link to each address. `on_open(address, link)` sends whatever a new connection needs.
 
-    def __init__(self, network: Network, on_open: Callable[[str, Link], None]) -> None:
+    With `confirms_reconnections`, it is called for a reconnection only once the peer has answered a ping, because a
+    replay to a crashed peer would take CPU time from the failover.
+    """
+
+    def __init__(
+        self, network: Network, on_open: Callable[[str, Link], None], confirms_reconnections: bool = False
+    ) -> None:
+        self._confirms_reconnections = confirms_reconnections
         self._network = network
         self._on_open = on_open
         self._peers: dict[str, _Peer] = {}
@@ -34,6 +42,9 @@ class LinkPool:
 
     def get_address(self, link: Link) -> str | None:
         return self._addresses.get(link)
+
+    def list_links(self) -> Collection[Link]:
+        return self._addresses.keys()
 
     def add_address(self, address: str, now: float) -> None:
         if address not in self._peers:
@@ -76,8 +87,11 @@ class LinkPool:
             link.send(message)
 
     def record_pong(self, link: Link) -> None:
-        if link in self._addresses:
-            self._ping_deadlines.pop(self._addresses[link], None)
+        if (address := self._addresses.get(link)) is not None:
+            self._ping_deadlines.pop(address, None)
+            if self._peers[address].is_unconfirmed:
+                self._peers[address].is_unconfirmed = False
+                self._on_open(address, link)
 
     def collect_silent_addresses(self, now: float) -> list[str]:
         """Return the addresses whose ping timed out since the last call."""
@@ -108,8 +122,10 @@ class LinkPool:
 
     def _open_link(self, address: str, now: float) -> None:
         peer = self._peers[address]
+        peer.is_unconfirmed = self._confirms_reconnections and peer.opened_at > -math.inf
         peer.link, peer.opened_at = self._network.connect(address), now
         self._addresses[peer.link] = address
-        if address in self._ping_deadlines:
+        if peer.is_unconfirmed or address in self._ping_deadlines:
             peer.link.send(Ping())
-        self._on_open(address, peer.link)
+        if not peer.is_unconfirmed:
+            self._on_open(address, peer.link)

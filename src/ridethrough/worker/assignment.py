@@ -8,11 +8,14 @@ import numpy as np
 from ridethrough.model.arrays import IndexArray, IntArray, expand_ranges
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
 from ridethrough.model.layout import Layout, OperatorSpec
+from ridethrough.worker.leaf_groups import LeafGroups, group_leaves
 
 
 @dataclass(slots=True)
 class LocalOperator:
-    demand: int
+    """One operator, or one leaf group."""
+
+    demands: dict[int, int]  # by the index of each member
     level: int
     source_count: int  # 0 unless it is a leaf
     spec: OperatorSpec | None  # None for an aggregate
@@ -33,11 +36,15 @@ class Assignment:
     pipeline: str
     layout: Layout
     operators: dict[int, LocalOperator]
-    leaves: list[int]
+    leaf_groups: LeafGroups
     consumers_by_input: dict[int, list[int]]
     last_window: float = float("inf")  # once superseded: the last window that drains in this epoch
     checkpoint_deadline: float = 0.0  # monotonic; until then a classifier without a baseline waits for its copy
     last_timed_out_window: int = -1
+
+    @property
+    def is_draining(self) -> bool:
+        return self.last_window < float("inf")
 
 
 def check_capacity(record: EpochRecord, slot: int) -> str | None:
@@ -69,25 +76,34 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
     epoch, layout = record.epoch, record.layouts[deployment.layout_digest]
     slots = epoch.operator_slots[deployment.operators]
     output_names = {operator: name for name, operator in layout.outputs.items()}
-    assignment = Assignment(epoch.number, record.digest, deployment.name, layout, {}, [], {})
     get_address = cache(epoch.get_address)
     indices = (slots == slot).nonzero()[0]
-    columns = (layout.demands, layout.levels, layout.leaf_sizes, layout.needs_source_means)
+    is_leaf = layout.leaf_sizes[indices] > 0
+    groups, inner_indices = group_leaves(layout, indices[is_leaf]), indices[~is_leaf]
+    assignment = Assignment(epoch.number, record.digest, deployment.name, layout, {}, groups, {})
     operators = assignment.operators
-    for index, *fields in zip(indices.tolist(), *(column[indices].tolist() for column in columns), strict=True):
-        demand, level, source_count, needs_means = fields
-        spec, output_name = layout.specs.get(index), output_names.get(index)
-        operators[index] = LocalOperator(demand, level, source_count, spec, needs_means, {}, [], [], output_name, None)
-        if source_count:
-            assignment.leaves.append(index)
-        if spec and (checkpoint_slot := epoch.checkpoint_slots.get(deployment.operator_offset + index)) is not None:
-            operators[index].checkpoint_address = get_address(checkpoint_slot)
-    if len(assignment.leaves) < len(operators):
-        for index, child, child_slot in _list_edges(layout.input_offsets, layout.input_operators, indices, slots):
-            operators[index].input_incarnations[child] = epoch.incarnations.item(child_slot)
+    for members in (*groups.members, *zip(inner_indices.tolist())):
+        index = members[0]
+        checkpoint_slot = epoch.checkpoint_slots.get(deployment.operator_offset + index)
+        operators[index] = LocalOperator(
+            demands={member: layout.demands.item(member) for member in members},
+            level=layout.levels.item(index),
+            source_count=sum(map(layout.leaf_sizes.item, members)),
+            spec=layout.specs.get(index),
+            needs_source_means=layout.needs_source_means.item(index),
+            input_incarnations={},
+            local_consumers=[],
+            consumer_addresses=[],
+            output_name=output_names.get(index),
+            checkpoint_address=None if checkpoint_slot is None else get_address(checkpoint_slot),
+        )
+    if len(inner_indices):
+        for index, child, other in _list_edges(layout.input_offsets, layout.input_operators, inner_indices, slots):
+            operators[index].input_incarnations[child] = epoch.incarnations.item(other)
             assignment.consumers_by_input.setdefault(child, []).append(index)
     if operators:
-        for index, consumer, other in _list_edges(layout.consumer_offsets, layout.consumer_operators, indices, slots):
+        senders = np.array(list(operators))
+        for index, consumer, other in _list_edges(layout.consumer_offsets, layout.consumer_operators, senders, slots):
             if other == slot:
                 operators[index].local_consumers.append(consumer)
             elif get_address(other) not in operators[index].consumer_addresses:
@@ -111,14 +127,17 @@ def limit_draining(current: list[Assignment], draining: list[Assignment], capaci
 
     An operator that runs in several epochs counts once, and the last one admitted may exceed `capacity`.
     """
-    running = {(assignment.pipeline, index) for assignment in current for index in assignment.operators}
-    load = sum(operator.demand for assignment in current for operator in assignment.operators.values())
+    running: dict[str, dict[int, int]] = {assignment.pipeline: {} for assignment in (*current, *draining)}
+    for assignment in current:
+        for operator in assignment.operators.values():
+            running[assignment.pipeline] |= operator.demands
+    load = sum(sum(demands.values()) for demands in running.values())
     for assignment in reversed(draining):
+        demands = running[assignment.pipeline]
         for index, operator in list(assignment.operators.items()):
-            if (assignment.pipeline, index) in running:
-                continue
-            if load > capacity:
+            added = [demand for member, demand in operator.demands.items() if member not in demands]
+            if added and load + sum(added) - max(added) > capacity:
                 del assignment.operators[index]
-            else:
-                running.add((assignment.pipeline, index))
-                load += operator.demand
+            elif added:
+                demands |= operator.demands
+                load += sum(added)

@@ -3,7 +3,6 @@
 import heapq
 import logging
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -31,12 +30,12 @@ class _OperatorState:
     stage_counts: list[int] = field(default_factory=lambda: [0, 0, 0])  # of `inputs`
     sequence: int = 0
     stage: Stage = Stage.PARTIAL
-    next_emit_time: float = -math.inf
-    scoring_time: float = math.inf
+    emit_time: float = math.inf  # of the pending change, unless its stage rises first
+    silent_leaves: BitMap | None = None  # as annotations
 
 
 class Computation:
-    """An operator emits at once on its first input and when its stage rises; otherwise it is rate-limited."""
+    """An operator emits at once when its stage rises, and otherwise one interval after a change."""
 
     def __init__(self, assignment: Assignment, window: int, readings: WindowReadings, baselines: BaselineStore) -> None:
         layout = assignment.layout
@@ -44,28 +43,31 @@ class Computation:
         self.window = window
         self._readings = readings
         self._baselines = baselines
-        self._leaf_summaries = readings.get_summaries(layout)
-        self._interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
+        self._leaf_summaries: dict[int, Summary] = {}
+        self._batch_count = 0  # that `_leaf_summaries` include
+        self.interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
-        self.mark_changed(self._leaf_summaries)
-
-    def mark_changed(self, operators: Iterable[int]) -> None:
-        for index in operators:
-            if index in self.assignment.operators:
-                self._changed[index] = None
-                if index not in self._states:
-                    self._states[index] = _OperatorState()
+        readings.layouts.add(layout)
 
     def mark_silent_leaves(self) -> None:
-        self.mark_changed([leaf for leaf in self.assignment.leaves if leaf not in self._states])
+        layout, operators = self.assignment.layout, self.assignment.operators
+        groups = [leaves for leaves in self.assignment.leaf_groups.members if not self.is_complete(leaves[0])]
+        reported = self._readings.list_reported_leaves(layout) if groups else set()
+        for leaves in groups:
+            entries = [Annotation.SILENT_LEAF * layout.source_count + leaf for leaf in leaves if leaf not in reported]
+            if entries and leaves[0] in operators:
+                self._mark_changed(leaves[0]).silent_leaves = BitMap(entries)
+
+    def is_complete(self, index: int) -> bool:
+        return index in self._states and self._states[index].stage == Stage.COMPLETE
 
     def mark_for_resend(self, address: str | None = None, output_name: str | None = None) -> None:
         """Emit again whatever was sent to the worker at `address` or to the subscribers of `output_name`."""
         for index, operator in self.assignment.operators.items():
             is_selected = address in operator.consumer_addresses if address else operator.output_name == output_name
             if is_selected and index in self._states:
-                self._changed[index] = None
+                self._mark_changed(index).emit_time = -math.inf
 
     def accept_partial(self, partial: Partial, incarnation: int) -> None:
         """Deliver `partial` to its local consumers if this epoch names `incarnation` as its operator's worker."""
@@ -77,23 +79,30 @@ class Computation:
     def emit_partials(self, now: float) -> tuple[list[tuple[LocalOperator, Partial]], float]:
         """Evaluate the changed operators, inputs first. Return their partials and the time of the next call."""
         operators = self.assignment.operators
+        self._update_leaves()
         queue = [(operators[index].level, index) for index in self._changed if index in operators]
         heapq.heapify(queue)
-        emitted, next_time = [], math.inf
+        emitted: list[tuple[LocalOperator, Partial]] = []
+        next_time = math.inf
         while queue:
             _, index = heapq.heappop(queue)
             operator, state = operators[index], self._states[index]
             stage = self._get_stage(index, operator, state)
-            emit_time = state.next_emit_time if stage <= state.stage else now
+            state.emit_time = min(state.emit_time, now + self.interval)
+            emit_time = now if stage > state.stage else state.emit_time
             if operator.spec is not None and operator.spec.kind == ANOMALY_KIND:
-                emit_time = max(emit_time, self._find_scoring_time(operator.spec, state, now))
+                emit_time = self._find_scoring_time(operator.spec, state)
+                if emitted and emit_time <= now < emit_time + self.interval:  # the next call, after these are sent
+                    next_time = now
+                    continue
             if now < emit_time:
                 next_time = min(next_time, emit_time)
                 continue
             del self._changed[index]
-            state.stage, state.next_emit_time, state.scoring_time = stage, now + self._interval, math.inf
+            state.stage, state.emit_time = stage, math.inf
             state.sequence += 1
-            partial = Partial(index, state.sequence, stage, self._evaluate_operator(index, operator, state))
+            summary = self._evaluate_operator(index, operator, state)
+            partial = Partial(index, state.sequence, stage, summary, len(operator.demands))
             emitted.append((operator, partial))
             for consumer in operator.local_consumers:
                 if consumer in operators:
@@ -109,24 +118,33 @@ class Computation:
         inputs = self._states[index].inputs if index in self._states else {}
         return {child: partial.summary for child, partial in inputs.items()}
 
-    def _find_scoring_time(self, spec: OperatorSpec, state: _OperatorState, now: float) -> float:
-        """Scoring costs more than merging, so a classifier waits one interval and lets the aggregates go first."""
-        state.scoring_time = min(state.scoring_time, now + self._interval)
+    def _find_scoring_time(self, spec: OperatorSpec, state: _OperatorState) -> float:
+        """Scoring costs more than merging, so a classifier waits at any stage and lets the aggregates go first."""
         has_baseline = self._baselines.get_classifier(self.assignment.layout, spec.name).window_count
-        return state.scoring_time if has_baseline else max(state.scoring_time, self.assignment.checkpoint_deadline)
+        return state.emit_time if has_baseline else max(state.emit_time, self.assignment.checkpoint_deadline)
+
+    def _mark_changed(self, index: int) -> _OperatorState:
+        self._changed[index] = None
+        if index not in self._states:
+            self._states[index] = _OperatorState()
+        return self._states[index]
+
+    def _update_leaves(self) -> None:
+        if self._batch_count < self._readings.batch_count and self.assignment.leaf_groups.members:
+            summaries = self._readings.summarize_groups(self.assignment.leaf_groups)
+            for index, summary in summaries.items():
+                if summary is not self._leaf_summaries.get(index) and index in self.assignment.operators:
+                    self._mark_changed(index)
+            self._batch_count, self._leaf_summaries = self._readings.batch_count, summaries
 
     def _set_input(self, consumer: int, partial: Partial) -> None:
-        state = self._states.get(consumer)
-        if state is None:
-            state = self._states[consumer] = _OperatorState()
-        previous = state.inputs.get(partial.operator)
-        if previous is not None:
-            if previous.sequence >= partial.sequence:
-                return
-            state.stage_counts[previous.stage] -= 1
-        state.inputs[partial.operator] = partial
-        state.stage_counts[partial.stage] += 1
-        self._changed[consumer] = None
+        previous = self._states[consumer].inputs.get(partial.operator) if consumer in self._states else None
+        if previous is None or previous.sequence < partial.sequence:
+            state = self._mark_changed(consumer)
+            if previous is not None:
+                state.stage_counts[previous.stage] -= previous.operator_count
+            state.inputs[partial.operator] = partial
+            state.stage_counts[partial.stage] += partial.operator_count
 
     def _get_stage(self, index: int, operator: LocalOperator, state: _OperatorState) -> Stage:
         if operator.source_count:
@@ -141,12 +159,14 @@ class Computation:
     def _evaluate_operator(self, index: int, operator: LocalOperator, state: _OperatorState) -> Summary:
         layout, spec = self.assignment.layout, operator.spec
         if operator.source_count and index not in self._leaf_summaries:
-            return Summary(aggregate.EMPTY_BITMAP, BitMap([Annotation.SILENT_LEAF * layout.source_count + index]))
+            return Summary(aggregate.EMPTY_BITMAP, state.silent_leaves or aggregate.EMPTY_BITMAP)
         if spec is not None and spec.kind == ANOMALY_KIND:
             classifier = self._baselines.get_classifier(layout, spec.name)
             return classifier.classify_window(spec, self.get_input_summaries(index), operator.needs_source_means)
         if operator.source_count:
             summary = self._leaf_summaries[index]
+            if state.silent_leaves:
+                summary = msgspec.structs.replace(summary, annotations=summary.annotations | state.silent_leaves)
         else:
             summaries = [partial.summary for partial in state.inputs.values()]
             summary = aggregate.merge_summaries(summaries, operator.needs_source_means)

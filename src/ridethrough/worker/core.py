@@ -80,7 +80,10 @@ class WorkerCore:
                 link.send(messages.Pong())
             case messages.Pong():
                 self._dataflow.links.record_pong(link)
+            case messages.ReportAcknowledgement():
+                self._relay.record_placer_message(link)
             case messages.Probe():
+                self._relay.record_placer_message(link)
                 link.send(messages.ProbeReply(message.sequence, self.feed.number, now.wall))
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.EpochUpdate():
@@ -106,7 +109,7 @@ class WorkerCore:
         if now.monotonic >= self._next_heartbeat_time:
             self._run_periodic_tasks(now.monotonic - self._next_heartbeat_time, now)
         if now.monotonic >= self._relay.next_report_time:
-            self._placer_links.broadcast(self._relay.create_report(self.feed.number, now))
+            self._relay.send_report(self._placer_links.list_links(), self.feed.number, now)
         return min(
             self._next_heartbeat_time,
             self._relay.next_report_time,
@@ -123,7 +126,7 @@ class WorkerCore:
         )
         self._dataflow.expire_windows(now)
         for address in self._dataflow.links.collect_silent_addresses(now.monotonic):
-            self._placer_links.broadcast(messages.SilentLink(address))
+            self._placer_links.broadcast(messages.SilentLink(address, now.wall))
         if self._overload_monitor.record_delay(timer_delay, now.monotonic):
             self._placer_links.broadcast(messages.Overloaded())
 

@@ -1,14 +1,15 @@
 """A worker's data plane: routes batches and partials into computations, and their output onward. Performs no I/O.
 
 An epoch change is make-before-break. Windows that are open drain in the previous epoch, while the new epoch recomputes
-every window that is not yet due from the raw readings.
+every window that subscribers still wait for from the raw readings.
 """
 
 import logging
 import math
+from collections import deque
 
 from ridethrough.model.epoch import EpochRecord
-from ridethrough.model.layout import Layout
+from ridethrough.model.layout import Layout, OperatorSpec
 from ridethrough.model.pipeline import ANOMALY_KIND
 from ridethrough.transport.backlog import Backlog
 from ridethrough.transport.messages import Batch, Checkpoint, Partial, Partials, Subscribe
@@ -34,7 +35,7 @@ CHECKPOINT_WAIT_SHARE = 0.15  # of the deadline
 
 class Dataflow:
     def __init__(self, incarnation: int, network: Network) -> None:
-        self.links = LinkPool(network, self._resend_partials)
+        self.links = LinkPool(network, self._resend_partials, confirms_reconnections=True)
         self._incarnation = incarnation
         self._epoch = 0
         self._capacity_share = 0.0
@@ -42,7 +43,8 @@ class Dataflow:
         self._assignments: dict[tuple[bytes, str], Assignment] = {}  # by epoch digest and pipeline, oldest first
         self._readings: dict[tuple[bytes, int], WindowReadings] = {}  # by schema digest and window
         self._computations: dict[tuple[Assignment, int], Computation] = {}
-        self._pending: dict[Computation, None] = {}
+        self._pending: dict[Computation, float] = {}  # when each has to emit next
+        self._unlearned: deque[tuple[Computation, int, OperatorSpec]] = deque()
         self._backlog: Backlog[Batch | Partials] = Backlog()
         self._baselines = BaselineStore()
         self._subscribers: dict[Link, Subscribe] = {}
@@ -75,7 +77,8 @@ class Dataflow:
                 now.monotonic + CHECKPOINT_WAIT_SHARE * assignment.layout.deadline_ms / 1000
             )
             for schema_digest, window in list(self._readings):
-                if schema_digest == assignment.layout.schema_digest and assignment.leaves:
+                is_awaited = now.wall < assignment.layout.get_release_time(window)
+                if schema_digest == assignment.layout.schema_digest and assignment.leaf_groups.members and is_awaited:
                     self._open_computation(assignment, window, now)
         for message in self._backlog.take_messages():
             if isinstance(message, Batch):
@@ -88,15 +91,10 @@ class Dataflow:
         if layout is None:
             self._backlog.add_message(batch, now.monotonic)
         elif layout.is_window_open(batch.window, now.wall):
-            windows = decode_batch(batch, layout)
-            computations = [
-                self._open_computation(assignment, batch.window, now)
-                for assignment in self._assignments.values()
-                if assignment.layout.schema_digest == batch.schema_digest
-            ]
-            changed_leaves = self._get_readings(layout, batch.window).add_sources(windows)
-            for computation in filter(None, computations):
-                computation.mark_changed(changed_leaves.get(computation.assignment.layout, ()))
+            self._get_readings(layout, batch.window).add_sources(decode_batch(batch, layout))
+            for assignment in self._assignments.values():
+                if assignment.layout.schema_digest == batch.schema_digest:
+                    self._open_computation(assignment, batch.window, now)
 
     def accept_partials(self, message: Partials, now: Instant) -> None:
         assignment = self._assignments.get((message.epoch_digest, message.pipeline))
@@ -114,7 +112,7 @@ class Dataflow:
         for computation in self._computations.values():
             if computation.assignment.pipeline == subscription.pipeline:
                 computation.mark_for_resend(output_name=subscription.output)
-                self._pending[computation] = None
+                self._pending[computation] = -math.inf
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._subscribers.pop(link, None)
@@ -123,22 +121,23 @@ class Dataflow:
     def advance(self, now: Instant) -> float:
         """Send the partials that are due and return the time of the next call."""
         next_time = self.links.advance(now.monotonic)
-        if not self._pending:
+        if not (self._pending or self._unlearned):
             return next_time
-        pending, self._pending = self._pending, {}
-        for computation in sorted(pending, key=lambda item: (item.window, -item.assignment.epoch)):
-            emitted, emit_time = computation.emit_partials(now.monotonic)
+        due = [computation for computation, emit_time in self._pending.items() if emit_time <= now.monotonic]
+        for computation in sorted(due, key=lambda item: (item.window, -item.assignment.epoch)):
+            emitted, self._pending[computation] = computation.emit_partials(now.monotonic)
             self._send_partials(computation, emitted, now)
-            if emit_time < math.inf:
-                self._pending[computation] = None
-                next_time = min(next_time, emit_time)
-        return next_time
+            if self._pending[computation] == math.inf:
+                del self._pending[computation]
+        if self._unlearned:  # one per call, so that probes are answered in between
+            self._learn_window(*self._unlearned.popleft(), now)
+        return now.monotonic if self._unlearned else min([next_time, *self._pending.values()])
 
     def expire_windows(self, now: Instant) -> None:
         """Finish the windows that are due, report silent leaves, and release the epochs that have drained."""
         due = [key for key in self._computations if not key[0].layout.is_window_open(key[1], now.wall)]
         for key in sorted(due, key=lambda key: (key[1], -key[0].epoch)):
-            self._learn_window(self._computations.pop(key), now)
+            self._queue_learning(self._computations.pop(key), is_due=True)
         for key_due in [key for key, value in self._readings.items() if not value.is_open(key[1], now.wall)]:
             del self._readings[key_due]
         self._baselines.remove_expired(now.wall)
@@ -149,8 +148,9 @@ class Dataflow:
             window = layout.find_first_open_window(now.wall + layout.deadline_ms / 2000) - 1
             if window > assignment.last_timed_out_window:
                 assignment.last_timed_out_window = window
-                if assignment.leaves and (computation := self._open_computation(assignment, window, now)):
+                if computation := self._open_computation(assignment, window, now):
                     computation.mark_silent_leaves()
+                    self._queue_learning(computation, is_due=False)
             if layout.find_first_open_window(now.wall) > assignment.last_window:
                 del self._assignments[assignment_key]
                 self.links.retain_addresses(self._list_addresses(list(self._assignments.values())))
@@ -180,7 +180,9 @@ class Dataflow:
             readings = self._get_readings(assignment.layout, window)
             computation = Computation(assignment, window, readings, self._baselines)
             self._computations[assignment, window] = computation
-        self._pending[computation] = None
+        # A draining epoch is the fallback, so it leaves the CPU to the current one first.
+        emit_time = now.monotonic + (computation.interval if assignment.is_draining else 0)
+        self._pending[computation] = min(self._pending.get(computation, math.inf), emit_time)
         return computation
 
     def _send_partials(
@@ -202,21 +204,26 @@ class Dataflow:
     def _resend_partials(self, address: str, link: Link) -> None:
         for computation in self._computations.values():
             computation.mark_for_resend(address=address)
-            self._pending[computation] = None
+            self._pending[computation] = -math.inf
 
-    def _learn_window(self, computation: Computation, now: Instant) -> None:
+    def _queue_learning(self, computation: Computation, is_due: bool) -> None:
+        """A complete window is learned before it is due, because its deadline is often the end of a later window."""
         layout = computation.assignment.layout
         for index, operator in computation.assignment.operators.items():
-            if operator.spec is None or operator.spec.kind != ANOMALY_KIND:
-                continue
-            classifier = self._baselines.get_classifier(layout, operator.spec.name)
-            inputs = computation.get_input_summaries(index)
-            if computation.window > classifier.window and any(summary.covered for summary in inputs.values()):
-                classifier.learn_window(operator.spec, inputs, computation.window)
-                if not self._baselines.is_checkpoint_due(layout, operator.spec.name, computation.window):
-                    continue
-                checkpoint = self._baselines.create_checkpoint(layout, operator.spec.name, self._incarnation)
-                if operator.checkpoint_address is not None:
+            if operator.spec is not None and operator.spec.kind == ANOMALY_KIND:
+                is_next = self._baselines.get_classifier(layout, operator.spec.name).window == computation.window - 1
+                if is_due or (is_next and computation.is_complete(index)):
+                    self._unlearned.append((computation, index, operator.spec))
+
+    def _learn_window(self, computation: Computation, index: int, spec: OperatorSpec, now: Instant) -> None:
+        layout, operator = computation.assignment.layout, computation.assignment.operators.get(index)
+        classifier = self._baselines.get_classifier(layout, spec.name)
+        inputs = computation.get_input_summaries(index)
+        if computation.window > classifier.window and any(summary.covered for summary in inputs.values()):
+            classifier.learn_window(spec, inputs, computation.window)
+            if self._baselines.is_checkpoint_due(layout, spec.name, computation.window):
+                checkpoint = self._baselines.create_checkpoint(layout, spec.name, self._incarnation)
+                if operator is not None and operator.checkpoint_address is not None:
                     self._send_checkpoint(operator.checkpoint_address, checkpoint, now)
 
     def _send_checkpoint(self, address: str, checkpoint: Checkpoint, now: Instant) -> None:

@@ -1,10 +1,9 @@
 """Sealed source-windows that a worker holds until their deadline.
 
-Raw readings belong to no epoch. They are reduced on arrival for every leaf that they feed, whether or not that leaf is
-assigned here, so a replay may arrive before the epoch that moves the leaf.
+Raw readings belong to no epoch, so a replay may arrive before the epoch that moves their leaf here.
 """
 
-from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 import numpy as np
 from pyroaring import BitMap
@@ -12,9 +11,10 @@ from pyroaring import BitMap
 from ridethrough.model.layout import Layout
 from ridethrough.model.result import convert_bitmap
 from ridethrough.model.summary import Summary
-from ridethrough.operators.aggregate import SourceWindows, merge_summaries, summarize_leaves
+from ridethrough.operators.aggregate import SourceWindows, convert_sources, merge_summaries, summarize_leaves
 from ridethrough.transport.messages import Batch
 from ridethrough.transport.node import ProtocolError
+from ridethrough.worker.leaf_groups import LeafGroups
 
 
 def decode_batch(batch: Batch, layout: Layout) -> SourceWindows:
@@ -36,46 +36,58 @@ def decode_batch(batch: Batch, layout: Layout) -> SourceWindows:
     return SourceWindows(sources, counts, below_rate, readings)
 
 
+@dataclass(slots=True)
+class _Reduction:
+    batch_count: int = 0  # that `summaries` include
+    summaries: dict[int, Summary] = field(default_factory=dict)
+
+
 class WindowReadings:
     """One window's readings under one schema digest. The first copy of each source wins."""
 
     def __init__(self, layout: Layout) -> None:
+        self.layouts = {layout}  # their deadlines may differ
         self._received = BitMap()
         self._batches: list[SourceWindows] = []
-        self._summaries: dict[Layout, dict[int, Summary]] = {layout: {}}
+        self._reductions: dict[LeafGroups, _Reduction] = {}  # epochs with equal groups share one
 
     def is_open(self, window: int, wall_time: float) -> bool:
-        return any(layout.is_window_open(window, wall_time) for layout in self._summaries)
+        return any(layout.is_window_open(window, wall_time) for layout in self.layouts)
 
-    def add_sources(self, windows: SourceWindows) -> dict[Layout, Iterable[int]]:
-        """Store the new sources. Return the leaves that changed, for each layout passed to `get_summaries`."""
-        sources = BitMap(windows.sources.tolist())
+    @property
+    def batch_count(self) -> int:
+        return len(self._batches)
+
+    def add_sources(self, windows: SourceWindows) -> None:
+        sources = BitMap(convert_sources(windows.sources))
         if len(sources) != len(windows.sources):
             raise ProtocolError("a batch lists a source twice")
         if sources.intersect(self._received):
             if sources.issubset(self._received):
-                return {}
+                return
             windows = windows.select_sources(np.isin(windows.sources, convert_bitmap(sources - self._received)))
         self._received |= sources
         self._batches.append(windows)
-        return {layout: self._reduce_batch(windows, layout) for layout in self._summaries}
 
-    def get_summaries(self, layout: Layout) -> dict[int, Summary]:
-        """Return the live mapping from leaf to summary."""
-        if layout not in self._summaries:
-            self._summaries[layout] = {}
-            for windows in self._batches:
-                self._reduce_batch(windows, layout)
-        return self._summaries[layout]
+    def summarize_groups(self, groups: LeafGroups) -> dict[int, Summary]:
+        """Return the summary of each group that has a source. An unchanged summary stays the same object."""
+        reduction = self._reductions.setdefault(groups, _Reduction())
+        summaries = reduction.summaries
+        for windows in self._batches[reduction.batch_count :]:
+            source_groups = groups.find_groups(windows.sources)
+            is_local = source_groups >= 0
+            local_windows = windows if is_local.all() else windows.select_sources(is_local)
+            additions: dict[int, list[Summary]] = {}
+            for group, summary in summarize_leaves(local_windows, groups.layout, source_groups[is_local]):
+                additions.setdefault(group, [summaries[group]] if group in summaries else []).append(summary)
+            for group, parts in additions.items():
+                summaries[group] = merge_summaries(parts, keep_source_means=True) if len(parts) > 1 else parts[0]
+        reduction.batch_count = len(self._batches)
+        return summaries.copy()
+
+    def list_reported_leaves(self, layout: Layout) -> set[int]:
+        return set(layout.find_leaves(convert_bitmap(self._received)).tolist())
 
     def list_leaf_readings(self, leaf: int, layout: Layout) -> list[SourceWindows]:
         selections = ((windows, layout.find_leaves(windows.sources) == leaf) for windows in self._batches)
         return [windows.select_sources(mask) for windows, mask in selections if mask.any()]
-
-    def _reduce_batch(self, windows: SourceWindows, layout: Layout) -> list[int]:
-        summaries = self._summaries[layout]
-        additions = summarize_leaves(windows, layout)
-        for leaf, summary in additions:
-            previous = summaries.get(leaf)
-            summaries[leaf] = merge_summaries((previous, summary), keep_source_means=True) if previous else summary
-        return [leaf for leaf, _ in additions]

@@ -24,6 +24,7 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         (messages.Heartbeat, messages.RelayReport, messages.Probe, messages.ProbeReply, messages.PlacerHeartbeat),
         Traffic.HEARTBEATS,
     ),
+    messages.ReportAcknowledgement: Traffic.HEARTBEATS,
     **dict.fromkeys(
         (messages.Batch, messages.Partials, messages.Checkpoint, messages.Ping, messages.Pong), Traffic.DATA
     ),
