@@ -1,6 +1,7 @@
 """Each check on epochs accepts a correct history and reports one defect in it."""
 
 import pytest
+from msgspec.structs import replace
 
 from ridethrough.model.status import Health
 from ridethrough.testbed.history import records
@@ -39,6 +40,12 @@ def test_a_decreasing_epoch_number_is_reported():
     assert list_promises(make_epoch(FIRST_EPOCH, START), FIRST_EPOCH) == ["epoch_durability"]
     assert list_promises(make_poll(START, 1, 2), make_poll(START + 1, 1, 0), make_poll(START + 2, 1, 2)) == []
     assert list_promises(make_poll(START, 1, 2), make_poll(START + 2, 1, 1)) == ["epoch_durability"]
+
+
+def test_a_restored_placer_may_report_no_epoch_but_not_the_backups():
+    before = make_poll(START, 0, 68), records.HealthPolled("recorder", START + 1, 0, None)
+    assert list_promises(*before, make_poll(START + 5, 0, 0), make_poll(START + 6, 0, 69)) == []
+    assert list_promises(*before, make_poll(START + 5, 0, 3), make_poll(START + 6, 0, 69)) == ["epoch_durability"]
 
 
 def test_a_leader_that_lacks_an_acknowledged_epoch_is_reported():
@@ -122,21 +129,72 @@ def test_a_placer_with_a_lost_disk_counts_once_it_could_have_caught_up(outage_ti
     assert list_promises(*faults) == expected
 
 
-def test_time_in_which_the_subscriber_is_cut_off_does_not_count():
-    partition = records.FaultApplied(START + 2, "partition", "a", False, ("a/0", "a/1"), is_subscriber_down=True)
-    assert list_promises(partition, make_repair(START + 25, detected_time=START + 3)) == []
+def test_a_placer_with_a_lost_disk_counts_as_soon_as_it_reports_ready():
+    faults = [
+        records.FaultApplied(START, "crash", "placer:0", False, (), (0,)),
+        records.FaultApplied(START + 0.5, "restart", "placer:0", True, has_lost_disk=True),
+        records.FaultApplied(START + 5, "crash", "a", False, ("a/0", "a/1"), (1, 2)),
+    ]
+    polls = make_poll(START - 1, 0, 1), records.HealthPolled("recorder", START + 0.2, 0, None)
+    assert list_promises(*faults, *polls) == []
+    assert list_promises(*faults, *polls, make_poll(START + 4, 0, 1)) == ["failover"]
 
 
-def test_detection_restarts_when_the_majority_is_lost():
+def make_subscriber_outage(start_time, end_time):
+    return (
+        records.FaultApplied(start_time, "pause", "subscriber:0", False, observer="host2", is_subscriber_down=True),
+        records.FaultApplied(end_time, "resume", "subscriber:0", True, observer="host2"),
+    )
+
+
+@pytest.mark.parametrize(
+    ("detected_s", "created_s", "expected"), [(3, 4, []), (3, 20, ["failover"] * 2), (19, 20, ["failover"])]
+)
+def test_an_epoch_that_a_cut_off_subscriber_receives_late_is_judged_by_its_own_times(detected_s, created_s, expected):
+    repair = replace(make_repair(START + created_s, START + detected_s), time=START + 25.5)
+    assert list_promises(*make_subscriber_outage(START + 1, START + 25), CRASH, repair) == expected
+
+
+def test_an_epoch_that_the_subscriber_missed_may_have_been_the_repair():
+    later = make_epoch(make_repair(START + 3), START + 24, slots=(3, 2, 4, 5), down_slots=(0, 1))
+    assert list_promises(*make_subscriber_outage(START + 1, START + 25), CRASH, replace(later, time=START + 25.5)) == []
+
+
+def test_a_missing_repair_is_reported_once_the_subscriber_has_returned():
+    restart = records.FaultApplied(START + 20, "restart", "a", True)
+    assert list_promises(*make_subscriber_outage(START + 1, START + 25), CRASH, restart) == ["failover"]
+    assert list_promises(*make_subscriber_outage(START + 1, START + 99), CRASH, restart) == []
+
+
+def test_a_brief_subscriber_outage_does_not_restart_the_limit():
+    outage = make_subscriber_outage(START + 9, START + 9.1)
+    assert list_promises(*outage, CRASH, make_repair(START + 17, detected_time=START + 16)) == ["failover"]
+
+
+@pytest.mark.parametrize(("commit_s", "expected"), [(12.9, []), (13.1, ["failover"])])
+def test_periods_with_a_majority_add_up_although_the_detection_restarts(commit_s, expected):
     outage = records.FaultApplied(START + 9, "crash", "placers", False, (), (0, 1, 2), observer="host1")
     restart = records.FaultApplied(START + 10, "restart", "placers", True, observer="host1")
-    assert list_promises(CRASH, outage, restart, make_repair(START + 17, detected_time=START + 16)) == []
-    assert list_promises(CRASH, outage, restart, make_repair(START + 17, detected_time=START + 3)) == ["failover"]
+    assert list_promises(CRASH, outage, restart, make_repair(START + commit_s, detected_time=START + 12)) == expected
 
 
-def test_only_the_injection_time_is_trusted_while_a_clock_is_shifted():
+@pytest.mark.parametrize("offset_s", [-3600, -18, 0, 18, 3600])
+@pytest.mark.parametrize(("delay_s", "expected"), [(1, []), (11, ["failover"])])
+def test_a_constant_clock_offset_neither_hides_nor_causes_a_late_commit(offset_s, delay_s, expected):
     shift = records.FaultApplied(START, "shift_clock", "placer:leader", False)
-    assert list_promises(shift, CRASH, make_repair(START + 11, detected_time=START)) == []
+    repair = make_repair(START + 20 + offset_s, detected_time=START + 20 + offset_s - delay_s)
+    assert list_promises(shift, replace(repair, time=START + 20)) == expected
+
+
+@pytest.mark.parametrize(("commit_s", "expected"), [(6, []), (16, ["failover"])])
+def test_a_detection_before_a_clock_jump_is_timed_from_the_jump(commit_s, expected):
+    shift = records.FaultApplied(START + 5, "shift_clock", "placer:leader", False)
+    repair = make_repair(START + commit_s + 3600, detected_time=START + 4)
+    assert list_promises(shift, replace(repair, time=START + commit_s)) == expected
+
+
+def test_the_limit_from_the_injection_applies_while_a_clock_is_shifted():
+    shift = records.FaultApplied(START, "shift_clock", "placer:leader", False)
     assert list_promises(shift, CRASH, make_repair(START + 13, detected_time=START + 99)) == ["failover"]
 
 

@@ -113,6 +113,47 @@ def test_sources_are_matched_by_name_across_an_update():
     assert list_promises(*common, old_labels) == ["failover"]
 
 
+UPDATE = replace(
+    PIPELINE,
+    sources=(*PIPELINE.sources[::-1], replace(PIPELINE.sources[0], name="added")),
+    metrics=("voltage", *PIPELINE.metrics[::-1]),
+)
+
+
+def select_early_readings(sources, values):
+    """The readings before the update still meet `min_completeness`."""
+    return sources[:-2], values[:-2]
+
+
+@pytest.mark.parametrize(
+    ("second_producer", "transform", "expected"),
+    [
+        ("first", lambda *readings: readings, []),
+        ("first", lambda *readings: [np.append(column, column[-1]) for column in readings], ["exactly_once"]),
+        ("first", select_early_readings, ["exact_coverage"]),
+        ("second", select_early_readings, []),
+        ("second", lambda *readings: readings, ["exactly_once"]),
+    ],
+    ids=["whole", "duplicated", "truncated_at_the_update", "one_of_two_producers", "sum_of_two_producers"],
+)
+def test_a_window_that_spans_an_update_is_one_copy_per_producer(second_producer, transform, expected):
+    """`UPDATE` reverses the sources and the metrics, and adds one of each."""
+    window, update = START + 1, describe_pipeline(UPDATE)
+
+    def make_record(producer, digest, metric, sources, values):
+        timestamps = np.full(len(sources), window * 10**9)
+        return records.ReadingsAccepted(producer, digest, metric, sources, timestamps, values)
+
+    accepted = [make_record(second_producer, update.digest, "voltage", np.arange(3), np.ones(3))]
+    for metric in PIPELINE.metrics:
+        sources, values = get_readings(window, metric)
+        early_readings = select_early_readings(sources, values)
+        accepted.append(make_record("first", describe_pipeline(PIPELINE).digest, metric, *early_readings))
+        accepted.append(make_record(second_producer, update.digest, metric, 3 - sources[-2:], values[-2:]))
+        accepted.append(make_record(second_producer, update.digest, metric, np.array([4]), np.ones(1)))
+    assert list_promises(update, *accepted, make_result(window, transform=transform)) == expected
+
+
 def test_a_result_from_an_unassigned_cluster_is_reported():
     assert list_promises(make_result(START, cluster="a")) == ["exactly_once"]
 

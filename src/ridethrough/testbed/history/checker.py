@@ -54,7 +54,8 @@ class _HistoryChecker:
         self._end_time = math.inf if end_time is None else end_time
         placer_count = start.placer_count if start else 1
         worker_count = max((len(epoch.incarnations) for epoch in history.epochs.values()), default=math.inf)
-        self._outages = OutageTimeline(history.get_records(records.FaultApplied), placer_count, worker_count)
+        faults, polls = history.get_records(records.FaultApplied), history.get_records(records.HealthPolled)
+        self._outages = OutageTimeline(faults, polls, placer_count, worker_count)
         self._placement = PlacementChecker(history)
         self._classifiers = ClassifierChecker()
         self._meter = CoverageMeter()
@@ -147,10 +148,7 @@ class _HistoryChecker:
         return version if self._start_time <= start and end <= self._end_time else None
 
     def _check_failovers(self, report: Report) -> Iterator[Violation]:
-        """The limit is applied from the injection too, so that a placer cannot meet it by detecting late.
-
-        From the injection, it applies to each period with a majority, because losing one restarts the detection.
-        """
+        """The limit is applied from the injection too, so that a placer cannot meet it by detecting late."""
         history = self._history
         for number, delay in epochs.measure_commit_delays(history, self._outages, self._recording_start).items():
             report.max_commit_seconds = max(report.max_commit_seconds, delay)
@@ -159,10 +157,8 @@ class _HistoryChecker:
                 yield Violation(Promise.FAILOVER, message, history.get_commit_time(number))
         for fault in self._outages.faults:
             time, action, target = fault.record.time, fault.record.action, fault.record.target
-            repair_time, is_repaired = epochs.find_repair_time(history, fault, self._recording_end)
-            periods = self._outages.list_repairable_periods(time, repair_time)
-            delay = sum(periods)
-            if self._is_timed and max(periods) > epochs.COMMIT_TIMEOUT:
+            delay, is_repaired = epochs.measure_repair_delay(history, self._outages, fault, self._recording_end)
+            if self._is_timed and delay > epochs.COMMIT_TIMEOUT:
                 message = f"{action} {target}: operators stayed on down workers for {delay:.1f} s with a majority"
                 yield Violation(Promise.FAILOVER, message, time)
             loss, recovery = self._meter.measure_loss(time), self._meter.measure_recovery(time)

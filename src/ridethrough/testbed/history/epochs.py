@@ -110,7 +110,7 @@ def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epo
     time = history.get_commit_time(epoch.number)
     start = time - COMMIT_TIMEOUT
     down_workers, previous = outages.find_down_workers(start, time), history.epochs.get(epoch.number - 1)
-    if previous is None or not down_workers or len(outages.list_repairable_periods(start, time)) > 1:
+    if previous is None or not down_workers or not outages.is_repairable(start, time):
         return
     if workers := down_workers.intersection(list_operator_workers(epoch)).difference(list_operator_workers(previous)):
         message = f"epoch {epoch.number} moves operators to {min(workers)}, which is down"
@@ -120,22 +120,47 @@ def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epo
 def measure_commit_delays(history: History, outages: OutageTimeline, start_time: float) -> dict[int, float]:
     """Return, for each repair detected after `start_time`, the seconds with a majority from detection to commit.
 
-    `detected_ms` is on a placer's clock, so epochs committed while any clock was shifted are omitted.
+    While a clock is shifted, only the difference of an epoch's two times is used, back to the last clock jump.
     """
-    detections = {number: epoch.detected_ms for number, epoch in history.epochs.items()}
-    for listing in history.get_records(records.HistoryListed):
-        detections.update((entry.epoch, entry.detected_ms) for entry in listing.entries)
     delays = {}
-    for number, detected_ms in detections.items():
+    for number, (detected_ms, created_ms) in history.epoch_times.items():
         time = history.get_commit_time(number)
-        if detected_ms is None or detected_ms / 1000 < start_time or time == math.inf:
+        if detected_ms is None or time == math.inf:
             continue
-        if not outages.has_shifted_clock(time - COMMIT_TIMEOUT, time):
-            delays[number] = sum(outages.list_repairable_periods(detected_ms / 1000, time))
+        detection_time = detected_ms / 1000
+        if outages.has_shifted_clock(min(detection_time, time - COMMIT_TIMEOUT), time):
+            detection_time = max(time - (created_ms - detected_ms) / 1000, outages.find_last_clock_jump(time))
+        if detection_time >= start_time:
+            min_commit_time = _find_min_commit_time(history, outages, number)
+            delays[number] = outages.measure_repairable_time(detection_time, time, min_commit_time)
     return delays
 
 
-def find_repair_time(history: History, fault: Fault, end_time: float) -> tuple[float, bool]:
+def measure_repair_delay(
+    history: History, outages: OutageTimeline, fault: Fault, end_time: float
+) -> tuple[float, bool]:
+    """Return the seconds with a majority for which `fault` left operators down, and whether an epoch ended that."""
+    repair_time, is_repaired = _find_repair_time(history, fault, end_time)
+    number = history.find_highest_number(fault.record.time)  # advances to the first epoch that may be the repair
+    while (epoch := history.epochs.get(number)) and any(
+        fault.return_times[worker] >= repair_time for worker in fault.return_times.keys() & list_operator_workers(epoch)
+    ):
+        number += 1
+    min_commit_time = _find_min_commit_time(history, outages, number)
+    if history.get_commit_time(number) == math.inf and outages.is_observed(end_time - COMMIT_TIMEOUT, end_time):
+        min_commit_time = end_time
+    return outages.measure_repairable_time(fault.record.time, repair_time, min_commit_time), is_repaired
+
+
+def _find_min_commit_time(history: History, outages: OutageTimeline, number: int) -> float:
+    """Return a lower bound on the commit time of epoch `number`."""
+    time = history.get_commit_time(number)
+    if number not in history.epoch_times or outages.has_shifted_clock(time - COMMIT_TIMEOUT, time):
+        return -math.inf
+    return history.epoch_times[number].created_ms / 1000
+
+
+def _find_repair_time(history: History, fault: Fault, end_time: float) -> tuple[float, bool]:
     """Return when no operator was left on a worker that `fault` took down, and whether an epoch achieved that.
 
     Otherwise the workers had no operators, or returned first, or the history ended at `end_time`.

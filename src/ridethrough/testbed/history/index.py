@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import accumulate
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.epoch import Epoch, decode_epoch
@@ -14,6 +14,13 @@ from ridethrough.testbed.history.observation import hash_source_list
 from ridethrough.testbed.load.model import PipelineIndex
 
 RecordT = TypeVar("RecordT")
+
+
+class EpochTimes(NamedTuple):
+    """Both times are on the clock of the placer that committed the epoch, and precede the commit."""
+
+    detected_ms: int | None
+    created_ms: int
 
 
 class PipelineVersion(PipelineIndex):
@@ -43,6 +50,9 @@ class History:
         self.epochs_by_data = {data: decode_epoch(data) for data in dict.fromkeys(record.data for record in observed)}
         self.epochs = {epoch.number: epoch for epoch in sorted(self.epochs_by_data.values(), key=lambda e: e.number)}
         self._epoch_numbers = list(self.epochs)
+        entries = [entry for listing in self.get_records(records.HistoryListed) for entry in listing.entries]
+        self.epoch_times = {entry.epoch: EpochTimes(entry.detected_ms, entry.committed_ms) for entry in entries}
+        self.epoch_times |= {key: EpochTimes(epoch.detected_ms, epoch.created_ms) for key, epoch in self.epochs.items()}
         self.results = self.get_records(records.ResultReceived)
 
         sightings = [(self.epochs_by_data[record.data].number, record.time) for record in observed]

@@ -46,14 +46,14 @@ class Ledger:
             if share := self._shares.get(sent.producer):
                 share.last_windows[sent.group_index] = sent.window
                 self.sent_windows.setdefault(sent.window, []).append(sent)
-        self._batches: dict[int, dict[tuple[str, PipelineVersion], list[Batch]]] = {}
+        self._batches: dict[int, dict[str, list[tuple[PipelineVersion, Batch]]]] = {}  # by window, then producer
         for accepted in history.get_records(records.ReadingsAccepted):
             if version := versions.get(accepted.pipeline_digest):
                 batch = Batch(accepted.metric, accepted.sources.astype(np.int64), accepted.timestamps, accepted.values)
                 windows = accepted.timestamps // (version.pipeline.window_ms * 1_000_000)
                 for window in set(windows.tolist()):
-                    batches = self._batches.setdefault(window, {}).setdefault((accepted.producer, version), [])
-                    batches.append(_filter_batch(batch, windows == window))
+                    batches = self._batches.setdefault(window, {}).setdefault(accepted.producer, [])
+                    batches.append((version, _filter_batch(batch, windows == window)))
         self._source_maps: dict[tuple[PipelineVersion, PipelineVersion], IntArray] = {}
 
     def list_windows(self) -> list[int]:
@@ -66,7 +66,7 @@ class Ledger:
 
     def list_copies(self, window: int, version: PipelineVersion) -> list[FloatArray]:
         """Return the accepted readings, indexed as in `version`. Generators with equal readings are one copy."""
-        copies = [(owner, _reduce_batches(owner, item)) for (_, owner), item in self._batches.get(window, {}).items()]
+        copies = []
         sent_sources: dict[tuple[PipelineVersion, LoadModel], list[IntArray]] = defaultdict(list)
         for sent in self.sent_windows.get(window, ()):
             share = self._shares[sent.producer]
@@ -77,26 +77,24 @@ class Ledger:
         for (owner, model), groups in sent_sources.items():
             counts = model.compute_counts(window) * make_mask(owner, np.concatenate(groups))
             copies.append((owner, _compute_ramp_copy(counts.astype(np.float64), model.compute_means(window))))
-        return [self._convert_copy(copy, owner, version) for owner, copy in copies]
+        generated = [self._convert_copy(copy, owner, version) for owner, copy in copies]
+        return self._list_application_copies(window, version) + generated
 
     def find_offered(self, window: int, version: PipelineVersion) -> BoolArray:
         """Mark the sources that the schedule has complete by half the deadline, whether or not they were sent."""
-        counts = [
-            (owner, _reduce_batches(owner, batches)[:, COUNT].min(axis=0))
-            for (_, owner), batches in self._batches.get(window, {}).items()
-        ]
         scheduled: dict[tuple[PipelineVersion, LoadModel], list[IntArray]] = defaultdict(list)
         for share in self._shares.values():
             for group_index, sources in enumerate(share.groups):
                 is_running = share.first_window <= window <= share.last_windows[group_index]
                 if is_running and 2 * share.model.get_delay_ms(group_index) <= version.pipeline.deadline_ms:
                     scheduled[share.version, share.model].append(sources)
-        for (owner, model), groups in scheduled.items():
-            counts.append((owner, model.compute_counts(window) * make_mask(owner, np.concatenate(groups))))
         offered = np.zeros(len(version.weights), dtype=np.bool_)
-        for owner, owner_counts in counts:
+        for copy in self._list_application_copies(window, version):
+            offered |= copy[:, COUNT].min(axis=0) >= version.required_counts
+        for (owner, model), groups in scheduled.items():
             if set(version.pipeline.metrics) <= set(owner.pipeline.metrics):
-                offered |= self._convert_sources(owner_counts, owner, version) >= version.required_counts
+                counts = model.compute_counts(window) * make_mask(owner, np.concatenate(groups))
+                offered |= self._convert_sources(counts.astype(np.float64), owner, version) >= version.required_counts
         return offered
 
     def map_sources(self, owner: PipelineVersion, version: PipelineVersion) -> IntArray:
@@ -105,6 +103,26 @@ class Ledger:
             indices = [owner.source_indices.get(name, -1) for name in version.source_indices]
             self._source_maps[owner, version] = np.array(indices)
         return self._source_maps[owner, version]
+
+    def _list_application_copies(self, window: int, version: PipelineVersion) -> list[FloatArray]:
+        """Return one copy for each producer of `ReadingsAccepted`, also if `window` spans a pipeline update."""
+        return [
+            _reduce_batches(
+                version,
+                (
+                    self._convert_batch(batch, owner, version)
+                    for owner, batch in batches
+                    if batch.metric in version.pipeline.metrics
+                ),
+            )
+            for batches in self._batches.get(window, {}).values()
+        ]
+
+    def _convert_batch(self, batch: Batch, owner: PipelineVersion, version: PipelineVersion) -> Batch:
+        if owner.source_list_digest == version.source_list_digest:
+            return batch
+        sources = self.map_sources(version, owner)[batch.sources]
+        return _filter_batch(Batch(batch.metric, sources, batch.timestamps, batch.values), sources >= 0)
 
     def _convert_sources(self, array: FloatArray, owner: PipelineVersion, version: PipelineVersion) -> FloatArray:
         if owner.source_list_digest == version.source_list_digest:

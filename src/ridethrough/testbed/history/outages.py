@@ -2,13 +2,13 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import reduce
 from itertools import pairwise
 from typing import NamedTuple
 
 from ridethrough.model.scenario import Action
-from ridethrough.testbed.history.records import FaultApplied
+from ridethrough.testbed.history.records import FaultApplied, HealthPolled
 
 MERGE_INTERVAL = 1.0  # several hosts record their parts of one fault within this many seconds
 CATCH_UP_SECONDS = 10.0  # with a majority of the others, after which a placer with a lost disk must count again
@@ -28,27 +28,38 @@ class _State(NamedTuple):
 
 
 class OutageTimeline:
-    def __init__(self, records: Iterable[FaultApplied], placer_count: int, worker_count: float) -> None:
+    def __init__(
+        self, records: Iterable[FaultApplied], polls: Iterable[HealthPolled], placer_count: int, worker_count: float
+    ) -> None:
         self.faults: list[Fault] = []
         self._worker_count = worker_count
         self._states = [_State(-math.inf)]
         self._causes: dict[str, Fault] = {}  # by down worker
         self._down_placers: set[int] = set()
         self._catch_up_seconds: dict[int, float] = {}  # remaining, by placer
+        self._clock_jump_times = [-math.inf]
         latest: dict[str, FaultApplied] = {}  # by host
         shifted_targets: set[str] = set()
-        for record in sorted(records, key=lambda record: record.time):
-            latest[record.observer] = record
-            if record.action == Action.SHIFT_CLOCK:
-                shifted_targets.add(record.target)
-            elif record.action == Action.RESET:
-                shifted_targets.discard(record.target)
-            down_workers = frozenset(worker for item in latest.values() for worker in item.down_workers)
-            self._update_workers(record, down_workers)
+        events: list[FaultApplied | HealthPolled] = [*records, *_select_ready_polls(polls)]
+        for record in sorted(events, key=lambda record: record.time):
+            down_workers = self._states[-1].down_workers
+            if isinstance(record, FaultApplied):
+                latest[record.observer] = record
+                self._update_clocks(record, shifted_targets)
+                down_workers = frozenset(worker for item in latest.values() for worker in item.down_workers)
+                self._update_workers(record, down_workers)
             down_placers = {placer for item in latest.values() for placer in item.down_placers}
             has_majority = 2 * len(self._update_placers(record, down_placers)) < placer_count
             is_observed = not any(item.is_subscriber_down for item in latest.values())
             self._states.append(_State(record.time, down_workers, has_majority, is_observed, bool(shifted_targets)))
+
+    def _update_clocks(self, record: FaultApplied, shifted_targets: set[str]) -> None:
+        if record.action == Action.SHIFT_CLOCK:
+            shifted_targets.add(record.target)
+            self._clock_jump_times.append(record.time)
+        elif record.action == Action.RESET and shifted_targets:
+            shifted_targets.discard(record.target)
+            self._clock_jump_times.append(record.time)
 
     def _update_workers(self, record: FaultApplied, down_workers: frozenset[str]) -> None:
         previous = self._states[-1].down_workers
@@ -59,12 +70,14 @@ class OutageTimeline:
             self._causes[worker] = fault
             fault.return_times[worker] = math.inf
 
-    def _update_placers(self, record: FaultApplied, down_placers: set[int]) -> set[int]:
+    def _update_placers(self, record: FaultApplied | HealthPolled, down_placers: set[int]) -> set[int]:
         """Return the placers that cannot vote after `record`."""
         if (previous := self._states[-1]).has_majority:
             for placer in self._catch_up_seconds.keys() - self._down_placers:
                 self._catch_up_seconds[placer] -= record.time - previous.start_time
-        if record.has_lost_disk:
+        if isinstance(record, HealthPolled):
+            self._catch_up_seconds.pop(record.placer, None)
+        elif record.has_lost_disk:
             self._catch_up_seconds.update(dict.fromkeys(self._down_placers - down_placers, CATCH_UP_SECONDS))
         self._down_placers = down_placers
         return down_placers | {placer for placer, seconds in self._catch_up_seconds.items() if seconds > 0}
@@ -84,23 +97,51 @@ class OutageTimeline:
         return self._states[first - 1 : max(first, stop)]
 
     def has_shifted_clock(self, start: float, end: float) -> bool:
+        """Return whether an epoch that the subscriber first saw in the interval may have a shifted clock's times."""
+        index = bisect_right(self._states, start, key=lambda state: state.start_time) - 1
+        while not self._states[index].is_observed:
+            start, index = self._states[index].start_time, index - 1
         return any(state.has_shifted_clock for state in self._find_states(start, end))
+
+    def find_last_clock_jump(self, time: float) -> float:
+        return self._clock_jump_times[bisect_right(self._clock_jump_times, time) - 1]
+
+    def is_observed(self, start: float, end: float) -> bool:
+        return all(state.is_observed for state in self._find_states(start, end))
+
+    def is_repairable(self, start: float, end: float) -> bool:
+        return all(map(self._allows_repair, self._find_states(start, end)))
 
     def find_down_workers(self, start: float, end: float) -> frozenset[str]:
         """Return the workers that were down, and unreachable from the subscriber, for the whole interval."""
-        states = self._find_states(start, end)
-        if not all(state.is_observed for state in states):
+        if not self.is_observed(start, end):
             return frozenset()
-        return reduce(frozenset.intersection, (state.down_workers for state in states))
+        return reduce(frozenset.intersection, (state.down_workers for state in self._find_states(start, end)))
 
-    def list_repairable_periods(self, start: float, end: float) -> list[float]:
-        """Return the length of each part of the interval in which a majority, a worker and the subscriber were up."""
+    def measure_repairable_time(self, start: float, end: float, min_commit_time: float) -> float:
+        """Return the seconds of the interval in which a placer majority and a worker were up.
+
+        After `min_commit_time`, time in which the subscriber was cut off is omitted: it may have missed the commit.
+        """
         states = self._find_states(start, end)
         bounds = pairwise([start, *(state.start_time for state in states[1:]), max(start, end)])
-        periods = [0.0]
-        for state, (state_start, state_end) in zip(states, bounds, strict=True):
-            if state.has_majority and state.is_observed and len(state.down_workers) < self._worker_count:
-                periods[-1] += state_end - state_start
-            else:
-                periods.append(0.0)
-        return periods
+        return math.fsum(
+            max((state_end if state.is_observed else min(state_end, min_commit_time)) - state_start, 0.0)
+            for state, (state_start, state_end) in zip(states, bounds, strict=True)
+            if self._allows_repair(state)
+        )
+
+    def _allows_repair(self, state: _State) -> bool:
+        return state.has_majority and len(state.down_workers) < self._worker_count
+
+
+def _select_ready_polls(polls: Iterable[HealthPolled]) -> Iterator[HealthPolled]:
+    """Yield each poll at which a placer became ready, which means that its store member votes."""
+    ready_placers: set[tuple[str, int]] = set()
+    for poll in polls:
+        key = poll.observer, poll.placer
+        if poll.health is None or not poll.health.is_ready:
+            ready_placers.discard(key)
+        elif key not in ready_placers:
+            ready_placers.add(key)
+            yield poll
