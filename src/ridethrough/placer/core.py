@@ -99,6 +99,7 @@ class PlacerCore:
         self.feed = EpochFeed()
         self.is_store_leader = False  # set by the driver, as is the next
         self.is_store_ready = config.etcd is None
+        self.has_caught_up = False  # with the workers' epoch, since the start; the store may have been rolled back
         self._runtime = runtime
         self._initialize_store = initialize_store
         self._quarantine = Quarantine()
@@ -107,6 +108,7 @@ class PlacerCore:
         self._is_exposed = False  # another placer should lead if one can
         self._is_beside_main_output = False
         self._heard_incarnations: set[int | None] = set()  # collected until `controller.has_heard_workers`
+        self._has_heard_any_worker = False
         self._leaving_incarnations: set[int | None] = set()
         self._refused_identities: set[messages.Register] = set()  # already logged
         self._scanned_epoch = 0  # of the latest scan for expired keys
@@ -135,7 +137,7 @@ class PlacerCore:
         match message:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
-                self._report_time = now.monotonic
+                self._report_time, self._has_heard_any_worker = now.monotonic, True
                 if message.needs_acknowledgement:
                     link.send(messages.ReportAcknowledgement())
                 if not self.controller.has_heard_workers:
@@ -144,6 +146,7 @@ class PlacerCore:
                     self._reconcile_epoch(link, message.epoch, True, now)
             case messages.ProbeReply():
                 self.detector.record_probe_reply(link, message, now)
+                self._has_heard_any_worker = True
                 if not self.controller.has_heard_workers:
                     self._heard_incarnations.add(self.detector.get_incarnation(link))
                 if message.epoch != self.feed.number:
@@ -275,6 +278,9 @@ class PlacerCore:
             self._start_task("rebalance", partial(self.controller.rebalance_operators, self._rebalance_stop), now)
 
     def _select_failures(self, agreed: messages.Votes, now: float) -> MembershipChange | None:
+        # After a rollback of the store, the workers hold later epochs, from which the next one must descend.
+        if not self._has_heard_any_worker or self.feed.number < self.controller.highest_seen_epoch:
+            return None
         return self.membership.select_failures(len(self.detector.members), self.detector.is_settled(agreed.failed), now)
 
     def _select_removable(self, agreed: messages.Votes, now: float) -> frozenset[int]:
@@ -292,9 +298,11 @@ class PlacerCore:
         if not self.controller.has_heard_workers:
             members = self.detector.members
             has_heard_all = members <= self._heard_incarnations if members else state.epoch.number == 1
-            if has_heard_all or now >= STARTUP_GRACE_PERIOD:
+            if has_heard_all or (self._has_heard_any_worker and now >= STARTUP_GRACE_PERIOD):
                 self.controller.has_heard_workers = True
                 self._heard_incarnations.clear()
+        if self.controller.has_heard_workers and state.epoch.number >= self.controller.highest_seen_epoch:
+            self.has_caught_up = True
 
     def _update_exposure(self, now: float) -> None:
         is_impaired = now < self._demotion_end_time or now > self._registered_time + REGISTRATION_TIMEOUT

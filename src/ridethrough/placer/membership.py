@@ -88,7 +88,8 @@ class MembershipPolicy:
             return None
         first, last = self._detections[0][0], self._detections[-1][0]
         age = now - first.monotonic
-        if len(self._failed) > max(member_count / 2, 1) and age < MASS_FAILURE_DELAY:
+        unreplaced_count = len(self._failed) - len(self._admission_times)  # restarted workers wait for their slots
+        if unreplaced_count > max(member_count / 2, 1) and age < MASS_FAILURE_DELAY:
             return None
         is_group = len(self._failed) >= GROUP_FAILURE_SHARE * member_count
         if not is_group and self.is_rate_limited(now):

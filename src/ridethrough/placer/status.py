@@ -46,6 +46,7 @@ class Overview(msgspec.Struct, frozen=True):
 
 def build_health(core: PlacerCore, now: float) -> Health:
     state = core.controller.state
+    state = state if core.has_caught_up else None
     has_majority = core.election.has_majority and core.is_view_current(now)
     leader = core.election.leader if has_majority else None
     is_ready = state is not None and leader is not None and core.is_store_ready
