@@ -27,9 +27,16 @@ class PipelineGraph:
 
 def build_graph(pipeline: Pipeline) -> PipelineGraph:
     """Index a pipeline that has passed `validate_pipeline`."""
+    leaves = {name: index for index, operator in enumerate(pipeline.operators) for name in operator.sources}
+    source_leaves = np.array([leaves[source.name] for source in pipeline.sources], dtype=np.int64)
+    source_values = np.array([source.value for source in pipeline.sources], dtype=np.float64)
+    return build_operator_graph(pipeline, source_leaves, source_values)
+
+
+def build_operator_graph(pipeline: Pipeline, source_leaves: IntArray, source_values: FloatArray) -> PipelineGraph:
+    """Index the operators of a pipeline whose sources are already indexed. No `sources` field is read."""
     operator_indices = {operator.name: index for index, operator in enumerate(pipeline.operators)}
     inputs = [[operator_indices[name] for name in operator.inputs] for operator in pipeline.operators]
-    leaves = {name: index for index, operator in enumerate(pipeline.operators) for name in operator.sources}
     return PipelineGraph(
         pipeline=pipeline,
         operator_indices=operator_indices,
@@ -37,8 +44,8 @@ def build_graph(pipeline: Pipeline) -> PipelineGraph:
         input_offsets=compute_offsets([len(row) for row in inputs]),
         input_operators=np.array([index for row in inputs for index in row], dtype=np.int64),
         topological_order=np.array(list(TopologicalSorter(dict(enumerate(inputs))).static_order()), dtype=np.int64),
-        source_leaves=np.array([leaves[source.name] for source in pipeline.sources], dtype=np.int64),
-        source_values=np.array([source.value for source in pipeline.sources], dtype=np.float64),
+        source_leaves=source_leaves,
+        source_values=source_values,
         output_operators=np.array([operator_indices[output.operator] for output in pipeline.outputs], dtype=np.int64),
         output_weights=np.array([output.weight for output in pipeline.outputs], dtype=np.float64),
     )

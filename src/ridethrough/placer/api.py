@@ -10,13 +10,13 @@ from ridethrough.model.config import Role
 from ridethrough.model.encoding import decompress
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT
-from ridethrough.model.loading import parse_inventory, parse_pipeline
+from ridethrough.model.loading import parse_inventory
 from ridethrough.model.status import RETRY_HEADER
 from ridethrough.placer import requests
+from ridethrough.placer.compiler import CompilerClient
 from ridethrough.placer.controller import Runtime
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.what_if import WhatIfClient
-from ridethrough.placer.specification import compile_pipeline
 from ridethrough.placer.status import build_health, build_pipeline_statuses, build_status
 from ridethrough.store.backup import export_backup
 from ridethrough.store.base import Store
@@ -33,12 +33,15 @@ def _parse_limit(request: web.Request, default: int) -> int:
 
 
 class AdminApi:
-    def __init__(self, core: PlacerCore, store: Store, runtime: Runtime, what_if: WhatIfClient) -> None:
+    def __init__(
+        self, core: PlacerCore, store: Store, runtime: Runtime, what_if: WhatIfClient, compiler: CompilerClient
+    ) -> None:
         self._core = core
         self._controller = core.controller
         self._store = store
         self._runtime = runtime
         self._what_if = what_if
+        self._compiler = compiler
         self._change_lock = asyncio.Lock()
 
     def add_routes(self, application: web.Application) -> None:
@@ -91,8 +94,7 @@ class AdminApi:
         return await self._apply_change(request, requests.create_inventory_request(inventory))
 
     async def _deploy_pipeline(self, request: web.Request) -> web.Response:
-        body = await request.read()
-        version = await self._runtime.compute(lambda: compile_pipeline(parse_pipeline(body, "pipeline")))
+        version = await self._compiler.compile_document(await request.read())
         return await self._apply_change(request, requests.create_deploy_request(version))
 
     async def _undeploy_pipeline(self, request: web.Request) -> web.Response:

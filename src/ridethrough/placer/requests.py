@@ -11,7 +11,7 @@ from ridethrough.model.status import ChangeReport
 from ridethrough.model.validation import validate_deployment
 from ridethrough.placer.fleet import find_target_slots
 from ridethrough.placer.proposal import State
-from ridethrough.placer.specification import PipelineVersion, Specification, encode_document
+from ridethrough.placer.specification import PipelineVersion, Specification, decode_stored_pipeline, encode_document
 
 
 @dataclass(frozen=True)
@@ -110,7 +110,7 @@ def _list_changed_definitions(before: Specification, after: Specification) -> li
     changed = []
     for name, version in after.pipelines.items():
         if before.pipelines.get(name, version) is not version:
-            old, new = before.pipelines[name].graph.pipeline, version.graph.pipeline
+            old, new = (decode_stored_pipeline(item.pipeline_blob) for item in (before.pipelines[name], version))
             fields = (field for field in new.__struct_fields__ if field != "operators")
             changed += [f"{name}: {field}" for field in fields if getattr(old, field) != getattr(new, field)]
             operators = {operator.name: operator for operator in old.operators}

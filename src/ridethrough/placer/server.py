@@ -17,6 +17,7 @@ from aiohttp.typedefs import Middleware
 from ridethrough.model.loading import MAX_DOCUMENT_BYTES, load_inventory, read_file
 from ridethrough.model.status import WHAT_IF_TIMEOUT
 from ridethrough.placer.api import AdminApi
+from ridethrough.placer.compiler import COMPILE_TIMEOUT, CompilerClient, create_compiler_application
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.controller import Controller, ResultT
 from ridethrough.placer.core import PlacerCore
@@ -24,7 +25,7 @@ from ridethrough.placer.dashboard.monitor import create_monitor_application
 from ridethrough.placer.dashboard.routes import MONITOR_TIMEOUT, MonitoringApi
 from ridethrough.placer.dashboard.sidecars import Sidecar, fork_sidecars
 from ridethrough.placer.dashboard.what_if import WhatIfClient, create_what_if_application
-from ridethrough.solver.planner import warm_up
+from ridethrough.placer.kernel_loading import load_kernels
 from ridethrough.store.backup import restore_backup
 from ridethrough.store.base import Store
 from ridethrough.store.etcd import EtcdStore
@@ -33,7 +34,7 @@ from ridethrough.store.sqlite import SqliteStore
 from ridethrough.store.supervisor import EtcdSupervisor
 from ridethrough.transport.http import serve_http
 from ridethrough.transport.node import Instant
-from ridethrough.transport.process import run_process, wait_for_shutdown
+from ridethrough.transport.process import run_process, trim_heap_periodically, use_single_arena, wait_for_shutdown
 from ridethrough.transport.tcp import TcpLink, TcpNetwork, read_clock
 
 logger = logging.getLogger(__name__)
@@ -86,12 +87,13 @@ def run_placer(
     backup = None if config.restore_file is None else read_file(config.restore_file)
     data_directory = Path(config.data_directory)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    warm_up()
+    use_single_arena()
+    load_kernels()
     sys.setswitchinterval(GIL_SWITCH_INTERVAL)
     gc.set_threshold(20_000, 20, 100)  # a full collection stalls the event loop for tens of milliseconds
 
     async def serve(sidecars: list[Sidecar], shutdown: asyncio.Event) -> None:
-        monitor, what_if = sidecars
+        monitor, what_if, compiler = sidecars
         async with contextlib.AsyncExitStack() as stack:
             services: set[asyncio.Task[None]] = set()
             stack.push_async_callback(cancel_tasks, services)
@@ -121,16 +123,20 @@ def run_placer(
             application = web.Application(middlewares=server_middlewares, client_max_size=MAX_DOCUMENT_BYTES)
             api_runtime = AsyncioRuntime(thread_count=2)
             what_if_client = await stack.enter_async_context(what_if.connect(WHAT_IF_TIMEOUT))
-            AdminApi(core, store, api_runtime, WhatIfClient(core.controller, what_if_client)).add_routes(application)
+            compiler_client = await stack.enter_async_context(compiler.connect(COMPILE_TIMEOUT))
+            clients = WhatIfClient(core.controller, what_if_client), CompilerClient(compiler_client, api_runtime)
+            AdminApi(core, store, api_runtime, *clients).add_routes(application)
             monitor_client = await stack.enter_async_context(monitor.connect(MONITOR_TIMEOUT))
             monitoring = MonitoringApi(core, supervisor, monitor_client, AsyncioRuntime(thread_count=1))
             monitoring.add_routes(application)
             services.add(asyncio.create_task(monitoring.process_metrics.sample_loop_delay(LOOP_SAMPLE_INTERVAL)))
+            services.add(asyncio.create_task(trim_heap_periodically()))
             await stack.enter_async_context(serve_http(application, config, config.http_listen))
             logger.info("started", extra={"address": config.listen, "http_address": config.http_listen})
             await wait_for_shutdown(shutdown, network.failure, *services)
 
     name = f"placer:{config.index}"
-    create_monitor = partial(create_monitor_application, config, link_type)
-    with fork_sidecars({f"{name}/monitor": create_monitor, f"{name}/what-if": create_what_if_application}) as sidecars:
+    permanent = {f"{name}/monitor": partial(create_monitor_application, config, link_type)}
+    on_demand = {f"{name}/what-if": create_what_if_application, f"{name}/compiler": create_compiler_application}
+    with fork_sidecars(permanent, on_demand) as sidecars:
         run_process(name, partial(serve, sidecars))

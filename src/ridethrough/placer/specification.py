@@ -1,19 +1,24 @@
 """What the administrator has asked for: the inventory, the pipelines and the drained targets."""
 
+import threading
 from dataclasses import dataclass
 from functools import cached_property
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
+from msgspec.structs import asdict, replace
 
-from ridethrough.model.arrays import IntArray
-from ridethrough.model.encoding import compress, compute_digest, decompress, encode_blob
+from ridethrough.model.arrays import FloatArray, IntArray
+from ridethrough.model.encoding import compress, compute_digest, decode_blob, decompress, encode_blob
 from ridethrough.model.epoch import UNASSIGNED, Deployment
-from ridethrough.model.graph import PipelineGraph, build_graph
+from ridethrough.model.graph import PipelineGraph, build_graph, build_operator_graph
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.layout import build_catalog, build_layout
-from ridethrough.model.pipeline import ANOMALY_KIND, Pipeline
+from ridethrough.model.layout import Layout, build_catalog, build_layout
+from ridethrough.model.pipeline import ANOMALY_KIND, Operator, Pipeline
 from ridethrough.solver.problem import Problem
+
+_SOURCES_KEY, _OPERATORS_KEY = b',"sources":', b',"operators":'
 
 
 @dataclass(frozen=True)
@@ -25,9 +30,27 @@ class Blob:
         return compute_digest(self.data)
 
 
+PipelineBlobs = tuple[Blob, Blob, Blob]  # the pipeline, its layout and its catalog
+
+
+class StoredOperator(Operator, frozen=True):
+    sources: msgspec.Raw = msgspec.Raw()  # type: ignore[assignment]
+
+
+class StoredPipeline(Pipeline, frozen=True, kw_only=True):
+    """A pipeline whose lists of sources stay JSON text: they can be compared, and cost no object per source."""
+
+    sources: msgspec.Raw  # type: ignore[assignment]
+    operators: tuple[StoredOperator, ...]
+
+
+class _CatalogValues(msgspec.Struct):
+    source_values: FloatArray
+
+
 @dataclass(frozen=True, eq=False)
 class PipelineVersion:
-    graph: PipelineGraph
+    graph: PipelineGraph  # every `sources` field of `graph.pipeline` is empty, because a placer needs no source name
     pipeline_blob: Blob
     layout_blob: Blob
     catalog_blob: Blob
@@ -36,19 +59,54 @@ class PipelineVersion:
     def name(self) -> str:
         return self.graph.pipeline.name
 
+    @property
+    def blobs(self) -> PipelineBlobs:
+        return self.pipeline_blob, self.layout_blob, self.catalog_blob
+
+
+_decoding_lock = threading.Lock()
+_decoded_versions: WeakValueDictionary[bytes, PipelineVersion] = WeakValueDictionary()
+
 
 def encode_document(document: Pipeline | Inventory) -> Blob:
     return Blob(compress(msgspec.json.encode(document)))
 
 
-def compile_pipeline(pipeline: Pipeline) -> PipelineVersion:
+def encode_pipeline(pipeline: Pipeline) -> PipelineBlobs:
     graph = build_graph(pipeline)
-    layout_blob, catalog_blob = Blob(encode_blob(build_layout(graph))), Blob(encode_blob(build_catalog(graph)))
-    return PipelineVersion(graph, encode_document(pipeline), layout_blob, catalog_blob)
+    return encode_document(pipeline), Blob(encode_blob(build_layout(graph))), Blob(encode_blob(build_catalog(graph)))
+
+
+def compile_pipeline(pipeline: Pipeline) -> PipelineVersion:
+    return decode_pipeline(*encode_pipeline(pipeline))
+
+
+def decode_stored_pipeline(pipeline_blob: Blob) -> StoredPipeline:
+    """Decode the output of `encode_document`. The sources are cut out first: scanning them would hold the GIL."""
+    text = decompress(pipeline_blob.data)
+    # A JSON string cannot contain an unescaped quote, and no user-defined key precedes the operators.
+    start, end = text.index(_SOURCES_KEY) + len(_SOURCES_KEY), text.index(_OPERATORS_KEY)
+    view = memoryview(text)
+    stored = msgspec.json.decode(b"[]".join((view[:start], view[end:])), type=StoredPipeline)
+    return replace(stored, sources=msgspec.Raw(view[start:end]))
 
 
 def decode_pipeline(pipeline_blob: Blob, layout_blob: Blob, catalog_blob: Blob) -> PipelineVersion:
-    graph = build_graph(msgspec.json.decode(decompress(pipeline_blob.data), type=Pipeline))
+    """Calls with equal blobs share one result: an epoch arrives from another placer and from the store at once."""
+    digests = pipeline_blob.digest + layout_blob.digest + catalog_blob.digest
+    with _decoding_lock:
+        if (version := _decoded_versions.get(digests)) is None:
+            version = _decoded_versions[digests] = _build_version(pipeline_blob, layout_blob, catalog_blob)
+        return version
+
+
+def _build_version(pipeline_blob: Blob, layout_blob: Blob, catalog_blob: Blob) -> PipelineVersion:
+    stored = decode_stored_pipeline(pipeline_blob)
+    operators = tuple(Operator(**asdict(replace(operator, sources=()))) for operator in stored.operators)
+    pipeline = Pipeline(**asdict(replace(stored, sources=(), operators=operators)))
+    layout = decode_blob(layout_blob.data, Layout)
+    source_leaves = layout.run_leaves.astype(np.int64).repeat(np.diff(layout.run_starts, append=layout.source_count))
+    graph = build_operator_graph(pipeline, source_leaves, decode_blob(catalog_blob.data, _CatalogValues).source_values)
     return PipelineVersion(graph, pipeline_blob, layout_blob, catalog_blob)
 
 
@@ -74,7 +132,7 @@ class Specification:
         )
         self.blobs = {inventory_blob.digest: inventory_blob.data}
         for version in pipelines.values():
-            for blob in (version.pipeline_blob, version.layout_blob, version.catalog_blob):
+            for blob in version.blobs:
                 self.blobs[blob.digest] = blob.data
         self.version = (inventory_blob.digest, self.deployments, drained)
         operators = [operator for version in pipelines.values() for operator in version.graph.pipeline.operators]

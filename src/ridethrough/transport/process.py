@@ -1,6 +1,7 @@
 """Set-up that every server process shares: JSON logs, resource limits, the event loop and shutdown signals."""
 
 import asyncio
+import contextlib
 import ctypes
 import gc
 import logging
@@ -8,12 +9,16 @@ import platform
 import resource
 import signal
 from collections.abc import Callable, Coroutine
+from pathlib import Path
 from typing import Any
 
 import msgspec
 import uvloop
 
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+TRIM_POLL_INTERVAL = 2.0
+TRIM_GROWTH_BYTES = 1 << 20
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _PR_SET_PDEATHSIG = 1
 _STANDARD_ATTRIBUTES = frozenset(logging.makeLogRecord({}).__dict__) | {"message"}
 
@@ -38,12 +43,38 @@ class JsonFormatter(logging.Formatter):
         return msgspec.json.encode(fields, enc_hook=str).decode()
 
 
+def _load_glibc() -> ctypes.CDLL | None:
+    return ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+
+
 def retain_freed_memory() -> None:
     """Stop glibc from unmapping numpy's temporaries: their page faults cost more than the arithmetic on them."""
-    if platform.libc_ver()[0] == "glibc":
-        libc = ctypes.CDLL(None)
+    if libc := _load_glibc():
         libc.mallopt(_M_TRIM_THRESHOLD, 128 << 20)
         libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+
+
+def use_single_arena() -> None:
+    """Make later threads share one heap, so that each reuses what the others freed and all of it can be trimmed."""
+    if libc := _load_glibc():
+        libc.mallopt(_M_ARENA_MAX, 1)
+
+
+def _read_resident_bytes() -> int:
+    return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
+
+
+async def trim_heap_periodically() -> None:
+    """Return free pages to the kernel whenever the resident size has grown and then stopped growing. Never returns."""
+    libc = _load_glibc()
+    trimmed_bytes = resident_bytes = 0
+    while True:
+        await asyncio.sleep(TRIM_POLL_INTERVAL)
+        with contextlib.suppress(OSError):  # for example, at the limit of open files
+            previous_bytes, resident_bytes = resident_bytes, _read_resident_bytes()
+            if libc and trimmed_bytes < resident_bytes - TRIM_GROWTH_BYTES < previous_bytes:
+                await asyncio.to_thread(libc.malloc_trim, ctypes.c_size_t(0))
+                trimmed_bytes = resident_bytes = _read_resident_bytes()
 
 
 def set_parent_death_signal() -> None:

@@ -8,6 +8,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.model.errors import InvalidInputError
 from tests.monitoring.cluster import PIPELINE, start_cluster
 from tests.polling import wait_until
 
@@ -46,7 +47,7 @@ async def test_routes_check_tokens_and_queries_and_follow_a_pipeline_update():
         assert (await cluster.send_request("/static/..%2Froutes.py"))[0] == 404
         ports = [item.laddr.port for item in find_sidecar(cluster, "monitor").net_connections() if not item.raddr]
         responses = [await cluster.send_request("/metrics", None, f"http://127.0.0.1:{port}", "POST") for port in ports]
-        assert [status for status, _ in responses] == [401, 401]
+        assert [status for status, _ in responses] == [401, 401, 401]
 
         path = "/v1/coverage?pipeline=grid&output=root"
         await wait_for_metric(cluster, "coverage_ratio", 1, output="root")
@@ -77,7 +78,30 @@ async def test_sidecars_fail_independently_restart_and_exit_with_the_placer():
 
         placer = psutil.Process((await cluster.get_process_status()).process_ids["placer:0"])
         processes = [placer, *placer.children(recursive=True)]
-        assert len(processes) == 4
+        assert {find_sidecar(cluster, name) for name in ("monitor", "what-if")} < set(processes)
         placer.terminate()  # unlike an injected fault, this signals no other process of the group
         await wait_until(lambda: asyncio.to_thread(lambda: not any(map(is_running, processes))))
+        await cluster.check_processes()
+
+
+async def test_on_demand_sidecars_exit_when_idle_and_deployments_survive_their_supervisor():
+    async def check_deployments(deadline_ms):
+        with pytest.raises(InvalidInputError, match=r"^pipeline: sources\[\d+\].*duplicate name"):
+            await cluster.admin.deploy(replace(PIPELINE, sources=PIPELINE.sources * 2))
+        update = replace(PIPELINE, deadline_ms=deadline_ms)
+        assert (await cluster.admin.deploy(update)).changed == ["grid: deadline_ms"]
+        assert await cluster.admin.get_pipeline("grid") == update
+
+    async with start_cluster() as cluster:
+        await wait_for_metric(cluster, "coverage_ratio", 1)
+        assert len(await cluster.admin.get_what_if(2)) == 2
+        monitor = find_sidecar(cluster, "monitor")
+        supervisor = monitor.parent()
+        await wait_until(lambda: asyncio.to_thread(lambda: supervisor.children() == [monitor]))
+        assert len(await cluster.admin.get_what_if(3)) == 3
+        await check_deployments(PIPELINE.deadline_ms + 1)
+
+        supervisor.kill()
+        await wait_until(lambda: asyncio.to_thread(lambda: not is_running(supervisor)))
+        await check_deployments(PIPELINE.deadline_ms + 2)
         await cluster.check_processes()

@@ -10,11 +10,10 @@ from aiohttp import web
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.encoding import ENCODER, decompress, make_decoder
-from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.pipeline import Pipeline
 from ridethrough.placer.controller import Controller
 from ridethrough.placer.dashboard.sidecars import SidecarClient
+from ridethrough.placer.specification import PipelineBlobs, decode_pipeline
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.what_if import compute_what_if
 from ridethrough.transport.http import create_json_response
@@ -25,7 +24,7 @@ NICENESS = 10
 
 class WhatIfRequest(msgspec.Struct, frozen=True):
     inventory_blob: bytes
-    pipeline_blobs: tuple[bytes, ...]
+    pipeline_blobs: tuple[PipelineBlobs, ...]
     clusters: IntArray
     capacities: IntArray
     limit: int
@@ -49,7 +48,7 @@ class WhatIfClient:
                 state = self._controller.get_state()
                 request = WhatIfRequest(
                     state.specification.inventory_blob.data,
-                    tuple(version.pipeline_blob.data for version in state.specification.pipelines.values()),
+                    tuple(version.blobs for version in state.specification.pipelines.values()),
                     state.clusters,
                     state.epoch.capacities,
                     limit,
@@ -62,8 +61,8 @@ class WhatIfClient:
 
 
 @lru_cache(maxsize=1)
-def _build_problem(inventory_blob: bytes, pipeline_blobs: tuple[bytes, ...]) -> Problem:
-    graphs = [build_graph(msgspec.json.decode(decompress(blob), type=Pipeline)) for blob in pipeline_blobs]
+def _build_problem(inventory_blob: bytes, pipeline_blobs: tuple[PipelineBlobs, ...]) -> Problem:
+    graphs = [decode_pipeline(*blobs).graph for blobs in pipeline_blobs]
     return Problem(graphs, msgspec.json.decode(decompress(inventory_blob), type=Inventory))
 
 

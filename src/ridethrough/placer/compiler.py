@@ -1,0 +1,47 @@
+"""The compiler sidecar and its client.
+
+Parsing and validating a pipeline hold the GIL in long C calls, and fragment the heap with several objects per source.
+A process that exits afterwards spares the placer both. See journal/memory.md.
+"""
+
+import asyncio
+import sys
+from functools import partial
+
+from aiohttp import web
+
+from ridethrough.model.encoding import ENCODER, make_decoder
+from ridethrough.model.loading import parse_pipeline
+from ridethrough.placer.controller import Runtime
+from ridethrough.placer.dashboard.sidecars import SidecarClient
+from ridethrough.placer.specification import PipelineBlobs, PipelineVersion, decode_pipeline, encode_pipeline
+
+COMPILE_TIMEOUT = 120.0
+
+
+def _compile_document(document: bytes) -> bytes:
+    return ENCODER.encode(encode_pipeline(parse_pipeline(document, "pipeline")))
+
+
+class CompilerClient:
+    def __init__(self, sidecar: SidecarClient, runtime: Runtime) -> None:
+        self._sidecar = sidecar
+        self._runtime = runtime
+
+    async def compile_document(self, document: bytes) -> PipelineVersion:
+        """Validate and compile a JSON pipeline, in a thread if the sidecars' supervisor has exited."""
+        if self._sidecar.is_supervised():
+            blobs = await self._sidecar.send_request("/compile", document)
+        else:
+            blobs = await self._runtime.compute(partial(_compile_document, document))
+        return await self._runtime.compute(lambda: decode_pipeline(*make_decoder(PipelineBlobs).decode(blobs)))
+
+
+async def _handle_compile(request: web.Request) -> web.Response:
+    return web.Response(body=_compile_document(await request.read()))
+
+
+def create_compiler_application(shutdown: asyncio.Event) -> web.Application:
+    application = web.Application(client_max_size=sys.maxsize)
+    application.router.add_post("/compile", _handle_compile)
+    return application
