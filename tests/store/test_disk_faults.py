@@ -50,9 +50,21 @@ async def force_elections(cluster):
                         process.resume()
 
 
-async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_path):
+def create_slow_cluster(directory):
     strace = "strace -D -f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=250000:when=8+"
-    async with EtcdCluster(tmp_path, 3, executable=write_wrapper(tmp_path, f"exec {strace} etcd")) as cluster:
+    return EtcdCluster(directory, 3, executable=write_wrapper(directory, f"exec {strace} etcd"))
+
+
+async def test_cluster_whose_disks_become_slow_keeps_committing(tmp_path):
+    """No election is forced. Either a leader lasts or the timeout is extended; a livelock commits about 15 in 60 s."""
+    async with create_slow_cluster(tmp_path) as cluster:
+        await cluster.bootstrap()
+        async with Writer(cluster.open_store(timeout=5)) as writer:
+            await writer.wait_for_commits(40)
+
+
+async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_path):
+    async with create_slow_cluster(tmp_path) as cluster:
         await cluster.bootstrap()
         configured_timeout_ms = cluster.get_config(0).election_timeout_ms
         async with Writer(cluster.open_store(timeout=5)), asyncio.TaskGroup() as group:

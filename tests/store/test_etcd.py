@@ -1,8 +1,13 @@
 import asyncio
+from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 from ridethrough.store.base import StoreUnavailableError
+from ridethrough.store.etcd import EtcdStore
+from ridethrough.store.etcd_api import MAX_CONNECTIONS_PER_MEMBER
+from tests.store.cluster import Writer
 
 pytestmark = pytest.mark.cluster
 
@@ -36,3 +41,41 @@ async def test_swap_whose_response_is_lost_reports_success(single_member):
     assert await store.compare_and_swap("head", None, b"1") == b"1"
     assert len(responses) >= 2
     assert sum("succeeded" in response for response in responses) <= 1
+
+
+def count_connections(member):
+    port = urlsplit(member.client_url).port
+    return sum(bool(item.raddr) and item.raddr.port == port for item in psutil.Process().net_connections("tcp4"))
+
+
+async def test_calls_without_a_quorum_use_a_bounded_number_of_connections(cluster):
+    store = cluster.open_store()
+    paused_processes = [cluster.find_process(index) for index in (2, 3, 4)]
+    await cluster.move_leadership(4)
+    initial_count = count_connections(cluster.members[0])  # The supervisors run in this process too.
+    for process in paused_processes:
+        process.suspend()
+    calls = asyncio.gather(*(store.put(f"key/{index}", b"") for index in range(3)), return_exceptions=True)
+    peak_count = 0
+    while not calls.done():
+        peak_count = max(peak_count, await asyncio.to_thread(count_connections, cluster.members[0]))
+        await asyncio.sleep(0.1)
+    assert all(isinstance(result, StoreUnavailableError) for result in calls.result())
+    assert peak_count - initial_count <= MAX_CONNECTIONS_PER_MEMBER + len(cluster.supervisors)
+    for process in paused_processes:
+        process.resume()
+    async with Writer(store) as writer:
+        await writer.wait_for_commits()
+
+
+async def test_lost_requests_release_their_connections(cluster):
+    store = EtcdStore([cluster.members[0].client_url], tls=cluster.tls, timeout=60)
+    try:
+        for _ in range(MAX_CONNECTIONS_PER_MEMBER):
+            await cluster.move_leadership(1)
+            cluster.find_process(1).suspend()
+            async with asyncio.timeout(3):  # etcd itself releases a lost request after 5 s.
+                await store.put("key", b"value")
+            cluster.find_process(1).resume()
+    finally:
+        await store.close()

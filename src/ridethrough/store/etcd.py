@@ -2,10 +2,12 @@
 
 A member forwards a write to the Raft leader once. If that leader is dead, the request hangs for seconds although a new
 leader exists much sooner. Every `Store` call is idempotent, so a slow request is sent again while it is still in
-flight, and the first response wins. See journal/store-failover.md.
+flight, and the first response wins: to each member in turn on a timer, and to the nearest member as soon as it reports
+a new leader. See journal/store-failover.md.
 """
 
 import asyncio
+import contextlib
 import itertools
 import statistics
 from base64 import b64decode
@@ -20,7 +22,9 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.store.base import StoreUnavailableError, validate_write
 from ridethrough.store.config import EtcdTls
 from ridethrough.store.etcd_api import EtcdApi, Response, cancel_tasks
+from ridethrough.store.maintenance import fetch_status
 
+_LEADER_POLL_INTERVAL = 0.002
 _MIN_HEDGE_DELAY = 0.02
 _HEDGE_DELAY_PER_BYTE = 1.5e-7
 
@@ -41,7 +45,8 @@ class EtcdStore:
         self._endpoints = list(endpoints)
         self._preferred_endpoint = endpoints[0]
         self._timeout = timeout
-        self._api = EtcdApi(tls, middlewares)
+        self._api = EtcdApi(tls, middlewares, idle_timeout=None)  # A follower's first commit may come after days.
+        self._term = 0  # The Raft term of the last response.
         self._latencies = deque([0.0], maxlen=9)
 
     async def get(self, key: str) -> bytes | None:
@@ -86,17 +91,23 @@ class EtcdStore:
         await self._api.close()
 
     def _iterate_endpoints(self) -> Iterator[str]:
-        """Alternate between the nearest member, which answers first after an election, and each of the others."""
         nearest, *others = self._endpoints
         others.sort(key=lambda endpoint: endpoint != self._preferred_endpoint)
-        for other in itertools.cycle(others or [nearest]):
-            yield nearest
-            yield other
+        return itertools.cycle([nearest, *others])
 
     def _compute_hedge_delay(self, byte_count: int, elapsed: float) -> float:
         """Return the time until the next attempt. It grows with `elapsed`, so a slow cluster is not overloaded."""
         expected_latency = max(_MIN_HEDGE_DELAY, 1.5 * statistics.median_low(self._latencies))
         return max(expected_latency + byte_count * _HEDGE_DELAY_PER_BYTE, elapsed / 8)
+
+    async def _wait_for_new_leader(self, term: int, start_time: float) -> int:
+        """Return the nearest member's term once it has a leader in another term than `term`."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):  # A supervisor may respond.
+                status = await fetch_status(self._api, self._endpoints[0])
+                if status.leader and status.raft_term != term:
+                    return status.raft_term
+            await asyncio.sleep(max(_LEADER_POLL_INTERVAL, (asyncio.get_running_loop().time() - start_time) / 32))
 
     async def _call_hedged(self, method: str, request: Mapping[str, Any]) -> Response:
         body = msgspec.json.encode(request)
@@ -104,31 +115,40 @@ class EtcdStore:
         start_time = next_attempt_time = get_time()
         deadline = start_time + self._timeout
         endpoints = self._iterate_endpoints()
-        # The endpoint and the start time of each attempt in flight.
+        # The endpoint and the start time of each attempt in flight, oldest first.
         attempts: dict[asyncio.Task[Response], tuple[str, float]] = {}
+        tasks: set[asyncio.Task[Any]] = set()  # `attempts`, `election`, and cancelled attempts
+        election: asyncio.Task[int] | None = None
+        term = self._term
         errors: list[str] = []
 
-        def start_attempt() -> None:
-            endpoint = next(endpoints)
-            call = self._api.call_method(endpoint, method, body, timeout=deadline - get_time())
-            attempts[asyncio.create_task(call)] = (endpoint, get_time())
+        def start_attempt(endpoint: str) -> None:
+            """Replace the previous attempt at `endpoint`, unless it is the oldest of all, which may be merely slow."""
+            for attempt in list(attempts)[1:]:
+                if attempts[attempt][0] == endpoint and attempt.cancel():
+                    del attempts[attempt]
+            attempt = asyncio.create_task(self._api.call_method(endpoint, method, body, timeout=deadline - get_time()))
+            attempts[attempt] = (endpoint, get_time())
+            tasks.add(attempt)
 
         try:
             if self._preferred_endpoint != self._endpoints[0]:
-                start_attempt()  # The nearest member is tried at the same time, so that it can become preferred again.
+                start_attempt(next(endpoints))  # The nearest member is tried too, so that it can be preferred again.
             while (now := get_time()) < deadline:
                 if now >= next_attempt_time:
-                    start_attempt()
+                    if election is None and next_attempt_time > start_time:
+                        tasks.add(election := asyncio.create_task(self._wait_for_new_leader(term, start_time)))
+                    start_attempt(next(endpoints))
                     next_attempt_time = now + self._compute_hedge_delay(len(body), now - start_time)
                 delay = min(next_attempt_time, deadline) - now
-                if not attempts:
+                if not tasks:
                     await asyncio.sleep(delay)
                     continue
-                finished, _ = await asyncio.wait(attempts, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
-                for attempt in finished:
+                finished, tasks = await asyncio.wait(tasks, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in finished & attempts.keys():
                     endpoint, attempt_time = attempts.pop(attempt)
                     try:
-                        response = attempt.result()
+                        response: Response = attempt.result()
                     except StoreUnavailableError as error:
                         errors.append(str(error))
                         if len(errors) < 2 * len(self._endpoints) and all(
@@ -138,9 +158,14 @@ class EtcdStore:
                         continue
                     self._latencies.append(get_time() - attempt_time - len(body) * _HEDGE_DELAY_PER_BYTE)
                     self._preferred_endpoint = endpoint
+                    self._term = int(response.get("header", {}).get("raft_term", 0))
                     return response
+                if election is not None and election in finished:
+                    term, election = election.result(), None
+                    start_attempt(self._endpoints[0])
+                    next_attempt_time = get_time() + self._compute_hedge_delay(len(body), 0)
         finally:
-            await cancel_tasks(attempts)
+            await cancel_tasks(tasks)
         cause = f"last error: {errors[-1]}" if errors else "no member responded"
         raise StoreUnavailableError(f"etcd did not complete {method} within {self._timeout} s; {cause}")
 

@@ -17,6 +17,10 @@ from ridethrough.store.config import EtcdTls
 Response = dict[str, Any]
 _Result = TypeVar("_Result")
 _RETRY_INTERVAL = 0.05
+MAX_CONNECTIONS_PER_MEMBER = 4
+# Cancelling a request closes its connection, and the next request pays for a TLS handshake. So a request whose caller
+# was cancelled continues until it is this old. An older one is probably lost, and must release its connection.
+_MIN_REQUEST_LIFETIME = 0.1
 
 
 def create_ssl_context(tls: EtcdTls, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
@@ -47,9 +51,16 @@ async def retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:
 
 
 class EtcdApi:
-    """A connection pool to any number of members. It never retries, and a request outlives a cancelled caller."""
+    """A connection pool to any number of members. It never retries. An `idle_timeout` of None is unlimited."""
 
-    def __init__(self, tls: EtcdTls | None, middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()) -> None:
+    def __init__(
+        self,
+        tls: EtcdTls | None,
+        middlewares: Sequence[aiohttp.ClientMiddlewareType] = (),
+        *,
+        idle_timeout: float | None = 10.0,
+    ) -> None:
+        self._idle_timeout = idle_timeout
         self._ssl_context = create_ssl_context(tls) if tls else None
         self._middlewares = tuple(middlewares)
         self._session: aiohttp.ClientSession | None = None
@@ -64,8 +75,13 @@ class EtcdApi:
         task = asyncio.create_task(self._post_body(url, body, timeout))
         self._requests.add(task)
         task.add_done_callback(self._discard_request)
-        # Cancelling a request would close its connection, and the next request would pay for a TLS handshake.
-        await asyncio.wait([task])
+        loop = asyncio.get_running_loop()
+        cancellation_time = loop.time() + _MIN_REQUEST_LIFETIME
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            loop.call_at(cancellation_time, task.cancel)
+            raise
         if task.cancelled():
             raise StoreUnavailableError(f"{url}: the client was closed")
         return task.result()
@@ -84,8 +100,11 @@ class EtcdApi:
     async def _post_body(self, url: str, body: bytes, timeout: float) -> Response:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                # The pool rotates through its connections, so with a long timeout those of a hedged burst never close.
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0, keepalive_timeout=10),
+                connector=aiohttp.TCPConnector(
+                    ssl=self._ssl_context or True,
+                    limit_per_host=MAX_CONNECTIONS_PER_MEMBER,
+                    keepalive_timeout=self._idle_timeout,
+                ),
                 middlewares=self._middlewares,
                 timeout=aiohttp.ClientTimeout(),
                 headers={"Content-Type": "application/json"},
