@@ -3,6 +3,8 @@
 import math
 from collections.abc import Sequence
 
+import numpy as np
+
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -28,6 +30,7 @@ class EpochFollower:
         self.error: RidethroughError | None = None
         self.placer_links = LinkPool(network, self.send_watch)
         self._relay_links = LinkPool(network, self.send_watch)
+        self._relay_slots: set[int] = set()
         self._placer_addresses = placer_addresses
         self._pipeline = pipeline
         self._is_started = False
@@ -79,9 +82,10 @@ class EpochFollower:
         )
 
     def _watch_relays(self, record: EpochRecord, now: Instant) -> None:
-        slots = record.epoch.relay_slots
-        selected = slots[:: max(math.ceil(len(slots) / WATCHED_RELAY_COUNT), 1)].tolist()
-        self._relay_links.set_addresses({record.epoch.get_address(slot) for slot in selected}, now.monotonic)
+        """Watch one relay in each part of the fleet. A watched relay stays selected, so a failover opens few links."""
+        parts = [part.tolist() for part in np.array_split(record.epoch.relay_slots, WATCHED_RELAY_COUNT) if len(part)]
+        self._relay_slots = {min(self._relay_slots.intersection(part), default=part[len(part) // 2]) for part in parts}
+        self._relay_links.set_addresses(set(map(record.epoch.get_address, self._relay_slots)), now.monotonic)
 
     def _update_view(self, record: EpochRecord, now: Instant) -> None:
         self._requested_digest, self._next_request_time = b"", math.inf

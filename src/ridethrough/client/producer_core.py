@@ -74,6 +74,7 @@ class ProducerCore:
         if now.monotonic >= self._next_sort_time:
             window_seconds = self.view.layout.window_ms / 1000
             self._next_sort_time = now.find_next_multiple(window_seconds, SORT_PHASE * window_seconds)
+            self._router.update_ranks(self.view)
             self.sealer.sort_window(int(now.wall / window_seconds), self._router.ranks)
         seal_time = self._next_seal_time if self.sealer.has_sealed_windows else math.inf
         return min(next_time, seal_time, self._next_maintenance_time, self._next_sort_time)

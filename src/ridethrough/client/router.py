@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from ridethrough.client.admission import AdmissionControl
+from ridethrough.client.buffer import sort_stably
 from ridethrough.client.sealer import SealedWindow
 from ridethrough.model.arrays import IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.epoch import UNASSIGNED
@@ -30,27 +31,36 @@ class Router:
     def __init__(self, network: Network) -> None:
         self.links = LinkPool(network, self._handle_open, confirms_reconnections=True)
         self.admission = AdmissionControl()
-        self.ranks = np.zeros(0, dtype=np.int64)  # orders sources by subtree, so that a worker's are consecutive
+        self.ranks = np.zeros(0, dtype=np.int64)  # orders sources by destination, so that batches need no second copy
         self._retained: list[_Retained] = []
         self._unsent: list[_Retained] = []
         self._incarnations: dict[str, int] = {}  # by address, of the workers that were sent to
         self._view: PipelineView | None = None
         self._pipeline_indices = self._leaves = self.ranks
+        self._ranked_view: PipelineView | None = None
 
     def set_view(self, view: PipelineView, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
         if self._view is None or self._view.layout is not view.layout:
             self._leaves = view.layout.find_leaves(pipeline_indices).astype(np.int64)
-            self.ranks = view.layout.subtree_ranks[self._leaves].argsort(kind="stable").argsort(kind="stable")
             if self._view is not None and self._view.layout.schema_digest != view.layout.schema_digest:
                 for retained in self._retained:
                     retained.receivers[:] = 0
         self._view, self._pipeline_indices = view, pipeline_indices
+        if len(self.ranks) != len(pipeline_indices):
+            self.update_ranks(view)
         self._unsent = [
             retained
             for retained in self._retained
             if wall_time < view.layout.get_release_time(retained.sealed.window)  # a later replay would only use CPU
         ]
+
+    def update_ranks(self, view: PipelineView) -> None:
+        if self._ranked_view is not view:
+            slots = view.record.epoch.operator_slots[view.deployment.operators]
+            leaf_ranks = np.lexsort((view.layout.subtree_ranks, slots)).argsort()
+            self._ranked_view, self.ranks = view, np.empty_like(self._leaves)
+            self.ranks[sort_stably(leaf_ranks[self._leaves], len(slots))] = np.arange(len(self.ranks))
 
     def discard_windows(self, first_open_window: float) -> None:
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, find_run_starts
+from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.layout import Layout
 from ridethrough.model.summary import Annotation, Moments, Summary
 
@@ -23,7 +23,8 @@ class SourceWindows(NamedTuple):
     readings: FloatArray  # reading by column, ordered by source, then metric
 
     def select_sources(self, mask: BoolArray) -> "SourceWindows":
-        readings = self.readings[np.repeat(mask, self.counts.sum(axis=1))]
+        lengths = self.counts.sum(axis=1)
+        readings = take_ranges(self.readings, compute_offsets(lengths)[:-1][mask], lengths[mask])
         return SourceWindows(self.sources[mask], self.counts[mask], self.below_rate[mask], readings)
 
 

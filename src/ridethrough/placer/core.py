@@ -281,7 +281,8 @@ class PlacerCore:
         # After a rollback of the store, the workers hold later epochs, from which the next one must descend.
         if not self._has_heard_any_worker or self.feed.number < self.controller.highest_seen_epoch:
             return None
-        return self.membership.select_failures(len(self.detector.members), self.detector.is_settled(agreed.failed), now)
+        is_settled = bool(agreed.failed) and self.detector.is_settled(agreed.failed)
+        return self.membership.select_failures(len(self.detector.members), is_settled, now)
 
     def _select_removable(self, agreed: messages.Votes, now: float) -> frozenset[int]:
         """If every member is voted failed while relays still report, the placers are at fault: keep the connected."""

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from ridethrough.model.epoch import Epoch
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.probe_timeout import ProbeTimeout
 from ridethrough.transport.messages import MAX_CLOCK_OFFSET, Probe, ProbeReply, Register, RelayReport, Votes
 from ridethrough.transport.node import Instant, Link
 
@@ -25,15 +26,7 @@ MAX_UNDELAYED_VOTES = 250
 DELAY_PER_VOTE = 25e-6
 PROBE_RETRY_INTERVAL = 2.5
 SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the round trip
-ROUND_TRIP_HALF_LIFE = 2.0
-ROUND_TRIP_FACTOR = 1.5
 MISSED_REPORT_FACTOR = 1.6
-# Workers replay and recompute after an epoch change, so a probe that is sent then has twice the timeout.
-ACTIVATION_PERIOD = 0.4
-# Each recent false detection after the first doubles the upper bound of the timeout, so that they cannot cascade.
-FALSE_DETECTION_HALF_LIFE = 10.0
-FALSE_DETECTION_SPACING = 0.3  # replies within this time belong to one false detection
-OVERLOAD_PROBE_TIMEOUT = 2.0
 
 
 @dataclass(slots=True)
@@ -55,7 +48,7 @@ class FailureDetector:
     def __init__(self, settings: PlacerSettings) -> None:
         self.members: frozenset[int] = frozenset()
         self.suspects: set[int] = set()  # members that are alive but have an unanswered probe and no report
-        self._settings = settings
+        self._timeout = ProbeTimeout(settings)
         self._epoch: Epoch | None = None
         self._workers: dict[int, _Worker] = {}
         self._workers_by_link: dict[Link, _Worker] = {}
@@ -74,22 +67,23 @@ class FailureDetector:
         self._grace_end_time = STARTUP_GRACE_PERIOD
         self._sample_queue: list[_Worker] = []
         self._next_sample_time = 0.0
-        self._peak_round_trip = settings.max_probe_timeout_s / ROUND_TRIP_FACTOR
-        self._false_detection_score = 0.0
-        self._false_detection_time = self._epoch_time = -math.inf
+        self._silent_clusters: set[str] = set()  # from which nothing has arrived since a member went unreported
 
     @property
     def probe_timeout(self) -> float:
-        timeout = max(ROUND_TRIP_FACTOR * self._peak_round_trip, self._settings.min_probe_timeout_s)
-        return min(timeout, self._get_timeout_limit())
+        return self._timeout.get_timeout()
 
     @property
     def vote_interval(self) -> float:
         return max(len(self._votes.failed) + len(self._votes.joined) - MAX_UNDELAYED_VOTES, 0) * DELAY_PER_VOTE
 
     def is_settled(self, agreed: frozenset[int]) -> bool:
-        """Whether no member is suspected, and every failed one is in `agreed`."""
-        return not self.suspects and self._failed <= agreed
+        """Whether `agreed` holds every failed member, and every member of each silent cluster."""
+        if self._epoch is None or not self._failed <= agreed:
+            return False
+        clusters = (index for index, name in enumerate(self._epoch.cluster_names) if name in self._silent_clusters)
+        members = (self._epoch.incarnations[self._epoch.get_cluster_slots(cluster)].tolist() for cluster in clusters)
+        return all(agreed.issuperset(filter(None, incarnations)) for incarnations in members)
 
     def get_votes(self) -> Votes:
         """Return the same object until the votes change."""
@@ -109,7 +103,9 @@ class FailureDetector:
 
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, self.members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
-        self._epoch, self._epoch_time, self._relay_addresses = epoch, now.monotonic, {}
+        self._epoch, self._relay_addresses = epoch, {}
+        self._silent_clusters.intersection_update(epoch.cluster_names)
+        self._timeout.record_epoch(now.monotonic)
         self._next_vote_time = 0.0
         if not previous and now.monotonic < self._grace_end_time:
             self._extend_grace_period(now.monotonic)
@@ -145,16 +141,16 @@ class FailureDetector:
             self._report_deadlines[link] = now.monotonic + self._report_timeout
             if report.incarnations != self._reports.get(link):
                 self._replace_report(link, report.incarnations, now)
+            if report.incarnations and (relay := self._workers_by_link.get(link)):
+                self._set_cluster_silent(relay, False)
 
     def record_probe_reply(self, link: Link, reply: ProbeReply, now: Instant) -> None:
         worker = self._workers_by_link.get(link)
         if worker is None or worker.probe is None or worker.probe[0] != reply.sequence:
             return
         sent, worker.probe = worker.probe[1], None
-        is_overdue = worker.has_timed_out and now.monotonic - sent.monotonic < OVERLOAD_PROBE_TIMEOUT
-        if is_overdue and now.monotonic > self._false_detection_time + FALSE_DETECTION_SPACING:
-            self._false_detection_score, self._false_detection_time = self._false_detection_score + 1, now.monotonic
-        self._peak_round_trip = max(self._peak_round_trip, now.monotonic - sent.monotonic)
+        self._timeout.record_reply(sent.monotonic, worker.has_timed_out, now.monotonic)
+        self._set_cluster_silent(worker, False)
         if not worker.report_count:
             self._set_alive(worker, sent.wall - MAX_CLOCK_OFFSET <= reply.wall_time <= now.wall + MAX_CLOCK_OFFSET)
             interval = MEMBER_POLL_INTERVAL if worker.incarnation in self.members else CANDIDATE_POLL_INTERVAL
@@ -191,16 +187,13 @@ class FailureDetector:
         else:
             self._grace_end_time = max(self._grace_end_time, now + GRACE_EXTENSION)
 
-    def _get_timeout_limit(self) -> float:
-        limit = self._settings.max_probe_timeout_s
-        return max(limit, min(limit * math.pow(2, self._false_detection_score - 1), OVERLOAD_PROBE_TIMEOUT))
+    def _set_cluster_silent(self, worker: _Worker, is_silent: bool) -> None:
+        if worker.identity is not None:
+            (self._silent_clusters.add if is_silent else self._silent_clusters.discard)(worker.identity.cluster)
 
     def _sample_round_trip(self, now: Instant) -> None:
         self._next_sample_time = now.monotonic + SAMPLE_INTERVAL
-        peak = min(self._peak_round_trip, self._get_timeout_limit() / ROUND_TRIP_FACTOR)
-        half_life = ROUND_TRIP_HALF_LIFE * max(self._false_detection_score, 1)
-        self._peak_round_trip = peak * 0.5 ** (SAMPLE_INTERVAL / half_life)
-        self._false_detection_score *= 0.5 ** (SAMPLE_INTERVAL / FALSE_DETECTION_HALF_LIFE)
+        self._timeout.decay_peaks(SAMPLE_INTERVAL)
         self._sample_queue = self._sample_queue or sorted(self._workers.values(), key=lambda worker: worker.incarnation)
         if self._sample_queue and (worker := self._sample_queue.pop()).report_count and worker.probe is None:
             self._send_probe(worker, now)
@@ -219,6 +212,7 @@ class FailureDetector:
             worker.report_count -= 1
             if not worker.report_count:
                 self._unreported.add(incarnation)
+                self._set_cluster_silent(worker, True)
                 self._check_worker(worker, now)
 
     def _check_worker(self, worker: _Worker, now: Instant) -> None:
@@ -234,8 +228,7 @@ class FailureDetector:
         if worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + PROBE_RETRY_INTERVAL):
             self._send_probe(worker, now)
             sent_time = now.monotonic
-        deadline = sent_time + self.probe_timeout * (2 if 0 <= sent_time - self._epoch_time < ACTIVATION_PERIOD else 1)
-        deadline = min(deadline, sent_time + self._get_timeout_limit())
+        deadline = sent_time + self._timeout.get_timeout(sent_time)
         if worker.is_alive and now.monotonic < deadline:
             if worker.incarnation in self.members:
                 self.suspects.add(worker.incarnation)

@@ -8,10 +8,10 @@ from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
 
 FAILURE_QUIET_PERIOD = 0.004  # failures that arrive together become one epoch
-MAX_FAILURE_DELAY = 0.12
+MAX_FAILURE_DELAY = 0.3  # while a silent cluster is undecided: an epoch for part of a domain has no prepared repair
 # Thousands of failures take longer to arrive. An epoch for the first of them would delay the epoch for the rest.
 LARGE_FLEET_SIZE = 1200
-GROUP_DELAY_PER_WORKER = 40e-6  # beyond that size
+GROUP_DELAY_PER_WORKER = 25e-6  # beyond that size
 GROUP_QUIET_SHARE = 0.15  # of that delay
 # Every worker decodes every epoch. Unpaced, the epochs of a few false detections overload further workers.
 EPOCH_INTERVAL_PER_WORKER = 80e-6
@@ -83,7 +83,7 @@ class MembershipPolicy:
             }
 
     def select_failures(self, member_count: int, is_settled: bool, now: float) -> MembershipChange | None:
-        """`is_settled` is False while further failures are suspected."""
+        """`is_settled` is False while the failure of a cluster is suspected."""
         if not self._detections:
             return None
         first, last = self._detections[0][0], self._detections[-1][0]

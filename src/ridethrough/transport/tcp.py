@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
 import socket
 import ssl
 import sys
@@ -29,6 +30,7 @@ HELLO_TIMEOUT = 10.0
 ACCEPT_BATCH_SIZE = 16
 ACCEPT_RETRY_DELAY = 0.1
 LISTEN_BACKLOG = 65_535
+RESERVED_DESCRIPTOR_COUNT = 4096
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
 # TCP's retransmission backoff stalls a connection for seconds after a partition heals; reconnecting is faster.
 UNACKNOWLEDGED_TIMEOUT_MS = 3000
@@ -47,6 +49,31 @@ def _configure_socket(connection: socket.socket, keepalive_idle_s: int) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_idle_s)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)
+
+
+def _reserve_descriptors() -> None:
+    """Grow the descriptor table now. Linux blocks a process with threads for 15 ms or more whenever it doubles."""
+    if sys.platform == "linux":
+        import fcntl
+
+        with socket.socket() as placeholder, contextlib.suppress(OSError):
+            last_descriptor = min(RESERVED_DESCRIPTOR_COUNT, os.sysconf("SC_OPEN_MAX")) - 1
+            os.close(fcntl.fcntl(placeholder, fcntl.F_DUPFD_CLOEXEC, last_descriptor))
+
+
+async def _connect_address(loop: asyncio.AbstractEventLoop, connection: socket.socket, address: Any) -> None:
+    """Like `loop.sock_connect`, which under uvloop resolves even a numeric address again, in a thread pool."""
+    connection.setblocking(False)
+    with contextlib.suppress(BlockingIOError):
+        connection.connect(address)
+    writable = asyncio.Event()
+    loop.add_writer(connection.fileno(), writable.set)
+    try:
+        await writable.wait()
+    finally:
+        loop.remove_writer(connection.fileno())
+    if error := connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(error, os.strerror(error))
 
 
 class TcpLink(asyncio.Protocol):
@@ -99,8 +126,7 @@ class TcpLink(asyncio.Protocol):
             with contextlib.ExitStack() as cleanup:
                 try:
                     connection = cleanup.enter_context(socket.socket(family, kind, protocol))
-                    connection.setblocking(False)
-                    await loop.sock_connect(connection, address)
+                    await _connect_address(loop, connection, address)
                 except OSError as error:
                     last_error = error
                     continue
@@ -184,6 +210,7 @@ class TcpNetwork:
         self._is_advance_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
+        _reserve_descriptors()
         for placer in config.placers:
             check_encryption(config, split_address(placer.address)[0])
 

@@ -45,7 +45,7 @@ class Computation:
         self._baselines = baselines
         self._leaf_summaries: dict[int, Summary] = {}
         self._batch_count = 0  # that `_leaf_summaries` include
-        self.interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
+        self._interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
         readings.layouts.add(layout)
@@ -88,11 +88,11 @@ class Computation:
             _, index = heapq.heappop(queue)
             operator, state = operators[index], self._states[index]
             stage = self._get_stage(index, operator, state)
-            state.emit_time = min(state.emit_time, now + self.interval)
+            state.emit_time = min(state.emit_time, now + self._interval)
             emit_time = now if stage > state.stage else state.emit_time
             if operator.spec is not None and operator.spec.kind == ANOMALY_KIND:
                 emit_time = self._find_scoring_time(operator.spec, state)
-                if emitted and emit_time <= now < emit_time + self.interval:  # the next call, after these are sent
+                if emitted and emit_time <= now < emit_time + self._interval:  # the next call, after these are sent
                     next_time = now
                     continue
             if now < emit_time:

@@ -30,6 +30,8 @@ from ridethrough.worker.readings import WindowReadings, decode_batch
 logger = logging.getLogger(__name__)
 
 MAX_DRAINING_EPOCHS = 2
+# A draining epoch is the fallback, so it leaves the CPU to the current one for this share of the remaining time.
+DRAINING_DELAY_SHARE = 0.3
 CHECKPOINT_WAIT_SHARE = 0.15  # of the deadline
 
 
@@ -146,7 +148,8 @@ class Dataflow:
             layout = assignment.layout
             # Leaves that have nothing by half the deadline say so, which separates silent sources from cut-off ones.
             window = layout.find_first_open_window(now.wall + layout.deadline_ms / 2000) - 1
-            if window > assignment.last_timed_out_window:
+            is_awaited = now.wall < layout.get_release_time(window) or (assignment, window) in self._computations
+            if window > assignment.last_timed_out_window and is_awaited:
                 assignment.last_timed_out_window = window
                 if computation := self._open_computation(assignment, window, now):
                     computation.mark_silent_leaves()
@@ -180,8 +183,9 @@ class Dataflow:
             readings = self._get_readings(assignment.layout, window)
             computation = Computation(assignment, window, readings, self._baselines)
             self._computations[assignment, window] = computation
-        # A draining epoch is the fallback, so it leaves the CPU to the current one first.
-        emit_time = now.monotonic + (computation.interval if assignment.is_draining else 0)
+        emit_time = now.monotonic
+        if assignment.is_draining:
+            emit_time += DRAINING_DELAY_SHARE * (assignment.layout.get_release_time(window) - now.wall)
         self._pending[computation] = min(self._pending.get(computation, math.inf), emit_time)
         return computation
 
