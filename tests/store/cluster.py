@@ -26,6 +26,13 @@ def create_tls(directory):
     return EtcdTls(*credentials.issue_certificate(Authority.ETCD, "etcd", ["127.0.0.1", "localhost"], directory))
 
 
+def write_wrapper(directory, command):
+    path = directory / "etcd-wrapper"
+    path.write_text(f'#!/bin/sh\n{command} "$@"\n')
+    path.chmod(0o755)
+    return str(path)
+
+
 def copy_if_present(source, destination):
     with contextlib.suppress(FileNotFoundError):
         shutil.copy2(source, destination)

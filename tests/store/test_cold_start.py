@@ -44,3 +44,23 @@ def test_absent_members_are_waited_for_until_the_timeout():
     assert select_voters(reports[:4], 0, 5, has_timed_out=False) == set()
     assert select_voters(reports[:4], 0, 5, has_timed_out=True) == {0, 1, 2, 3}
     assert select_voters(reports, 0, 5, has_timed_out=False) == {0, 1, 2, 3, 4}
+
+
+def test_members_that_join_starting_members_never_form_a_quorum_without_the_write():
+    """Members 0, 1 and 2 acknowledged the write. Up to two members were selected earlier and lost their partners."""
+    quorum_count = 0
+    for disk_names in itertools.product(DISKS, repeat=3):
+        disks = [*map(DISKS.get, disk_names), (OLD, True), (OLD, True)]
+        for modes in itertools.product(["absent", "stopped", "starting"], repeat=5):
+            starting = {index for index in range(5) if modes[index] == "starting"}
+            if "intact" not in disk_names or len(starting) > 2 or any(disks[index][0] is None for index in starting):
+                continue
+            reports = [DiskReport(i, *disks[i], i in starting) for i in range(5) if modes[i] != "absent"]
+            positions = [disks[index][0] for index in starting | select_voters(reports, 0, 5, has_timed_out=True)]
+            if positions.count(OLD) >= 3:
+                assert "rolled-back" in disk_names
+                assert modes.count("absent") + sum(name != "intact" for name in disk_names) >= 3
+            if "absent" not in modes:
+                assert len(positions) >= 3
+                quorum_count += 1
+    assert quorum_count > 0

@@ -10,16 +10,9 @@ import pytest
 
 from ridethrough.store.supervisor import mark_bootstrap
 from tests.polling import wait_until
-from tests.store.cluster import EtcdCluster, Writer
+from tests.store.cluster import EtcdCluster, Writer, write_wrapper
 
 pytestmark = pytest.mark.cluster
-
-
-def write_wrapper(directory, command):
-    path = directory / "etcd-wrapper"
-    path.write_text(f'#!/bin/sh\n{command} "$@"\n')
-    path.chmod(0o755)
-    return str(path)
 
 
 async def test_member_with_a_full_disk_rejoins_when_space_returns(cluster, monkeypatch):

@@ -12,7 +12,7 @@ from ridethrough.store.etcd_api import cancel_tasks
 from ridethrough.store.membership import list_members
 from ridethrough.store.supervisor import EtcdSupervisor, mark_bootstrap
 from tests.polling import wait_until
-from tests.store.cluster import EtcdCluster, Writer
+from tests.store.cluster import EtcdCluster, Writer, write_wrapper
 
 pytestmark = pytest.mark.cluster
 
@@ -63,6 +63,21 @@ async def test_undetectable_rollback_loses_to_the_most_recent_log(cluster):
     await asyncio.sleep(1)
     cluster.start(0, 1)
     await cluster.wait_for_state("voter", *cluster.indices)
+    assert await store.get("head") == b"2"
+
+
+async def test_member_that_crashes_during_a_cold_start_finds_its_partners(cluster, monkeypatch):
+    """Neither timeout can expire, so the members must see each other while etcd serves no client."""
+    monkeypatch.setattr("ridethrough.store.supervisor._COLD_START_TIMEOUT", 600)
+    cluster.config_options["cold_start_timeout_ms"] = 600_000
+    store = await lose_one_replica(cluster, "intact")
+    cluster.start(0, 1, 3, 4)
+    cluster.config_options["executable"] = write_wrapper(cluster.directory, "exec sleep 600 #")
+    cluster.start(2)
+    await cluster.wait_for_state("starting", 0, 1, 2)
+    await cluster.crash(2)
+    del cluster.config_options["executable"]
+    await cluster.restart(2)
     assert await store.get("head") == b"2"
 
 

@@ -11,11 +11,12 @@ import msgspec
 
 
 class DiskReport(msgspec.Struct, frozen=True):
-    """What a member whose etcd is stopped tells the others. The last two fields are those of `DiskState`."""
+    """What a member whose etcd serves no client tells the others. `position` and `is_sealed` are its `DiskState`."""
 
     index: int
     position: tuple[int, int] | None
     is_sealed: bool
+    is_starting: bool = False  # etcd already runs on this disk, and so may vote
 
 
 def compute_quorum(member_count: int) -> int:
@@ -25,18 +26,20 @@ def compute_quorum(member_count: int) -> int:
 def select_voters(
     reports: Collection[DiskReport], running_count: int, member_count: int, has_timed_out: bool
 ) -> set[int]:
-    """Return the indices of the stopped members that may start.
+    """Return the indices of the reporting members that may run.
 
-    `running_count` counts the voters that are running without a quorum. `has_timed_out` says that the members that
-    neither run nor report are no longer waited for.
+    `running_count` counts the voters that serve clients without a quorum. `has_timed_out` says that the members
+    that neither run nor report are no longer waited for.
     """
     is_complete = len(reports) + running_count == member_count
     if not is_complete and not has_timed_out:
         return set()
     # An absent member may hold the only replica of a write that a copied directory has lost.
+    if not is_complete and any(report.is_starting and not report.is_sealed for report in reports):
+        return set()
     candidates = sorted(
         (
-            (report.position, report.is_sealed, report.index)
+            (report.is_starting, report.position, report.is_sealed, report.index)
             for report in reports
             if report.position is not None and (report.is_sealed or is_complete)
         ),
@@ -45,8 +48,9 @@ def select_voters(
     required_count = compute_quorum(member_count) - running_count
     if not 0 < required_count <= len(candidates):
         return set()
-    selected = {index for _, _, index in candidates[:required_count]}
-    if running_count == 0:
-        # This exceeds a quorum only if all selected logs are equal, and then any of them may win.
-        selected |= {index for position, _, index in candidates if position == candidates[0][0]}
-    return selected
+    selected = {index for *_, index in candidates[:required_count]}
+    selected |= {report.index for report in reports if report.is_starting}
+    latest_position = max(position for _, position, _, _ in candidates)
+    latest = {index for _, position, _, index in candidates if position == latest_position}
+    # More than a quorum may run only if all their logs are equal, because then any of them may win.
+    return latest if running_count == 0 and selected <= latest else selected

@@ -1,7 +1,8 @@
 """What a member does while its etcd is stopped: look for a live quorum, and exchange disk reports with its peers.
 
 etcd serves no client until it has a quorum, and it votes as soon as it runs. So the supervisor itself serves the
-report, on the member's client URL and with the same mutual TLS, and releases the port before it starts etcd.
+report, on the member's client URL and with the same mutual TLS, and releases the port before it starts etcd. From
+then until etcd serves, it sends the report to its peers, which would otherwise wait for it as for an absent member.
 """
 
 import asyncio
@@ -24,7 +25,7 @@ from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, create_ssl_context
 _STATUS_METHOD = "maintenance/status"
 _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 1.0
-# A peer is silent while its etcd starts, so its last response must outlive the other members' decisions.
+# A peer is silent while it launches etcd, so its last response must outlive the other members' decisions.
 _OBSERVATION_LIFETIME = 2.0
 
 
@@ -50,6 +51,19 @@ async def find_quorum(api: EtcdApi, endpoints: list[str]) -> str:
     finally:
         await cancel_tasks(probes)
     raise StoreUnavailableError(f"none of {endpoints} has a quorum")
+
+
+async def announce_report(config: EtcdConfig, api: EtcdApi, report: DiskReport) -> None:
+    """Send `report` to every peer until cancelled."""
+    request = msgspec.json.encode(_Message(report))
+
+    async def send_reports(endpoint: str) -> None:
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                await api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
+            await asyncio.sleep(_PROBE_INTERVAL)
+
+    await asyncio.gather(*map(send_reports, config.endpoints[1:]))
 
 
 class PeerDiscovery:

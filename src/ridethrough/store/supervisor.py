@@ -18,7 +18,7 @@ from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.cold_start import DiskReport
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory, mark_bootstrap
-from ridethrough.store.discovery import PeerDiscovery
+from ridethrough.store.discovery import PeerDiscovery, announce_report
 from ridethrough.store.election import TransferBackoff, detect_livelock, extend_timeouts
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call
 from ridethrough.store.maintenance import Maintenance, MemberStatus, fetch_status
@@ -72,6 +72,7 @@ class EtcdSupervisor:
         self._api = EtcdApi(config.tls, middlewares)
         self._membership = Membership(config, self._api)
         self._status = EtcdStatus("external" if config.external else "stopped")
+        self._start_report = DiskReport(config.index, None, False)  # sent from the launch of etcd until it serves
         self._start_timeout_factor = 1
         self._disk_excluded_until = 0.0
         self._transfer_backoff = TransferBackoff()
@@ -120,12 +121,13 @@ class EtcdSupervisor:
         await asyncio.to_thread(self._directory.bootstrap_if_marked, self._config)
         exclusion_seconds = self._disk_excluded_until - time.monotonic()
         disk = (None, False) if exclusion_seconds > 0 else await asyncio.to_thread(self._directory.inspect_disk)
+        report = DiskReport(self._config.index, *disk)
         async with asyncio.timeout(exclusion_seconds if exclusion_seconds > 0 else None):
-            endpoint = await PeerDiscovery(
-                self._config, self._api, DiskReport(self._config.index, *disk)
-            ).wait_for_peers()
+            endpoint = await PeerDiscovery(self._config, self._api, report).wait_for_peers()
         if endpoint is None:
+            self._start_report = msgspec.structs.replace(report, is_starting=True)
             return "starting"
+        self._start_report = DiskReport(self._config.index, None, False)
         await asyncio.to_thread(self._directory.require_free_space)
         member_id, cluster_id = await self._membership.add_learner(endpoint)
         await asyncio.to_thread(self._directory.reset_log, member_id, cluster_id)
@@ -194,6 +196,8 @@ class EtcdSupervisor:
         self._set_state("voter")
         await self._maintain_voter()
         self._start_timeout_factor = 4  # The disk may be slow.
+        # The log's position is unknown. The lowest one never lets more than a quorum start.
+        self._start_report = DiskReport(self._config.index, (0, 0), True, is_starting=True)
         self._set_state("starting")
 
     async def _maintain_voter(self) -> None:
@@ -231,7 +235,11 @@ class EtcdSupervisor:
 
     async def _wait_until_serving(self) -> MemberStatus:
         """etcd serves clients only once it has applied an entry of its own, and so all entries before that."""
-        return await retry_call(lambda: fetch_status(self._api, self._endpoint))
+        announcement = asyncio.create_task(announce_report(self._config, self._api, self._start_report))
+        try:
+            return await retry_call(lambda: fetch_status(self._api, self._endpoint))
+        finally:
+            await cancel_tasks([announcement])
 
     async def _refresh_status(self) -> MemberStatus:
         status = await fetch_status(self._api, self._endpoint)
