@@ -3,7 +3,7 @@ import pytest
 from benchmarks.maintenance import CASES, run_cases
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.scenario import ScenarioOptions
-from tests.faults.harness import make_workload
+from tests.faults.workload import make_workload
 
 
 @pytest.mark.cluster

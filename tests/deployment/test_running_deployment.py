@@ -158,6 +158,8 @@ async def test_a_backup_restores_the_pipeline_after_every_placer_disk_is_lost(
             machines.kill_processes()
         machines.configure_hosts(backup_path=tmp_path / "grid.backup")
         await machines.install_hosts(report.hosts, "--bootstrap")
+        # `wait` must not return at the backup's epoch, which is behind the workers or names dead processes.
+        assert (await machines.run_command("status", "--json"))["epoch"] >= lost_change.epoch
         change = await machines.run_command("drain", "power-1", "--json")
         assert change["committed"] and (are_workers_restarted or change["epoch"] > lost_change.epoch)
     assert list((await machines.run_command("status", "--json"))["pipelines"]) == ["grid"]

@@ -1,38 +1,33 @@
 """Runs a scenario file on 5 placers with real etcd, under load, and requires a history without violations."""
 
 import asyncio
+import json
 import shutil
+import time
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
 from itertools import pairwise
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 import ridethrough
 from ridethrough.model.loading import load_scenario
+from ridethrough.model.scenario import TimelineEvent
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.history.files import read_history
 from ridethrough.testbed.history.index import History
 from ridethrough.testbed.history.records import HealthPolled
 from ridethrough.testbed.report import ScenarioReport
 from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
-from ridethrough.testbed.workload import make_grid_workload
+from ridethrough.testbed.timeline import sleep_until
+from tests.faults.workload import make_workload
 
 SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
 FINAL_WINDOW_COUNT = 2
-
-
-def make_workload(seed=1, **changes):
-    sizes = {
-        "source_count": 2000,
-        "readings_per_second": 50_000,
-        "operator_count": 200,
-        "cluster_count": 10,
-        "machines": 2,
-    }
-    return make_grid_workload(seed, **sizes | changes)
 
 
 @dataclass
@@ -42,6 +37,7 @@ class Outcome:
     report: ScenarioReport
     history: History
     probe_result: object
+    log_directory: Path
 
     def list_points(self, start_s=0, end_s=float("inf")):
         """Return the windows that end in the interval."""
@@ -63,6 +59,12 @@ class Outcome:
 
     def list_polls(self):
         return [poll for poll in self.history.get_records(HealthPolled) if poll.health]
+
+    def list_log_entries(self, message, start_s=0, end_s=float("inf")):
+        """Return the placers' log entries with `message` in the interval, oldest first."""
+        lines = [line for path in self.log_directory.glob("placer-*.log") for line in path.read_text().splitlines()]
+        entries = sorted((json.loads(line) for line in lines if f'"{message}"' in line), key=itemgetter("time"))
+        return [entry for entry in entries if start_s <= entry["time"] - self.report.start_time < end_s]
 
 
 def list_down_workers(epoch):
@@ -92,10 +94,46 @@ def write_documents(directory, pipeline, inventory):
         (directory / f"{name}.json").write_bytes(msgspec.json.encode(document))
 
 
+async def find_placer_processes(run):
+    process_ids = (await run.cluster.get_process_status()).process_ids
+    return {name: psutil.Process(process_id) for name, process_id in process_ids.items() if name.startswith("placer:")}
+
+
+async def apply_action(run, action, *targets, **parameters):
+    await run.apply_events(TimelineEvent(0, action, targets=targets, **parameters))
+
+
 async def run_scenario_file(directory, name, workload=None, probe=None, **options):
-    """Run `scenarios/NAME.yaml`, and `probe(client, run)` beside it. The logs and history stay in `directory`."""
-    pipeline, inventory = workload or make_workload()
-    scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.yaml")
+    """Run `scenarios/NAME.yaml`, and `probe(client, run)` beside it."""
+    workload, scenario = workload or make_workload(), load_scenario(SCENARIO_DIRECTORY / f"{name}.yaml")
+
+    async def play_scenario(client, run):
+        async with asyncio.TaskGroup() as tasks:
+            probe_task = probe and tasks.create_task(asyncio.wait_for(probe(client, run), scenario.duration_s + 10))
+            await run.play_scenario(scenario)
+        return probe_task and probe_task.result()
+
+    outcome = await _run_cluster(directory, workload, scenario, play_scenario, **options)
+    assert len(outcome.report.steps) == len(scenario.timeline)
+    assert outcome.report.window_count == scenario.duration_s * 1000 // workload[0].window_ms
+    return outcome
+
+
+async def run_script(directory, script):
+    """Run `script(client, run)`, for faults that depend on the cluster's state and not on a time."""
+
+    async def play_script(client, run):
+        await sleep_until(run.start_time + 1)
+        result = await script(client, run)
+        await run.stop_load(time.time() + FINAL_WINDOW_COUNT + 1)
+        return result
+
+    return await _run_cluster(directory, make_workload(), None, play_script)
+
+
+async def _run_cluster(directory, workload, scenario, play_faults, **options):
+    """The logs and history stay in `directory`."""
+    pipeline, inventory = workload
     write_documents(directory, pipeline, inventory)
     options = ScenarioOptions(
         cluster=ClusterOptions(placer_count=5),
@@ -106,14 +144,16 @@ async def run_scenario_file(directory, name, workload=None, probe=None, **option
     async with ScenarioRun(pipeline, inventory, options, scenario) as run, AsyncExitStack() as cleanup:
         # The data directory is temporary, because etcd preallocates 128 MB for each placer.
         cleanup.callback(shutil.copytree, run.cluster.directory.logs_path, directory / "logs")
-        async with ridethrough.connect(run.cluster.client_config) as client, asyncio.TaskGroup() as tasks:
-            probe_task = probe and tasks.create_task(asyncio.wait_for(probe(client, run), scenario.duration_s + 10))
-            await run.play_scenario(scenario)
+        async with ridethrough.connect(run.cluster.client_config) as client:
+            probe_result = await play_faults(client, run)
         report = await run.check_history()
     print(*report.steps, *report.epochs, *report.loss_episodes, f"{report.start_time=}", sep="\n")
     assert report.violations == []
     assert [step for step in report.steps if step.error] == []
-    assert len(report.steps) == len(scenario.timeline)
-    assert report.window_count == scenario.duration_s * 1000 // pipeline.window_ms
     assert all(point.coverage >= point.offered > 0 for point in report.series[-FINAL_WINDOW_COUNT:])
-    return Outcome(report, History(read_history(run.history_directory)), probe_task and probe_task.result())
+    history = History(read_history(run.history_directory))
+    outcome = Outcome(report, history, probe_result, directory / "logs")
+    # Clients refuse a second epoch with one number, so their history may not show it.
+    numbers = [entry["epoch"] for entry in outcome.list_log_entries("committed an epoch", -float("inf"))]
+    assert 0 < len(numbers) == len(set(numbers))
+    return outcome

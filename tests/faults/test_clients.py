@@ -9,7 +9,8 @@ from ridethrough.testbed.history.observation import describe_pipeline
 from ridethrough.testbed.history.records import LoadStarted, ReadingsAccepted
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.timeline import sleep_until
-from tests.faults.harness import make_workload, run_scenario_file
+from tests.faults.harness import run_scenario_file
+from tests.faults.workload import make_workload
 
 pytestmark = pytest.mark.cluster
 

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from ridethrough.testbed.history.records import StatusPolled
 from ridethrough.testbed.load.profile import LoadProfile
-from tests.faults.harness import count_moves, list_down_workers, make_workload, run_scenario_file
+from tests.faults.harness import count_moves, list_down_workers, run_scenario_file
+from tests.faults.workload import make_workload
 
 pytestmark = pytest.mark.cluster
 
@@ -20,6 +21,15 @@ async def test_the_roots_domain_is_replaced_after_a_crash_a_pause_and_a_partitio
     assert [fault.action for fault in outcome.report.faults if fault.commit_seconds] == ["crash", "pause", "partition"]
 
 
+async def test_a_domain_that_fails_during_a_rebalance_is_removed(tmp_path):
+    pipeline, inventory = make_workload()
+    outcome = await run_scenario_file(tmp_path, "domain_during_rebalance", (pipeline, inventory))
+    for step in outcome.report.steps[::2]:
+        epoch = outcome.history.find_current_epoch(step.time + 3)  # just before the reversal
+        for cluster in inventory.find_clusters(step.targets[0]):
+            assert not epoch.incarnations[epoch.get_cluster_slots(cluster)].any()
+
+
 @pytest.mark.parametrize("utilization", [0.7, 0.97])
 async def test_the_loss_of_two_domains_does_not_cascade(tmp_path, utilization):
     pipeline, inventory = make_workload(operator_count=1000, cluster_count=60, machines=1, utilization=utilization)
@@ -30,6 +40,12 @@ async def test_the_loss_of_two_domains_does_not_cascade(tmp_path, utilization):
     live_capacity = sum(cluster.capacity for cluster in inventory.clusters if cluster not in failed)
     demand = sum(operator.demand for operator in pipeline.operators)
     assert all(live_capacity / demand <= point.coverage < 1 for point in outcome.list_points(5, 8))
+
+
+async def test_a_domain_that_sends_but_receives_nothing_is_replaced_in_time(tmp_path):
+    outcome = await run_scenario_file(tmp_path, "inbound_partition")
+    assert len(list_down_workers(outcome.get_epoch(4))) == 4
+    assert outcome.compute_loss() == 0
 
 
 async def test_a_replaced_cluster_that_resumes_changes_no_result(tmp_path):

@@ -1,19 +1,19 @@
 """Failures of placers and of their etcd members."""
 
-import json
-
+import psutil
 import pytest
 
+from ridethrough.model.errors import RidethroughError
+from ridethrough.model.scenario import Action
+from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.history.records import ChangeAcknowledged
 from ridethrough.testbed.timeline import sleep_until
 from ridethrough.testbed.workload import make_grid_workload
-from tests.faults.harness import count_moves, list_down_workers, make_workload, run_scenario_file
+from tests.faults.harness import apply_action, count_moves, list_down_workers, run_scenario_file, run_script
+from tests.faults.workload import make_workload
+from tests.polling import wait_until
 
 pytestmark = pytest.mark.cluster
-
-
-def is_leader_change(log_line):
-    return '"the leader changed"' in log_line
 
 
 async def test_a_partitioned_leader_with_workers_and_a_producer_counts_nothing_twice(tmp_path):
@@ -54,6 +54,44 @@ async def test_status_reports_a_missing_majority_and_the_repair_follows_its_retu
     assert outcome.report.faults[-1].commit_seconds is not None
 
 
+async def test_link_reports_from_an_outage_of_the_majority_quarantine_no_worker(tmp_path):
+    outcome = await run_scenario_file(tmp_path, "partition_without_majority")
+    assert [epoch.cause for epoch in outcome.list_epochs() if epoch.cause.startswith("silent data link")] == []
+    assert list_down_workers(outcome.get_epoch(10)) == set()
+
+
+async def test_restarted_placers_remove_a_dead_worker_within_4_seconds(tmp_path):
+    outcome = await run_scenario_file(tmp_path, "crash_without_placers")
+    start_time = max(entry["time"] for entry in outcome.list_log_entries("started", 2) if "http_address" in entry)
+    assert outcome.report.steps[0].targets[-1] in list_down_workers(outcome.history.find_current_epoch(start_time + 4))
+
+
+async def test_a_change_without_a_majority_names_that_cause(tmp_path, monkeypatch):
+    monkeypatch.setattr("ridethrough.client.admin.RETRY_PERIOD", 1.0)
+
+    async def request_drain(client, run):
+        await apply_action(run, Action.CRASH, "placer:0", "placer:1", "placer:2")
+        with pytest.raises(RidethroughError, match="no placer majority"):
+            await client.admin.drain("cluster-001")
+
+    assert (await run_script(tmp_path, request_drain)).list_epochs() == []
+
+
+async def test_the_paused_sidecars_of_a_killed_placer_exit():
+    async with LocalCluster(make_workload()[1], ClusterOptions(placer_count=1)) as cluster:
+        placer = psutil.Process((await cluster.get_process_status()).process_ids["placer:0"])
+        sidecars = placer.children(recursive=True)
+        assert sidecars
+        await cluster.inject_fault(Action.PAUSE, "placer:0")
+        supervisor = placer.parent()
+        supervisor.suspend()  # it would kill the placer's process group, and reap the sidecars
+        try:
+            placer.kill()
+            await wait_until(lambda: all(sidecar.status() == psutil.STATUS_ZOMBIE for sidecar in sidecars), timeout=10)
+        finally:
+            supervisor.resume()
+
+
 async def test_a_placer_that_hears_no_worker_removes_none(tmp_path):
     outcome = await run_scenario_file(tmp_path, "placer_cut_from_workers")
     assert not any(map(list_down_workers, outcome.list_epochs()))
@@ -92,15 +130,12 @@ async def test_a_full_size_solve_causes_no_election_and_no_false_detection(tmp_p
     workload = make_grid_workload(readings_per_second=200_000, machines=1, utilization=0.97)
     outcome = await run_scenario_file(tmp_path, "full_size_solve", workload)
     crash = outcome.report.steps[2]
-    lines = [line for path in (tmp_path / "logs").glob("placer-*.log") for line in path.read_text().splitlines()]
-    changes = sorted(
-        (entry["time"], entry["leader"])
-        for entry in map(json.loads, filter(is_leader_change, lines))
-        if entry["leader"] is not None
-    )
-    leader = [leader for time, leader in changes if time < outcome.report.start_time][-1]
-    assert {leader for time, leader in changes if outcome.report.start_time <= time < crash.time} <= {leader}
+    leader = outcome.list_log_entries("the leader changed", -float("inf"), 0)[-1]["leader"]
+    # This includes a follower's timeout, and a leader that resigns and elects itself again.
+    assert outcome.list_log_entries("the leader changed", 0, crash.time - outcome.report.start_time) == []
     polls = [poll for poll in outcome.list_polls() if outcome.report.start_time <= poll.time < crash.time]
     assert {poll.health.leader for poll in polls} <= {leader, None}  # a stalled placer names no leader
     assert set().union(*map(list_down_workers, outcome.list_epochs())) == {f"worker:{crash.targets[0]}/0"}
+    assert [epoch.cause for epoch in outcome.list_epochs(0, 12) if epoch.solve_seconds] == ["deploy: torvane"]
+    assert "rebalance" in [epoch.cause for epoch in outcome.list_epochs(14)]
     assert outcome.compute_loss(0, 11) == outcome.compute_loss(19) == 0

@@ -8,7 +8,8 @@ import pytest
 
 from ridethrough.testbed.history.index import list_operator_workers
 from ridethrough.testbed.timeline import sleep_until
-from tests.faults.harness import list_down_workers, make_workload, run_scenario_file
+from tests.faults.harness import list_down_workers, run_scenario_file
+from tests.faults.workload import make_workload
 
 pytestmark = pytest.mark.cluster
 
