@@ -25,7 +25,7 @@ class PlacerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
     standby_budget: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     rebalance_delay_s: PositiveSeconds = 5.0  # time without a new epoch before a rebalance starts
     # The probe timeout follows the measured round trip within these bounds. Repeated false detections raise the upper.
-    min_probe_timeout_s: PositiveSeconds = 0.05
+    min_probe_timeout_s: PositiveSeconds = 0.02
     max_probe_timeout_s: PositiveSeconds = 0.35
 
 

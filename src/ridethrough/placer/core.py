@@ -138,7 +138,9 @@ class PlacerCore:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
                 self._report_time, self._has_heard_any_worker = now.monotonic, True
-                if message.needs_acknowledgement:
+                if (
+                    message.needs_acknowledgement and self.election.has_majority
+                ):  # else it may be cut off with the relay
                     link.send(messages.ReportAcknowledgement())
                 if not self.controller.has_heard_workers:
                     self._heard_incarnations.update(message.incarnations)
@@ -192,12 +194,16 @@ class PlacerCore:
             self._peer_links.advance(now.monotonic)
             self._update_budget = min(self._update_budget, 0) + UPDATE_BYTES_PER_TICK
             self._send_queued_updates()
-            self._run_tick(self._clock.start_tick(now))
+            observed = self._clock.start_tick(now)
+            if self._stall_end_time == now.monotonic or not self.election.has_majority:
+                self._quarantine.suspend_link_reports(observed.monotonic)
+            self._run_tick(observed)
             is_urgent = self.election.has_majority and (self.detector.suspects or self.detector.get_votes().failed)
             self._last_tick_time = now.monotonic
-            self._next_tick_time = (
-                now.monotonic + URGENT_TICK_INTERVAL if is_urgent else now.find_next_multiple(TICK_INTERVAL)
+            delay = max(
+                0 if is_urgent else self.detector.next_report_deadline - observed.monotonic, URGENT_TICK_INTERVAL
             )
+            self._next_tick_time = min(now.monotonic + delay, now.find_next_multiple(TICK_INTERVAL))
         return self._next_tick_time
 
     def _register_worker(self, link: Link, identity: messages.Register, now: Instant) -> None:

@@ -74,6 +74,10 @@ class FailureDetector:
         return self._timeout.get_timeout()
 
     @property
+    def next_report_deadline(self) -> float:
+        return next(iter(self._report_deadlines.values()), math.inf)
+
+    @property
     def vote_interval(self) -> float:
         return max(len(self._votes.failed) + len(self._votes.joined) - MAX_UNDELAYED_VOTES, 0) * DELAY_PER_VOTE
 

@@ -6,6 +6,10 @@ from ridethrough.placer.config import PlacerSettings
 
 ROUND_TRIP_FACTOR = 1.5
 ROUND_TRIP_HALF_LIFE = 2.0
+# A timeout is below SHORT_TIMEOUT only if round trips have stayed far below it for much longer.
+SHORT_TIMEOUT = 0.05
+LONG_TERM_FACTOR = 3.0
+LONG_TERM_HALF_LIFE = 10.0
 # Workers connect, replay and recompute after an epoch change. Round trips in that period have their own peak, so that
 # they neither cause a false detection nor delay the detection of a later failure.
 ACTIVATION_PERIOD = 0.6
@@ -20,15 +24,17 @@ class ProbeTimeout:
     def __init__(self, settings: PlacerSettings) -> None:
         self._settings = settings
         self._peak = settings.max_probe_timeout_s / ROUND_TRIP_FACTOR
+        self._long_term_peak = SHORT_TIMEOUT / LONG_TERM_FACTOR
         self._activation_peak = 0.0
         self._false_detection_score = 0.0
         self._false_detection_time = self._epoch_time = -math.inf
 
     def get_timeout(self, sent_time: float = math.inf) -> float:
         """Return the timeout of a probe sent at `sent_time`; by default, of one outside an activation period."""
-        timeout = max(ROUND_TRIP_FACTOR * self._peak, self._settings.min_probe_timeout_s)
+        floor = min(LONG_TERM_FACTOR * self._long_term_peak, SHORT_TIMEOUT)
+        timeout = max(ROUND_TRIP_FACTOR * self._peak, floor, self._settings.min_probe_timeout_s)
         if self._is_activating(sent_time):
-            timeout = max(2 * timeout, ROUND_TRIP_FACTOR * self._activation_peak)
+            timeout = max(2 * timeout, 2 * SHORT_TIMEOUT, ROUND_TRIP_FACTOR * self._activation_peak)
         return min(timeout, self._get_limit())
 
     def record_epoch(self, now: float) -> None:
@@ -44,12 +50,13 @@ class ProbeTimeout:
         if self._is_activating(sent_time):
             self._activation_peak = max(self._activation_peak, round_trip)
         if has_timed_out or not self._is_activating(sent_time):
-            self._peak = max(self._peak, round_trip)
+            self._peak, self._long_term_peak = max(self._peak, round_trip), max(self._long_term_peak, round_trip)
 
     def decay_peaks(self, elapsed: float) -> None:
         max_peak = self._get_limit() / ROUND_TRIP_FACTOR
         half_life = ROUND_TRIP_HALF_LIFE * max(self._false_detection_score, 1)
         self._peak = min(self._peak, max_peak) * 0.5 ** (elapsed / half_life)
+        self._long_term_peak = min(self._long_term_peak, SHORT_TIMEOUT) * 0.5 ** (elapsed / LONG_TERM_HALF_LIFE)
         self._activation_peak = min(self._activation_peak, max_peak) * 0.5 ** (elapsed / ACTIVATION_HALF_LIFE)
         self._false_detection_score *= 0.5 ** (elapsed / FALSE_DETECTION_HALF_LIFE)
 

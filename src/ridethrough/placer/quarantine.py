@@ -24,14 +24,18 @@ class Quarantine:
         self._overload_reports: dict[int, float] = {}
         self._release_times: dict[int, float] = {}
         self._recent_durations: dict[int, tuple[float, float]] = {}  # the last quarantine's duration and end
-        self._next_eviction_time = 0.0
+        self._next_eviction_time = self._suspension_end_time = 0.0
         self._outage_times: dict[int | Link, float] = {}  # when each worker was last known to be unreachable
 
     def record_silent_link(self, witness: int | Link, target: int, now: float) -> None:
         """`witness` is a worker's incarnation or a producer's link."""
-        if witness not in self._outage_times and target not in self._outage_times:
+        if now >= self._suspension_end_time and self._outage_times.keys().isdisjoint((witness, target)):
             count, _ = self._link_reports.get((witness, target), (0, now))
             self._link_reports[witness, target] = (count + 1, now)
+
+    def suspend_link_reports(self, now: float) -> None:
+        """Like `record_outage` for every worker, because this placer may have missed an outage."""
+        self._link_reports, self._suspension_end_time = {}, now + PING_TIMEOUT
 
     def record_outage(self, incarnations: frozenset[int], now: float) -> None:
         """Discard the reports by and about `incarnations`, including those for pings that have been sent by now."""

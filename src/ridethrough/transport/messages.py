@@ -91,7 +91,7 @@ class RelayReport(Message, frozen=True):
 
 
 class ReportAcknowledgement(Message, frozen=True):
-    """Shows a relay that it can still receive."""
+    """Shows a relay that it can still receive from a placer with a majority."""
 
 
 class Probe(Message, frozen=True):

@@ -81,9 +81,8 @@ class WorkerCore:
             case messages.Pong():
                 self._dataflow.links.record_pong(link)
             case messages.ReportAcknowledgement():
-                self._relay.record_placer_message(link)
+                self._relay.record_acknowledgement(link)
             case messages.Probe():
-                self._relay.record_placer_message(link)
                 link.send(messages.ProbeReply(message.sequence, self.feed.number, now.wall))
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.EpochUpdate():

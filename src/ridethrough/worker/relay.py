@@ -9,7 +9,7 @@ from ridethrough.transport.node import Instant, Link
 # Omitting a worker from a report only makes the placers probe it, so this can be short.
 HEARTBEAT_DELAY_TOLERANCE = 0.05
 # TCP keeps delivering the reports of a cluster that can send but not receive. So a relay asks for acknowledgements, and
-# names no worker while it hears no placer.
+# names no worker while it hears no placer that has a majority.
 ACKNOWLEDGEMENT_INTERVAL = 0.04
 ACKNOWLEDGEMENT_TIMEOUT = 0.09  # after it has asked every placer
 
@@ -23,6 +23,7 @@ class Relay:
         self._placer_link: Link | None = None  # on which a placer was last heard; None once every placer is asked
         self._request_time = -math.inf
         self._is_acknowledged = True
+        self._timeout = math.inf  # until the first acknowledgement
 
     def set_report_interval(self, interval: float, now: float) -> None:
         """Start reporting, or stop if `interval` is infinite."""
@@ -42,14 +43,15 @@ class Relay:
         if self._members.pop(link, None) is not None and self._interval < math.inf:
             self.next_report_time = now
 
-    def record_placer_message(self, link: Link) -> None:
+    def record_acknowledgement(self, link: Link) -> None:
+        self._timeout = ACKNOWLEDGEMENT_TIMEOUT
         if not self._is_acknowledged:  # the first to answer is the nearest
             self._placer_link, self._is_acknowledged = link, True
 
     def send_report(self, placer_links: Iterable[Link], epoch: int, now: Instant) -> None:
         self.next_report_time = now.find_next_multiple(self._interval)
         age = now.monotonic - self._request_time
-        is_isolated = not self._is_acknowledged and self._placer_link is None and age > ACKNOWLEDGEMENT_TIMEOUT
+        is_isolated = not self._is_acknowledged and self._placer_link is None and age > self._timeout
         is_request_due = age >= ACKNOWLEDGEMENT_INTERVAL
         if is_request_due and self._is_acknowledged:
             self._is_acknowledged, self._request_time = False, now.monotonic
