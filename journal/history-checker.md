@@ -58,6 +58,15 @@ The second campaign (489 faults) reported two more, which also changed the check
 | 17.7 s from detection | The leader's clock had been set back 18.6 s; the commit took 0.1 s. | While a clock is shifted, only the limit from the injection applies |
 | 13.2 s from injection | Four of five placers were killed and restarted 6.3 s after the fault. The repair came 7.0 s after that restart: 1.8 s of process start, then the 5 s in which a new placer waits for workers to reconnect. Detection to commit was 0.1 s. | From the injection, the limit applies to each period with a majority. From the detection it still applies to their sum. |
 
+A later review found that each of these four changes let a late commit pass, and that the last report was true. The
+present rules are in [test-review.md](test-review.md).
+
+## A window that spans an update
+
+An application's readings were grouped by producer and pipeline version, so such a window became two partial copies.
+The correct result was reported as counting twice, and a result truncated at the update passed. A producer's readings
+are now one copy, with sources and metrics matched by name.
+
 ## Classifiers
 
 "At least 95%" cannot be a plain threshold: a perfect 4-sigma detector misses a six-sigma step in 2.3% of the windows, so

@@ -1,0 +1,79 @@
+# Review of the fault tests
+
+## Problem
+
+Five tests were changed after they failed, and most changes were approved by the runtime's author. This review, by a
+model that wrote neither the system nor the changes, asks whether each original was wrong and whether its replacement
+is as strict. It then compares the tests with the list of required faults.
+
+## Tests that were changed after a failure
+
+| Test | Was the original wrong? | Was the replacement as strict? | Now |
+|---|---|---|---|
+| `root_domain` | Yes: it required a repair from a fault that a rebalance could make miss. | No. It avoided the rebalance, so no scenario failed a domain at that moment. | The original timeline is back as `domain_during_rebalance`. It requires the domain's removal within 3 s, wherever the root is. |
+| `full_size_solve` | In part. A stalled placer answers "no leader" without an election. | No. It ignored log entries without a leader, so a leader that resigned and elected itself passed. That had happened. | No placer may log any leader change. Neither version checked that the solve and the rebalance were committed; now it does. |
+| Checker's 10 s limit | For three of the four reports | No, for all four | See below |
+| Simulated producer stops while undeployed | Yes: `Producer.send` raises then. | Yes. The readings are recorded as refused, and every statistic is still compared. | Unchanged |
+| Simulated restore only if a worker holds the head | Yes: nobody can know of an epoch that was never acknowledged or distributed. | Almost. It also skips a head that only a client knows, and a skipped restore counts as a fault. | `old_disks_without_workers` has the harder case, which no schedule had |
+| Slow disks | Yes: with the timeout extension disabled, a leader lasted in 1 of 5 runs. | No. The pauses alone cause no extension (60 s with fast disks), but nothing required commits with slow disks and no pauses. | A second test requires 40 commits in 60 s. Without the extension it failed in the other 4 runs. |
+
+The simulation's monitor also changed when sibling leaves began to share a partial. It is as strict: a leaf's sources
+must still have been sent by that worker, in that epoch and window.
+
+### The 10 s limit
+
+Each exemption removed a false report by discarding evidence. Every history in the second column passed the checker,
+and is now a test that must be reported.
+
+| Exemption | A late commit that passed | Rule now |
+|---|---|---|
+| The subscriber is cut off | Detected at 3 s, created at 20 s. A cut of 0.1 s also restarted the limit from the injection. | That time counts up to the epoch's own creation time |
+| A placer lost its disk | It votes again after 4 s, two others crash, and no repair ever comes | It counts from when it reports ready, or after 10 s |
+| A clock is shifted | 11 s from detection. A worker's clock sufficed, and `reset worker:all` never ended a shift of `root:machine`. | Creation minus detection, in which an offset cancels; after a jump, from the jump |
+| Each period with a majority has its own 10 s | 7 s, an outage, and 7 s more. The sum from detection did not catch it, because a new majority detects again. | The periods add up, as they first did |
+
+The last report was not false: it showed the 5 s start-up grace period adding up over restarts. The saved histories of
+the 1,083-fault campaign now give two reports in 20 runs, 13.5 s (seed 9) and 10.6 s (seed 11) from the injection. Both
+span placer restarts and include the processes' start-up time. From detection, which is what the promise states, the
+maximum is 4.9 s.
+
+## Gaps in the required faults
+
+| Requirement | What existed | Added on real processes, under load |
+|---|---|---|
+| Two of five placers crash at each step of a commit | Simulation only | Breakpoints at five steps |
+| A stalled leader commits nothing (etcd 15247) | A pause 80 ms after a fault, with no proof that it had decided anything | It stops just before its swap, which must then be refused |
+| A full disk, a slow disk | etcd alone | A repair and a change with either |
+| A majority returns with old or empty disks | Nothing with workers | Four scenarios |
+| Regression tests | None for paused sidecars, or for the error without a majority | Both |
+
+The other rows of the peers' faults, and the removal of each of the five safeguards, have a test that asserts the stated
+behaviour. `all_placers_crash` uses SIGKILL, which keeps the page cache; only the runs on separate machines drop
+unsynced writes.
+
+## Bugs that the added tests found
+
+| Test | Symptom | Cause | Fix |
+|---|---|---|---|
+| `old_disks_without_workers` | Two different epochs 4, and an acknowledged drain lost | Placers that had heard no worker removed them all, from the old epoch | No commit until a worker has reported its epoch. That alone still lost the drain: the removal was committed 0.1 s after the first report, before the adoption. So none while the placer is behind, either. |
+| `majority_rolled_back` | `/healthz` was ready with epoch 3 after epoch 4 | It reported the store's epoch at once | Epoch 0 and not ready until it has caught up with the workers |
+| Restore with restarted workers | Once, a late result. The first result took 483 to 915 ms in three runs, and the next one about 130 ms. | `wait` returned while the epoch named only dead processes, and the 3 s delay for mass failures applied to their replacement | The previous fix, and that delay ignores workers whose replacements are waiting |
+| `inbound_partition` | 3.0 coverage-seconds lost after a fix that passed in the simulation | See [fault-tests.md](fault-tests.md) | |
+| `partition_without_majority` | A healed worker was quarantined, also after a fix that passed in the simulation | See [fault-tests.md](fault-tests.md) | |
+
+The second row had been seen as a report of `loadgen --check` after a restore, and taken for a false one. It was true: a
+placer with an old disk answered before it had caught up. The checker has no exemption for it.
+
+Three earlier fixes had a regression test but no journal entry:
+
+| Bug | Test |
+|---|---|
+| A source that was removed for part of a window covered that window | `tests/client/test_sealer.py` |
+| A producer whose caller blocked the event loop lost sealed windows | `tests/client/test_running_cluster.py` |
+| On starved CPUs, a full-size update caused an election | `tests/placer/test_peer_timeout.py` |
+
+## Wrong guesses
+
+Two of the added tests first passed on the defective code, which only running them on it showed. In one, the testbed's
+supervisor killed the sidecars itself. In the other, the partition healed 1.5 s before the majority returned, so the
+link reports had expired.
