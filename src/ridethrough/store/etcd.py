@@ -7,7 +7,6 @@ a new leader. See journal/store-failover.md.
 """
 
 import asyncio
-import contextlib
 import itertools
 import statistics
 from base64 import b64decode
@@ -24,7 +23,8 @@ from ridethrough.store.config import EtcdTls
 from ridethrough.store.etcd_api import EtcdApi, Response, cancel_tasks
 from ridethrough.store.maintenance import fetch_status
 
-_LEADER_POLL_INTERVAL = 0.002
+_LEADER_POLL_INTERVAL = 0.004
+_FAILED_POLL_INTERVAL = 0.1
 _MIN_HEDGE_DELAY = 0.02
 _HEDGE_DELAY_PER_BYTE = 1.5e-7
 
@@ -103,11 +103,14 @@ class EtcdStore:
     async def _wait_for_new_leader(self, term: int, start_time: float) -> int:
         """Return the nearest member's term once it has a leader in another term than `term`."""
         while True:
-            with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):  # A supervisor may respond.
+            interval = max(_LEADER_POLL_INTERVAL, (asyncio.get_running_loop().time() - start_time) / 24)
+            try:
                 status = await fetch_status(self._api, self._endpoints[0])
                 if status.leader and status.raft_term != term:
                     return status.raft_term
-            await asyncio.sleep(max(_LEADER_POLL_INTERVAL, (asyncio.get_running_loop().time() - start_time) / 32))
+            except (StoreUnavailableError, msgspec.ValidationError):  # While etcd is stopped, its supervisor responds.
+                interval = _FAILED_POLL_INTERVAL
+            await asyncio.sleep(interval)
 
     async def _call_hedged(self, method: str, request: Mapping[str, Any]) -> Response:
         body = msgspec.json.encode(request)

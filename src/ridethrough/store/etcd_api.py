@@ -65,6 +65,7 @@ class EtcdApi:
         self._middlewares = tuple(middlewares)
         self._session: aiohttp.ClientSession | None = None
         self._requests: set[asyncio.Task[Response]] = set()
+        self._connecting_requests: set[asyncio.Task[Response] | None] = set()
 
     async def call_method(
         self, endpoint: str, method: str, request: Mapping[str, Any] | bytes = b"{}", *, timeout: float
@@ -80,7 +81,7 @@ class EtcdApi:
         try:
             await asyncio.wait([task])
         except asyncio.CancelledError:
-            loop.call_at(cancellation_time, task.cancel)
+            loop.call_at(cancellation_time, self._cancel_request, task)
             raise
         if task.cancelled():
             raise StoreUnavailableError(f"{url}: the client was closed")
@@ -92,23 +93,42 @@ class EtcdApi:
         if session is not None:
             await session.close()
 
+    def _cancel_request(self, task: asyncio.Task[Response]) -> None:
+        if task in self._connecting_requests:  # Otherwise no handshake would complete on a slow link or a busy host.
+            asyncio.get_running_loop().call_later(_MIN_REQUEST_LIFETIME, self._cancel_request, task)
+        else:
+            task.cancel()
+
     def _discard_request(self, task: asyncio.Task[Response]) -> None:
+        self._connecting_requests.discard(task)
         self._requests.discard(task)
         if not task.cancelled():
             task.exception()  # The caller may have been cancelled, and then nothing else retrieves it.
 
+    def _create_session(self) -> aiohttp.ClientSession:
+        async def record_connection_start(*_: object) -> None:
+            self._connecting_requests.add(asyncio.current_task())
+
+        async def record_connection_end(*_: object) -> None:
+            self._connecting_requests.discard(asyncio.current_task())
+
+        trace = aiohttp.TraceConfig()
+        trace.on_connection_create_start.append(record_connection_start)
+        trace.on_connection_create_end.append(record_connection_end)
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=self._ssl_context or True,
+                limit_per_host=MAX_CONNECTIONS_PER_MEMBER,
+                keepalive_timeout=self._idle_timeout,
+            ),
+            middlewares=self._middlewares,
+            timeout=aiohttp.ClientTimeout(),
+            headers={"Content-Type": "application/json"},
+            trace_configs=[trace],
+        )
+
     async def _post_body(self, url: str, body: bytes, timeout: float) -> Response:
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=self._ssl_context or True,
-                    limit_per_host=MAX_CONNECTIONS_PER_MEMBER,
-                    keepalive_timeout=self._idle_timeout,
-                ),
-                middlewares=self._middlewares,
-                timeout=aiohttp.ClientTimeout(),
-                headers={"Content-Type": "application/json"},
-            )
+        self._session = self._session or self._create_session()
         data = body if len(body) < 1 << 20 else io.BytesIO(body)  # aiohttp asks for a stream above 1 MiB.
         try:
             async with asyncio.timeout(timeout), self._session.post(url, data=data) as response:

@@ -35,8 +35,8 @@ _RETRY_INTERVAL = 0.1
 _MONITOR_INTERVAL = 0.5
 _STALL_CHECK_INTERVAL = 0.2
 _STALL_CHECK_COUNT = 10
-# etcd is restarted if it has not become a voter in this time, which doubles with each consecutive timeout.
-# Its peers cannot see a member during a cold start, so one that lost a partner must soon report again.
+# etcd is restarted unless it serves clients in this time, and votes in the same time again. The time doubles with each
+# consecutive timeout. It is short for a cold start, because a quorum may have formed without this member's identity.
 _COLD_START_TIMEOUT = 3.0
 _LEARNER_START_TIMEOUT = 8.0
 _MAX_START_TIMEOUT_FACTOR = 32
@@ -185,6 +185,7 @@ class EtcdSupervisor:
         try:
             async with asyncio.timeout(timeout):
                 member_id = (await self._wait_until_serving()).header.member_id
+            async with asyncio.timeout(timeout):  # The member may now be part of a quorum, which a restart would end.
                 await retry_call(lambda: self._membership.promote_member(member_id))
         except TimeoutError:
             if is_cold_start and self._start_timeout_factor > 1:
