@@ -57,6 +57,16 @@ def test_closed_links_need_no_timeout():
     assert cluster.detector.get_votes().failed == {1, 2, 3, 4}
 
 
+def test_the_first_failure_of_a_silent_cluster_is_not_settled():
+    cluster = ObservedCluster()
+    for relay in RELAYS:
+        cluster.detector.handle_close(cluster.links[relay], cluster.now)
+    assert not cluster.detector.is_settled(frozenset(RELAYS))
+    assert cluster.detector.is_settled(frozenset({1, 2, 3, 4}))
+    cluster.run_workers(0.01, running=(3,))
+    assert cluster.detector.is_settled(frozenset(RELAYS))
+
+
 def test_dead_relays_are_not_a_dead_cluster():
     assert ObservedCluster().run_workers(5.0, running=(3, 4)) == {1, 2}
 

@@ -86,8 +86,7 @@ def make_aggregate_task(input_count: int) -> WindowTask:
 
     def process_window() -> None:
         summaries = [_SUMMARY_DECODER.decode(frame) for frame in frames]
-        for received in (summaries[:1], summaries):  # it emits on its first input, and again when complete
-            ENCODER.encode(merge_summaries(received, keep_source_means=True))
+        ENCODER.encode(merge_summaries(summaries, keep_source_means=True))
 
     return process_window
 

@@ -1,0 +1,63 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.client.delivery import ResultSelector
+from ridethrough.model.pipeline import Output
+from ridethrough.transport.messages import Batch, Stage, Subscribe
+from ridethrough.transport.node import Instant
+from ridethrough.worker.assignment import build_assignment, limit_draining
+from ridethrough.worker.dataflow import Dataflow
+from tests.epochs import RecordingLink, RecordingNetwork, make_state, make_view
+from tests.pipelines import make_inventory, make_pipeline
+
+WINDOW = 1000
+
+
+@pytest.fixture(scope="module")
+def view():
+    """Five leaves of two sources on one worker. Leaf 1 is an output, and the classifier reads only leaf 3."""
+    pipeline = make_pipeline(leaf_count=5)
+    operators = (*pipeline.operators[:-1], replace(pipeline.operators[-1], inputs=("leaf-3",)))
+    pipeline = replace(pipeline, operators=operators, outputs=(*pipeline.outputs, Output("leaf-1")))
+    return make_view(make_state(pipeline, make_inventory(1, 1)))
+
+
+def compute_root_partial(view, batches):
+    """Send one reading of 2 ** source for each source of each batch, and return the root's last partial."""
+    dataflow, subscriber = Dataflow(1, RecordingNetwork()), RecordingLink()
+    dataflow.activate_epoch(view.record, 0, Instant(0, WINDOW))
+    dataflow.add_subscriber(subscriber, Subscribe("grid", "root"))
+    for step in range(8):
+        now = Instant(1 + step / 10, WINDOW + 1 + step / 10)
+        if step < len(batches):
+            sources = np.array(batches[step], "<i4")
+            columns = (sources.tobytes(), np.ones_like(sources).tobytes(), bytes(len(sources)))
+            dataflow.accept_batch(Batch(view.layout.schema_digest, WINDOW, *columns, (2.0**sources).tobytes()), now)
+        dataflow.expire_windows(now)
+        dataflow.advance(now)
+    return subscriber.messages[-1].partials[0]
+
+
+def test_only_leaves_that_nobody_observes_separately_are_fused(view):
+    assert build_assignment(view.record, view.deployment, 0).leaf_groups.members == ((0, 2, 4), (1,), (3,))
+
+
+def test_a_group_counts_each_source_once_and_completes_its_consumer(view):
+    partial = compute_root_partial(view, [[8, 0, 2, 5], [5, 9, 6, 1], [3, 4, 7, 0]])
+    assert (partial.stage, len(partial.summary.covered)) == (Stage.COMPLETE, 10)
+    assert partial.summary.moments[0] == pytest.approx((10, 1023, 1, 512, 10 * np.var(2.0 ** np.arange(10)), 1023))
+
+
+def test_a_silent_leaf_of_a_group_is_reported_as_silent_and_not_as_cut_off(view):
+    selector = ResultSelector("root", 1.0)
+    selector.add_candidate(view, WINDOW, compute_root_partial(view, [[0, 1, 2, 3, 6, 7, 8, 9]]))
+    (result,), _ = selector.collect_results(WINDOW + 2)
+    assert result.missing_reasons == {"sub-4": "silent", "sub-5": "silent"}
+
+
+@pytest.mark.parametrize(("capacity", "is_kept"), [(20, True), (19, False)])
+def test_a_draining_group_exceeds_the_capacity_by_at_most_one_leaf(view, capacity, is_kept):
+    draining = build_assignment(view.record, view.deployment, 0)
+    limit_draining([], [draining], capacity)
+    assert (0 in draining.operators) == is_kept
