@@ -5,7 +5,7 @@
 Sections:
   reference  expected loss against the best known, on the files that `--generator` writes
   families   the families of `benchmarks.workloads`; the best known is a run with a longer time limit
-  repair     repair time after each power domain fails, and the capacity in use when operators are shed
+  repair     time, moves and new connections after each power domain fails, and the capacity in use when shedding
   packing    feasible problems with large, restricted operators: how many are refused, and the longest time
   peers      CP-SAT and Rebalancer on the same cores; needs `uv`, or `--peer-python`
 
@@ -140,11 +140,34 @@ def measure_families(arguments: argparse.Namespace) -> Iterator[Row]:
         yield {"workload": name, "seed": seed} | row
 
 
+def measure_scatter(problem: Problem, previous: np.ndarray, clusters: np.ndarray) -> tuple[int, float]:
+    """Return the new connections from a cluster to a consumer on another, and the clusters per moved sibling group."""
+    inputs = problem.topology.input_operators
+    consumers = np.repeat(np.arange(problem.operator_count), np.diff(problem.topology.input_offsets))
+    is_moved = (clusters != previous) & (clusters != SHED)
+    is_new = (is_moved[inputs] | is_moved[consumers]) & (np.minimum(clusters[inputs], clusters[consumers]) != SHED)
+    pairs, is_sibling = consumers * problem.cluster_count + clusters[inputs], (is_moved & problem.is_leaf)[inputs]
+    connection_count = len(np.unique(pairs[is_new & (clusters[inputs] != clusters[consumers])]))
+    return connection_count, len(np.unique(pairs[is_sibling])) / max(1, len(np.unique(consumers[is_sibling])))
+
+
+def make_reference_workload(seed: int, scale: int, utilization: float) -> tuple[Pipeline, Inventory]:
+    return make_grid_workload(
+        seed,
+        source_count=40_000 * scale,
+        readings_per_second=2_000_000 * scale,
+        operator_count=3_000 * scale,
+        cluster_count=60 * scale,
+        utilization=utilization,
+    )
+
+
 def measure_domain_failures(pipeline: Pipeline, inventory: Inventory) -> Row:
     scale = len(inventory.clusters) // 60
     problem = Problem([build_graph(pipeline)], inventory)
     previous = planner.plan(problem, time_limit=1.0 if scale == 1 else 5.0).clusters
     durations, moved_shares, kept_values, shedding_utilizations = [], [0.0], [], []
+    scatters, losses = [], []
     for domain in inventory.failure_domains:
         if domain.kind != "power":
             continue
@@ -155,6 +178,8 @@ def measure_domain_failures(pipeline: Pipeline, inventory: Inventory) -> Row:
         durations.append(1000 * (time.perf_counter() - start))
         check_placement(pipeline, inventory, clusters, capacities)
         kept_values.append(compute_live_value(problem, clusters != SHED))
+        scatters.append(measure_scatter(problem, previous, clusters))
+        losses.append(compute_expected_loss(problem, clusters))
         if (clusters == SHED).any():
             shedding_utilizations.append(problem.compute_loads(clusters).sum() / capacities.sum())
         else:
@@ -163,6 +188,9 @@ def measure_domain_failures(pipeline: Pipeline, inventory: Inventory) -> Row:
         "median ms": statistics.median(durations),
         "worst ms": max(durations),
         "most survivors moved %": 100 * max(moved_shares),
+        "most new connections": max(count for count, _ in scatters),
+        "most clusters per sibling group": max(ratio for _, ratio in scatters),
+        "mean loss %": 100 * statistics.mean(losses),
         "least value kept %": 100 * min(kept_values),
         "least capacity in use when shedding %": 100 * min(shedding_utilizations) if shedding_utilizations else "",
         "missed": list_missed(
@@ -176,14 +204,7 @@ def measure_domain_failures(pipeline: Pipeline, inventory: Inventory) -> Row:
 def measure_repair(arguments: argparse.Namespace) -> Iterator[Row]:
     for seed in arguments.seeds:
         for utilization in (0.7, 0.8, 0.97):
-            workload = make_grid_workload(
-                seed,
-                source_count=40_000 * arguments.scale,
-                readings_per_second=2_000_000 * arguments.scale,
-                operator_count=3_000 * arguments.scale,
-                cluster_count=60 * arguments.scale,
-                utilization=utilization,
-            )
+            workload = make_reference_workload(seed, arguments.scale, utilization)
             yield {"workload": f"reference at {utilization:.0%}", "seed": seed} | measure_domain_failures(*workload)
     for name, seed, *workload in iterate_families(arguments):
         yield {"workload": name, "seed": seed} | measure_domain_failures(*workload)

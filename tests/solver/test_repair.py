@@ -48,6 +48,17 @@ def test_domain_failure_sheds_nothing_and_moves_at_most_a_tenth_of_the_operators
         assert compute_expected_loss(problem, clusters) < 1.001 * compute_expected_loss(problem, unrefined)
 
 
+@pytest.mark.parametrize("family", ["skewed", "forest"])
+def test_displaced_unrestricted_sibling_leaves_stay_together(family):
+    problem = build_family(family)
+    previous = place_greedily(problem)
+    for domain in range(5):
+        capacities = fail_clusters(problem, f"power-{domain}")
+        leaves = np.flatnonzero(problem.is_leaf & (capacities[previous] == 0))
+        consumers, clusters = problem.primary_consumers[leaves], repair(problem, previous, capacities)[leaves]
+        assert len(set((consumers * problem.cluster_count + clusters)[clusters >= 0])) <= 1.5 * len(set(consumers))
+
+
 def test_machine_failure_moves_few_operators():
     problem = build_family("skewed")
     previous = place_greedily(problem)

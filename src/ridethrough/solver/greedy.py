@@ -5,12 +5,14 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
-from ridethrough.solver.jit import compile_kernel
+from ridethrough.solver.jit import compile_inline, compile_kernel
 from ridethrough.solver.packing import Constraints, build_constraints
 from ridethrough.solver.problem import SHED, Problem, Topology
 
 _ANCESTOR_LIMIT = 64
 _SEPARATION_FACTOR = 8.0  # on the cost of a cluster where an operator's unplaced inputs cannot join it
+_GROUP_SHARE = 1.0  # of a mean cluster: the leaves of a consumer with a larger subtree are not kept together
+_SPLIT_COST = 1e3  # of splitting a sibling group: more than any hazard, and less than any overload
 
 
 class _Costs(NamedTuple):
@@ -19,6 +21,29 @@ class _Costs(NamedTuple):
     input_values: FloatArray
     primary_consumers: IntArray
     added_hazards: FloatArray  # scratch: the part of each risk's hazard that the operator would add to its paths
+    is_grouped: BoolArray  # the unplaced leaves that are placed together with their primary consumer or their siblings
+    group_demands: IntArray  # of each consumer's grouped leaves that are still unplaced
+
+
+@compile_inline
+def _assign_group(
+    topology: Topology,
+    constraints: Constraints,
+    costs: _Costs,
+    consumer: int,
+    cluster: int,
+    clusters: IntArray,
+    free: IntArray,
+) -> None:
+    """Assign to `cluster` each unplaced grouped leaf of `consumer` that is allowed there and fits."""
+    for edge in range(topology.input_offsets[consumer], topology.input_offsets[consumer + 1]):
+        leaf = topology.input_operators[edge]
+        is_member = clusters[leaf] == SHED and costs.is_grouped[leaf] and costs.primary_consumers[leaf] == consumer
+        is_allowed = constraints.allowed_masks[constraints.allowed_classes[leaf], cluster]
+        if is_member and is_allowed and constraints.demands[leaf] <= free[cluster]:
+            clusters[leaf] = cluster
+            free[cluster] -= constraints.demands[leaf]
+            costs.group_demands[consumer] -= constraints.demands[leaf]
 
 
 @compile_kernel
@@ -56,6 +81,9 @@ def _assign(
                 added_hazards[cluster_risks[clusters[ancestor], column]] = 0.0
 
         demand, allowed_class = constraints.demands[operator], constraints.allowed_classes[operator]
+        consumer = costs.primary_consumers[operator] if costs.is_grouped[operator] else operator
+        costs.group_demands[consumer] -= demand * costs.is_grouped[operator]
+        group_demand = demand + costs.group_demands[consumer]
         best_cluster, best_cost = SHED, np.inf
         for cluster in range(len(free)):
             if not constraints.allowed_masks[allowed_class, cluster] or constraints.capacities[cluster] < demand:
@@ -70,27 +98,46 @@ def _assign(
                     cost += added_hazards[cluster_risks[cluster, column]]
                 if not constraints.allowed_masks[input_class, cluster]:
                     cost *= _SEPARATION_FACTOR
+                if free[cluster] < group_demand and cluster != clusters[consumer]:
+                    cost += _SPLIT_COST * (1.0 - free[cluster] / group_demand)
             if cost < best_cost:
                 best_cluster, best_cost = cluster, cost
         if best_cluster != SHED:
             clusters[operator] = best_cluster
             free[best_cluster] -= demand
+            if group_demand > demand and free[best_cluster] > 0:
+                _assign_group(topology, constraints, costs, consumer, best_cluster, clusters, free)
 
 
 def assign_in_order(
-    problem: Problem, clusters: IntArray, capacities: IntArray, order: IntArray, *, is_spread: bool = False
+    problem: Problem,
+    clusters: IntArray,
+    capacities: IntArray,
+    order: IntArray,
+    *,
+    is_spread: bool = False,
+    groups_siblings: bool = False,
 ) -> None:
     """Assign each unplaced operator of `order`, in place, to the cluster that adds the least hazard to its paths.
 
     With `is_spread`, choose the least utilized cluster instead. An operator that fits nowhere overloads the allowed
-    cluster with the most free capacity: see `packing`.
+    cluster with the most free capacity: see `packing`. With `groups_siblings`, an operator and its leaves, or the
+    leaves alone if it is placed, go to a cluster that holds all of them, or else to the one that holds the most.
     """
+    is_grouped = np.zeros(problem.operator_count, bool)
+    if groups_siblings:
+        is_eligible = problem.is_leaf & ~find_backbone(problem, capacities, _GROUP_SHARE)[problem.primary_consumers]
+        is_grouped[order] = (is_eligible & (clusters == SHED))[order]
+    group_demands = np.zeros(problem.operator_count, np.int64)
+    np.add.at(group_demands, problem.primary_consumers[is_grouped], problem.demands[is_grouped])
     costs = _Costs(
         problem.cluster_risks,
         problem.risk_hazards,
         problem.flows.input_values,
         problem.primary_consumers,
         np.empty_like(problem.risk_hazards),
+        is_grouped,
+        group_demands,
     )
     free = capacities - problem.compute_loads(clusters)
     _assign(problem.topology, build_constraints(problem, capacities), costs, order, is_spread, clusters, free)

@@ -21,11 +21,11 @@ from ridethrough.solver.objective import compute_expected_loss
 from ridethrough.solver.packing import apply_ejection_chains, order_moves
 from ridethrough.solver.problem import SHED, Problem, count_moves
 
-_VARIANTS = ((1.0, 0), (0.0, 1))  # the subtree share, and the rank of the cluster for a displaced root
+_VARIANTS = ((1.0, 0), (0.3, 1))  # the subtree share, and the rank of the cluster for a displaced root
 _VARIANT_NODE_LIMIT = 20  # forest nodes per operator, above which scoring each variant exactly takes too long
 _RELEASE_SHARE = 0.75  # of the move limit; the rest is left for ejection chains and the descent
 _WORK_PER_OPERATOR = 500
-_MOVE_COST = 0.1  # in units of the mean loss per operator
+_MOVE_COST = 1.0  # of a survivor, in units of the mean loss per operator; a rebalance makes the moves that gain less
 
 
 def _reassign_with_survivors(
@@ -49,7 +49,7 @@ def _reassign_with_survivors(
     clusters[candidates[np.argsort(-regrets[candidates], kind="stable")[:release_count]]] = SHED
     clusters[root] = root_cluster[0]
     pending = np.flatnonzero(clusters == SHED)
-    assign_in_order(problem, clusters, capacities, order_operators(problem, pending, is_backbone))
+    assign_in_order(problem, clusters, capacities, order_operators(problem, pending, is_backbone), groups_siblings=True)
     is_saturated = apply_ejection_chains(problem, clusters, capacities, order_moves(problem, clusters == survivors))
     return None if is_saturated.any() else clusters
 
@@ -73,7 +73,8 @@ def refine_repair(
             other = _reassign_with_survivors(problem, survivors, capacities, int(_RELEASE_SHARE * move_limit), *variant)
             if other is None or count_moves(survivors, other) > move_limit:
                 continue
-            if (loss := compute_expected_loss(problem, other)) < loss_scale:
+            added_move_share = max(0, count_moves(survivors, other) - count_moves(survivors, clusters)) / len(clusters)
+            if (loss := compute_expected_loss(problem, other)) < loss_scale * (1 - _MOVE_COST * added_move_share):
                 clusters, loss_scale = other, loss
 
     is_visited = clusters != survivors

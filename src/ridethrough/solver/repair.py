@@ -39,7 +39,7 @@ def _place_for_loss(problem: Problem, survivors: IntArray, capacities: IntArray,
         clusters[is_evictable] = survivors[is_evictable]
         evict_overflow(problem, clusters, capacities, is_protected)
     pending = np.flatnonzero(is_selected & (clusters == SHED))
-    assign_in_order(problem, clusters, capacities, order_operators(problem, pending, is_backbone))
+    assign_in_order(problem, clusters, capacities, order_operators(problem, pending, is_backbone), groups_siblings=True)
     shed_overloads(problem, clusters, capacities, order_moves(problem, clusters == survivors))
     return clusters
 
