@@ -13,7 +13,7 @@ from ridethrough.solver.cooling import CLOSING_START, LOAD, Phase
 from ridethrough.solver.forest import Forest, build_forest
 from ridethrough.solver.jit import WordArray, create_random_state
 from ridethrough.solver.move_cache import create_move_cache
-from ridethrough.solver.moves import MEMBER, NODE_STATE, REMAINING_MOVES, STORED_MOVES, SWEEPS, State, run_moves
+from ridethrough.solver.moves import MEMBER, MOVE_COUNT, NODE_STATE, STORED_MOVES, SWEEPS, State, run_moves
 from ridethrough.solver.neighborhood import Neighborhood, build_neighborhood
 from ridethrough.solver.packing import resolve_overloads
 from ridethrough.solver.problem import SHED, Problem, count_moves
@@ -61,7 +61,8 @@ class Instance:
     tables: Neighborhood
     loss_scale: float
     move_cost: float
-    move_limit: int
+    move_limit: int  # enforced only with hard capacities: priced ones need further moves to remove their overloads
+    move_target: float = 0.0  # see `Phase.move_target`; every selected operator must then have a home
 
 
 def _compute_node_budget(problem: Problem) -> int:
@@ -78,14 +79,18 @@ def build_instance(
     move_cost: float,
     move_limit: int,
     is_visited: BoolArray,
+    is_cluster_active: BoolArray | None = None,
 ) -> Instance:
     """Prepare a search over the selected operators. `loss_scale` is about their expected loss.
 
     At most `move_limit` operators may leave their cluster in `homes`. Each costs `move_cost` times the mean loss per
-    operator.
+    operator. With `is_cluster_active`, annealing moves only the visited operators, and only to those clusters.
     """
     forest = build_forest(problem, is_selected, _compute_node_budget(problem), create_random_state(0))
-    tables = build_neighborhood(problem, capacities, is_selected, is_visited, forest, homes)
+    active_capacities, is_movable = capacities, is_selected
+    if is_cluster_active is not None:
+        active_capacities, is_movable = capacities * is_cluster_active, is_visited
+    tables = build_neighborhood(problem, active_capacities, is_selected, is_movable, is_visited, forest, homes)
     move_cost *= loss_scale / problem.operator_count
     return Instance(problem, capacities, is_selected, forest, tables, loss_scale, move_cost, move_limit)
 
@@ -102,7 +107,7 @@ class Annealer:
         self._instance = instance
         self._random_state = _pad_array(random_state)
         self._counters = _pad_array(np.zeros(5, np.int64))
-        self._cache = create_move_cache(instance.problem.operator_count, int(instance.is_selected.argmax()))
+        self._cache = create_move_cache(len(instance.tables.peers), int(instance.is_selected.argmax()))
         self._loads = np.zeros(instance.problem.cluster_count, LOAD)
         self._loads["hazard"] = instance.problem.cluster_hazards
         self._clusters = np.zeros(instance.problem.operator_count, np.uint32)
@@ -128,7 +133,7 @@ class Annealer:
 
     def _load_placement(self, clusters: IntArray) -> None:
         homes = self._instance.tables.operators["home"]
-        self._counters[REMAINING_MOVES] = self._instance.move_limit - count_moves(homes, clusters)
+        self._counters[MOVE_COUNT] = count_moves(homes, clusters)
         self._clusters[:] = np.maximum(clusters, 0)
         self._loads["excess"] = self._instance.problem.compute_loads(clusters) - self._instance.capacities
 
@@ -148,6 +153,9 @@ class Annealer:
             price_floor=schedule.price_floor * instance.loss_scale / instance.problem.total_demand,
             price_step=schedule.price_step,
             move_cost=instance.move_cost,
+            move_limit=instance.problem.operator_count if schedule.penalty else instance.move_limit,
+            move_target=instance.move_target,
+            mean_demand=instance.problem.total_demand / instance.problem.operator_count,
             scoring_cost_limit=schedule.scoring_cost_limit,
             stop=budget.stop,
             timespec=np.zeros(2, np.int64),

@@ -3,6 +3,7 @@
 This runs inside the kernel, clock included. Returning to Python for each step would wait for the GIL every time.
 """
 
+import math
 import time
 from typing import Any, NamedTuple
 
@@ -19,6 +20,7 @@ _OVERLOAD_FACTOR = 100.0  # by which the penalty of a cluster that stays overloa
 _FINAL_PENALTY = 10.0  # before those factors
 _FINAL_TEMPERATURE = 0.003
 _PRICE_GAIN_LIMIT = 0.3  # on price_step times penalty; above it, the prices oscillate
+_MOVE_COST_EXPONENT = 0.3  # on the ratio of the move count to its target
 _MAXIMUM_BOOST = 30.0
 _MAXIMUM_PRICE = 1.0  # the loss is at most 1, and an overload that persists would overflow its price
 
@@ -50,7 +52,10 @@ class Phase(NamedTuple):
     penalty: float  # at progress 0; 0 keeps the loads' prices and penalties constant
     price_floor: float
     price_step: float
-    move_cost: float
+    move_cost: float  # of each operator that is away from its home cluster
+    move_limit: int  # on the number of those operators
+    move_target: float  # if positive, a phase with a penalty raises the move cost to keep that number near it
+    mean_demand: float
     scoring_cost_limit: float
     stop: NDArray[np.uint8]
     timespec: IntArray  # two elements of scratch
@@ -63,12 +68,16 @@ def read_clock(timespec: IntArray) -> float:
 
 
 @compile_inline
-def advance_phase(phase: Phase, loads: np.ndarray, last_progress: float, progress: float) -> tuple[float, float]:
+def advance_phase(
+    phase: Phase, loads: np.ndarray, move_cost: float, last_progress: float, progress: float
+) -> tuple[float, float]:
     """Set the loads' penalties, and return the temperature and the price step, for `progress`."""
     temperature = phase.temperature * phase.temperature_unit
     if phase.penalty == 0.0:
         return temperature * (1.0 - progress) * (1.0 - progress), 0.0
     penalty = phase.penalty * (_FINAL_PENALTY / phase.penalty) ** (progress * progress)
+    # The penalty must outweigh a raised move cost, or no operator leaves an overloaded cluster.
+    price_floor = phase.price_floor + (move_cost - phase.move_cost) / phase.mean_demand
     growth = 1.0
     if progress > CLOSING_START:
         penalty *= _CLOSING_FACTOR ** ((progress - CLOSING_START) / (1.0 - CLOSING_START))
@@ -78,7 +87,7 @@ def advance_phase(phase: Phase, loads: np.ndarray, last_progress: float, progres
         load = loads[cluster]
         if load.excess > 0:
             load.penalty_scale *= growth
-        load.penalty = penalty * load.boost * load.penalty_scale * (load.price + phase.price_floor)
+        load.penalty = penalty * load.boost * load.penalty_scale * (load.price + price_floor)
     price_step = phase.price_step if phase.price_step * penalty < _PRICE_GAIN_LIMIT else _PRICE_GAIN_LIMIT / penalty
     return temperature * (_FINAL_TEMPERATURE / phase.temperature) ** progress, price_step
 
@@ -93,3 +102,14 @@ def update_prices(loads: np.ndarray, price_step: float) -> None:
         # A small cluster that the backbone competes for needs many times its estimated price.
         boost = load.boost * (1.25 if load.excess > load.tolerance else 0.9)
         load.boost = 1.0 if boost < 1.0 else boost if boost < _MAXIMUM_BOOST else _MAXIMUM_BOOST
+
+
+@compile_inline
+def update_move_cost(phase: Phase, loads: np.ndarray, move_cost: float, move_count: int) -> float:
+    """Return the move cost after a sweep. It is the Lagrange multiplier of `phase.move_target`."""
+    if phase.move_target == 0.0 or phase.penalty == 0.0:
+        return move_cost
+    for cluster in range(len(loads)):
+        move_count += math.ceil(max(0, loads[cluster].excess) / phase.mean_demand)  # to remove the overload
+    move_cost *= min(2.0, max(0.5, move_count / phase.move_target)) ** _MOVE_COST_EXPONENT
+    return min(_MAXIMUM_PRICE, max(phase.move_cost, move_cost))

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import FloatArray, IntArray
-from ridethrough.solver.cooling import Phase, advance_phase, read_clock, update_prices
+from ridethrough.solver.cooling import Phase, advance_phase, read_clock, update_move_cost, update_prices
 from ridethrough.solver.forest import Forest
 from ridethrough.solver.jit import IndexArray, WordArray, compile_inline, compile_kernel, draw_index, draw_uniform
 from ridethrough.solver.move_cache import MoveCache, draw_cached_move, store_move
@@ -20,9 +20,9 @@ NODE_STATE = np.dtype([("survival", np.float64), ("stamp", np.int64)])
 MEMBER = np.dtype([("operator", np.uint32), ("origin", np.uint32)])
 
 _COMMITTED, _TRIAL = 0, 1
-# Indices of State.counters: the last stamp, the position in the schedule, how many more operators may leave home, the
+# Indices of State.counters: the last stamp, the position in the schedule, how many operators are away from home, the
 # moves that this run has stored in the cache, and the sweeps that it has completed with priced capacities.
-_STAMP, _POSITION, REMAINING_MOVES, STORED_MOVES, SWEEPS = range(5)
+_STAMP, _POSITION, MOVE_COUNT, STORED_MOVES, SWEEPS = range(5)
 
 # Cumulative probabilities of a proposal's target, for a leaf and for any other operator: a swap with a peer, a peer's
 # cluster, a neighbor's cluster, and a cluster that shares a domain with a neighbor's. The rest are uniform.
@@ -32,6 +32,10 @@ _SINGLE_PROBABILITY = 0.09  # move no descendants
 _COLOCATED_PROBABILITY = 0.16  # move the co-located descendants, instead of choosing the leaves by price
 _FITTED_MOVE_PROBABILITY = 0.11  # limit the group to the target's free capacity
 _FITTED_SWAP_PROBABILITY = 0.41  # limit the second group to the capacity that the first one frees
+
+# With a `Phase.move_target`:
+_HOME_PROBABILITY = 0.15  # propose the home cluster of an operator that has left it
+_INITIAL_MOVE_COST_FACTOR = 10.0
 
 _CACHED_PROBABILITY = 0.6  # draw the proposal from the move cache
 # Early in a run, prices change quickly and large groups still move. So the cache and `Phase.scoring_cost_limit` take
@@ -200,6 +204,7 @@ def run_moves(forest: Forest, tables: Neighborhood, state: State, phase: Phase) 
     _score_nodes(forest.nodes, risks, factors, state, zero, len(forest.nodes), zero, zero)
     work, next_step, progress, temperature, price_step = 0, 0, phase.start_progress, 0.0, 0.0
     cached_count, cached_probability, cost_limit = zero, 0.0, np.inf
+    move_cost = phase.move_cost * (_INITIAL_MOVE_COST_FACTOR if phase.move_target * phase.penalty > 0.0 else 1.0)
     while True:
         if work >= next_step:
             time_share, work_share = (read_clock(phase.timespec) - start_time) / phase.seconds, work / phase.work
@@ -208,7 +213,7 @@ def run_moves(forest: Forest, tables: Neighborhood, state: State, phase: Phase) 
             share = time_share if phase.work == np.inf else work_share
             last_progress = progress
             progress = phase.start_progress + share * (phase.end_progress - phase.start_progress)
-            temperature, price_step = advance_phase(phase, loads, last_progress, progress)
+            temperature, price_step = advance_phase(phase, loads, move_cost, last_progress, progress)
             maturity = state.counters[SWEEPS] ** 2.0 / (state.counters[SWEEPS] ** 2.0 + _TRANSITION_SWEEPS**2)
             cost_limit, cache_size = phase.scoring_cost_limit / maturity, len(state.cache.moves)
             cached_count = state.counters[STORED_MOVES] if state.counters[STORED_MOVES] < cache_size else cache_size
@@ -220,13 +225,16 @@ def run_moves(forest: Forest, tables: Neighborhood, state: State, phase: Phase) 
             state.counters[_POSITION] = 0
             state.counters[SWEEPS] += phase.penalty > 0.0
             update_prices(loads, price_step)
+            move_cost = update_move_cost(phase, loads, move_cost, state.counters[MOVE_COUNT])
 
         operator = tables.schedule[state.counters[_POSITION]]
-        scoring_cost, is_cacheable = operators[operator].scoring_cost, False
+        home, scoring_cost, is_cacheable = operators[operator].home, operators[operator].scoring_cost, False
         if cached_probability > 0.0 and draw_uniform(random_state) < cached_probability:
             operator, target, partner = draw_cached_move(state.cache, cached_count, clusters, random_state)
         elif scoring_cost > cost_limit and draw_uniform(random_state) * scoring_cost > cost_limit:
             continue
+        elif phase.move_target > 0.0 and clusters[operator] != home and draw_uniform(random_state) < _HOME_PROBABILITY:
+            target, partner = home, operator
         else:
             target, partner = _propose_target(tables, clusters, random_state, operator)
             is_cacheable = phase.penalty > 0.0 and partner == operator
@@ -278,10 +286,10 @@ def run_moves(forest: Forest, tables: Neighborhood, state: State, phase: Phase) 
             cost += _add_load(loads, cluster, demand)
             price_change += (loads[cluster].price - loads[member.origin].price) * demand
 
-        cost += phase.move_cost * departure_count
-        is_within_limit = departure_count <= 0 or departure_count <= state.counters[REMAINING_MOVES]
+        cost += move_cost * departure_count
+        is_within_limit = departure_count <= 0 or state.counters[MOVE_COUNT] + departure_count <= phase.move_limit
         is_accepted = is_within_limit and cost - maximum_gain <= threshold
-        penalty_change, is_cacheable = cost - phase.move_cost * departure_count, is_cacheable & is_accepted
+        penalty_change, is_cacheable = cost - move_cost * departure_count, is_cacheable & is_accepted
         for layer in range(_TRIAL, _COMMITTED - 1, -1):
             for index in range(head_count if is_accepted else 0):
                 for entry in range(forest.node_offsets[heads[index]], forest.node_offsets[heads[index] + 1]):
@@ -297,7 +305,7 @@ def run_moves(forest: Forest, tables: Neighborhood, state: State, phase: Phase) 
                     store_move(state.cache, random_state, state.counters[STORED_MOVES], operator, source, target)
                     state.counters[STORED_MOVES] += 1
         if is_accepted:
-            state.counters[REMAINING_MOVES] -= departure_count
+            state.counters[MOVE_COUNT] += departure_count
             continue
         for index in range(count):
             member = state.members[index]

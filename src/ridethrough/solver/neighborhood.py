@@ -41,24 +41,25 @@ class Neighborhood(NamedTuple):
     neighbors: IndexArray
     schedule: IndexArray  # the operators that one sweep visits
     peers: IndexArray  # operators of one kind and of similar value per demand are adjacent
-    allowed_masks: BoolArray
+    allowed_masks: BoolArray  # the last class, that of immovable operators, allows no cluster
     cluster_risks: IndexArray
     risk_factors: FloatArray  # [risk, 0] is the survival probability; [risk, 1] is 1, for a risk already on the path
     risk_offsets: IntArray  # CSR offsets into risk_clusters
-    risk_clusters: IndexArray  # each risk's clusters by ascending hazard
+    risk_clusters: IndexArray  # each risk's clusters by ascending hazard, and one element for a last risk with none
 
 
 def build_neighborhood(
     problem: Problem,
     capacities: IntArray,
     is_selected: BoolArray,
+    is_movable: BoolArray,
     is_visited: BoolArray,
     forest: Forest,
     homes: IntArray,
 ) -> Neighborhood:
-    """Return the tables for the selected operators. Moves start only at operators in `is_visited`."""
+    """Return the tables for the selected operators. Moves start at `is_visited`, and change only `is_movable`."""
     topology, count, importances = problem.topology, problem.operator_count, problem.flows.importances
-    indices, selected = np.arange(count), np.flatnonzero(is_selected)
+    indices, movable = np.arange(count), np.flatnonzero(is_movable)
     input_counts, consumer_counts = np.diff(topology.input_offsets), np.diff(topology.consumer_offsets)
     owners = np.concatenate([np.repeat(indices, input_counts), np.repeat(indices, consumer_counts)])
     neighbors = np.concatenate([topology.input_operators, topology.consumer_operators])
@@ -68,18 +69,18 @@ def build_neighborhood(
     positions[forest.nodes["operator"]] = np.arange(len(forest.nodes))
     node_sizes = forest.nodes["end"] - np.arange(len(forest.nodes))
     sizes[forest.nodes["operator"]] = node_sizes
-    order = selected[np.argsort(positions[selected])]
+    order = movable[np.argsort(positions[movable])]
     blocks = np.zeros(count, np.int64)
     blocks[order] = np.arange(len(order)) * (1 + len(order) // PEER_BLOCK_SIZE) // len(order)
     kinds = np.where(find_backbone(problem, capacities, 0.5), -1, blocks + count * problem.is_leaf)
-    peers = selected[np.lexsort(((importances / problem.subtree_demands)[selected], kinds[selected]))]
+    peers = movable[np.lexsort(((importances / problem.subtree_demands)[movable], kinds[movable]))]
 
     operators = np.zeros(count, OPERATOR)
     operators["demand"] = problem.demands
     operators["importance"] = importances
     operators["temperature"] = np.clip(importances * count, 1e-3, 100.0) ** _TEMPERATURE_EXPONENT
     operators["home"] = homes
-    operators["allowed_class"] = problem.allowed_classes
+    operators["allowed_class"] = np.where(is_movable, problem.allowed_classes, len(problem.allowed_masks))
     operators["first_neighbor"] = compute_offsets(neighbor_counts)[:-1]
     operators["input_count"] = np.bincount(
         topology.consumer_operators, np.repeat(is_selected, consumer_counts), minlength=count
@@ -103,14 +104,15 @@ def build_neighborhood(
 
     by_hazard = problem.hazard_order[capacities[problem.hazard_order] > 0]
     risks = problem.cluster_risks[by_hazard].ravel()
+    risk_clusters = by_hazard[np.argsort(risks, kind="stable") // problem.cluster_risks.shape[1]]
     return Neighborhood(
         operators=operators,
         neighbors=neighbors[is_edge][np.argsort(owners[is_edge], kind="stable")].astype(np.uint32),
         schedule=np.repeat(order, visit_counts[order]).astype(np.uint32),
         peers=peers.astype(np.uint32),
-        allowed_masks=build_constraints(problem, capacities).allowed_masks,
+        allowed_masks=np.pad(build_constraints(problem, capacities).allowed_masks, ((0, 1), (0, 0))),
         cluster_risks=problem.cluster_risks.astype(np.uint32),
         risk_factors=np.column_stack([problem.risk_survivals, np.ones_like(problem.risk_survivals)]),
         risk_offsets=compute_offsets(np.bincount(risks, minlength=len(problem.risk_survivals))),
-        risk_clusters=by_hazard[np.argsort(risks, kind="stable") // problem.cluster_risks.shape[1]].astype(np.uint32),
+        risk_clusters=np.append(risk_clusters, by_hazard[:1]).astype(np.uint32),
     )

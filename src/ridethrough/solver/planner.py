@@ -21,6 +21,7 @@ from ridethrough.solver.objective import compute_expected_loss
 from ridethrough.solver.output_ranking import rank_output_clusters
 from ridethrough.solver.packing import find_placeable, search_exchanges
 from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.rebalancing import STEP_MOVE_LIMIT, search_step
 from ridethrough.solver.repair import complete_placement, repair
 from ridethrough.solver.search import search_placement
 from ridethrough.solver.shedding import fill_free_capacity, find_connected
@@ -31,6 +32,7 @@ from ridethrough.solver.what_if import WhatIfRow, compute_what_if
 
 __all__ = [
     "SOLVERS",
+    "STEP_MOVE_LIMIT",
     "Solution",
     "WhatIfRow",
     "choose_standbys",
@@ -151,7 +153,10 @@ def rebalance(
     thread_count: int | None = None,
     stop: NDArray[np.uint8] | None = None,
 ) -> Solution | None:
-    """Return a better placement of the operators that `repair` keeps, or None if the gain is not worth the moves.
+    """Return the next step toward a better placement, or None if the gain is not worth the moves.
+
+    A step is `repair`, which restores any number of shed operators, and then at most `STEP_MOVE_LIMIT` moves. Call it
+    again on each result, with another `seed`, until it returns None: the sequence is finite.
 
     Another thread preempts the search by setting `stop[0]`; the result is then None.
     """
@@ -161,18 +166,11 @@ def rebalance(
     incumbent = np.array(repair(problem, previous, capacities), np.int64)
     if (incumbent == SHED).all() or budget.is_exhausted():
         return None
-    clusters = search_placement(
-        problem,
-        capacities,
-        incumbent != SHED,
-        budget,
-        seed=seed,
-        thread_count=thread_count or _get_default_thread_count(),
-        previous=incumbent,
-        incumbent=incumbent,
-    )
-    if clusters is incumbent or budget.stop[0]:
+    thread_count = thread_count or _get_default_thread_count()
+    clusters = search_step(problem, incumbent, capacities, budget, seed=seed, thread_count=thread_count)
+    if np.array_equal(clusters, previous) or budget.stop[0]:
         return None
+    fill_free_capacity(problem, clusters, capacities)  # the moves merge gaps
     return Solution(clusters, compute_expected_loss(problem, clusters), None, time.perf_counter() - start)
 
 

@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from typing import TypeVar
 
 import numpy as np
 
@@ -26,6 +27,8 @@ from ridethrough.solver.objective import compute_expected_loss, compute_live_val
 from ridethrough.solver.output_ranking import rank_output_clusters
 from ridethrough.solver.packing import resolve_overloads
 from ridethrough.solver.problem import SHED, Problem, count_moves
+
+Result = TypeVar("Result")
 
 MINIMUM_GAIN = 0.005  # relative reduction of the expected loss that justifies moving any running operator
 FULL_MOVE_GAIN = 0.015  # the further reduction that justifies moving all of them
@@ -57,6 +60,24 @@ _ROOT_CLUSTER_LIMIT = 16
 _RANDOM_RESTART_PROBABILITY = 0.2  # the ranking of several outputs' clusters ignores their inputs' restrictions
 _FINALIST_COUNT = 3
 _FINALIST_MARGIN = 0.04
+
+
+def exchange_clusters(problem: Problem, clusters: IntArray, capacities: IntArray, pair: IntArray) -> IntArray:
+    """Return `clusters`, possibly overloaded, with the operators of the clusters `pair` exchanged where allowed."""
+    mapping = np.append(np.arange(problem.cluster_count), SHED)
+    mapping[pair] = pair[::-1]
+    exchanged = mapping[clusters]
+    return np.where(problem.find_runnable(exchanged, capacities), exchanged, clusters)
+
+
+def map_threads(function: Callable[[int], Result], thread_count: int, budget: Budget) -> list[Result]:
+    """Return `function(index)` for each thread. An exception sets `budget.stop`."""
+    with ThreadPoolExecutor(thread_count, "solver") as executor:
+        try:
+            return list(executor.map(function, range(thread_count)))
+        except BaseException:
+            budget.stop[0] = 1  # the executor waits for the other threads
+            raise
 
 
 @dataclass(frozen=True, eq=False)
@@ -157,11 +178,9 @@ class _Search:
         ranking = np.argsort(-parent.prices, kind="stable")
         ranking = ranking[capacities[ranking] > 0]
         pair = ranking[(np.cumsum(generator.geometric([0.4, 0.2])) - 1) % len(ranking)]
-        mapping = np.append(np.arange(problem.cluster_count), SHED)
-        mapping[pair] = pair[::-1]
-        exchanged = mapping[parent.clusters]
-        clusters = np.where(problem.find_runnable(exchanged, capacities), exchanged, parent.clusters)
-        return clusters, parent.prices[mapping[:-1]]
+        prices = parent.prices.copy()
+        prices[pair] = prices[pair[::-1]]
+        return exchange_clusters(problem, parent.clusters, capacities, pair), prices
 
 
 class _SearchThread:
@@ -239,12 +258,7 @@ class _SearchThread:
 
 def _run_threads(search: _Search, method: Callable[[_SearchThread], None], seed: int, thread_count: int) -> None:
     thread_count = 1 if search.is_small else thread_count
-    with ThreadPoolExecutor(thread_count, "solver") as executor:
-        try:
-            list(executor.map(lambda index: method(_SearchThread(search, seed, index)), range(thread_count)))
-        except BaseException:
-            search.budget.stop[0] = 1  # the executor waits for the other threads
-            raise
+    map_threads(lambda index: method(_SearchThread(search, seed, index)), thread_count, search.budget)
 
 
 def _search_coarse_problem(search: _Search, seed: int, thread_count: int) -> bool:
