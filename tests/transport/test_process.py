@@ -10,8 +10,18 @@ async def serve(shutdown):
     limit = psutil.Process().memory_info().rss + 20_000_000
     await asyncio.to_thread(lambda: len([bytes([index]) * 1_000_000 for index in range(40)]))
     assert psutil.Process().memory_info().rss > limit
-    task = asyncio.create_task(process.trim_heap_periodically())
+    trims = []
+    task = asyncio.create_task(process.trim_heap_periodically(lambda: trims.append(True)))
     async with asyncio.timeout(30):
+        while psutil.Process().memory_info().rss > limit:
+            await asyncio.sleep(0.01)
+
+    chunks = [bytes([index]) * 1_000_000 for index in range(40)]
+    trims.clear()
+    async with asyncio.timeout(30):
+        while not trims:
+            await asyncio.sleep(0.001)
+        del chunks  # freed after the trim, without any further growth
         while psutil.Process().memory_info().rss > limit:
             await asyncio.sleep(0.01)
     assert not task.done()

@@ -32,6 +32,17 @@ def _parse_limit(request: web.Request, default: int) -> int:
     return int(limit)
 
 
+async def _read_chunks(request: web.Request) -> list[bytes]:
+    """Read the body without joining it: copying tens of megabytes would stall the event loop."""
+    chunks, byte_count = [], 0
+    async for chunk in request.content.iter_any():
+        chunks.append(chunk)
+        byte_count += len(chunk)
+        if byte_count > request.client_max_size:
+            raise web.HTTPRequestEntityTooLarge(request.client_max_size, byte_count)
+    return chunks
+
+
 class AdminApi:
     def __init__(
         self, core: PlacerCore, store: Store, runtime: Runtime, what_if: WhatIfClient, compiler: CompilerClient
@@ -94,7 +105,7 @@ class AdminApi:
         return await self._apply_change(request, requests.create_inventory_request(inventory))
 
     async def _deploy_pipeline(self, request: web.Request) -> web.Response:
-        version = await self._compiler.compile_document(await request.read())
+        version = await self._compiler.compile_document(await _read_chunks(request))
         return await self._apply_change(request, requests.create_deploy_request(version))
 
     async def _undeploy_pipeline(self, request: web.Request) -> web.Response:

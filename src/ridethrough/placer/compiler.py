@@ -6,7 +6,7 @@ A process that exits afterwards spares the placer both. See journal/memory.md.
 
 import asyncio
 import sys
-from functools import partial
+from collections.abc import AsyncIterator
 
 from aiohttp import web
 
@@ -23,17 +23,23 @@ def _compile_document(document: bytes) -> bytes:
     return ENCODER.encode(encode_pipeline(parse_pipeline(document, "pipeline")))
 
 
+async def _iterate_chunks(chunks: list[bytes]) -> AsyncIterator[bytes]:
+    for chunk in chunks:
+        yield chunk
+        await asyncio.sleep(0)
+
+
 class CompilerClient:
     def __init__(self, sidecar: SidecarClient, runtime: Runtime) -> None:
         self._sidecar = sidecar
         self._runtime = runtime
 
-    async def compile_document(self, document: bytes) -> PipelineVersion:
+    async def compile_document(self, chunks: list[bytes]) -> PipelineVersion:
         """Validate and compile a JSON pipeline, in a thread if the sidecars' supervisor has exited."""
         if self._sidecar.is_supervised():
-            blobs = await self._sidecar.send_request("/compile", document)
+            blobs = await self._sidecar.send_request("/compile", _iterate_chunks(chunks))
         else:
-            blobs = await self._runtime.compute(partial(_compile_document, document))
+            blobs = await self._runtime.compute(lambda: _compile_document(b"".join(chunks)))
         return await self._runtime.compute(lambda: decode_pipeline(*make_decoder(PipelineBlobs).decode(blobs)))
 
 

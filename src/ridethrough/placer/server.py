@@ -26,6 +26,7 @@ from ridethrough.placer.dashboard.routes import MONITOR_TIMEOUT, MonitoringApi
 from ridethrough.placer.dashboard.sidecars import Sidecar, fork_sidecars
 from ridethrough.placer.dashboard.what_if import WhatIfClient, create_what_if_application
 from ridethrough.placer.kernel_loading import load_kernels
+from ridethrough.solver.planner import repair
 from ridethrough.store.backup import restore_backup
 from ridethrough.store.base import Store
 from ridethrough.store.etcd import EtcdStore
@@ -74,6 +75,17 @@ async def _follow_store_leadership(core: PlacerCore, supervisor: EtcdSupervisor)
             leading_poll_count = 0
             await supervisor.acquire_leadership()
         await asyncio.sleep(STORE_POLL_INTERVAL)
+
+
+def _prefault_repair(controller: Controller) -> None:
+    """Compute and discard the repair of a fifth of the clusters, so that a real one finds its heap pages resident."""
+    if (state := controller.state) is not None and len(state.clusters):
+        capacities = state.epoch.capacities.copy()
+        capacities[::5] = 0
+        try:
+            repair(state.specification.problem, state.clusters, capacities)
+        except Exception:  # every placer has the same input, so an exception would end all of them
+            logger.exception("the repair that prefaults the heap failed")
 
 
 def run_placer(
@@ -130,7 +142,7 @@ def run_placer(
             monitoring = MonitoringApi(core, supervisor, monitor_client, AsyncioRuntime(thread_count=1))
             monitoring.add_routes(application)
             services.add(asyncio.create_task(monitoring.process_metrics.sample_loop_delay(LOOP_SAMPLE_INTERVAL)))
-            services.add(asyncio.create_task(trim_heap_periodically()))
+            services.add(asyncio.create_task(trim_heap_periodically(partial(_prefault_repair, core.controller))))
             await stack.enter_async_context(serve_http(application, config, config.http_listen))
             logger.info("started", extra={"address": config.listen, "http_address": config.http_listen})
             await wait_for_shutdown(shutdown, network.failure, *services)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import gc
+import itertools
 import logging
 import platform
 import resource
@@ -17,6 +18,7 @@ import uvloop
 
 TRIM_POLL_INTERVAL = 2.0
 TRIM_GROWTH_BYTES = 1 << 20
+TRIM_REPEAT_POLL_COUNT = 10
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _PR_SET_PDEATHSIG = 1
@@ -64,16 +66,24 @@ def _read_resident_bytes() -> int:
     return int(Path("/proc/self/statm").read_bytes().split()[1]) * resource.getpagesize()
 
 
-async def trim_heap_periodically() -> None:
-    """Return free pages to the kernel whenever the resident size has grown and then stopped growing. Never returns."""
+async def trim_heap_periodically(prefault: Callable[[], None] | None = None) -> None:
+    """Return free pages to the kernel whenever the resident size has grown and then stopped growing. Never returns.
+
+    `prefault` runs in a thread after each trim, to make the pages that urgent work will allocate resident again.
+    """
     libc = _load_glibc()
-    trimmed_bytes = resident_bytes = 0
-    while True:
+    trimmed_bytes = resident_bytes = repeat_index = 0
+    for poll_index in itertools.count(1):
         await asyncio.sleep(TRIM_POLL_INTERVAL)
         with contextlib.suppress(OSError):  # for example, at the limit of open files
             previous_bytes, resident_bytes = resident_bytes, _read_resident_bytes()
-            if libc and trimmed_bytes < resident_bytes - TRIM_GROWTH_BYTES < previous_bytes:
+            has_grown = trimmed_bytes < resident_bytes - TRIM_GROWTH_BYTES < previous_bytes
+            if has_grown:  # the work that caused it may still hold its memory, so the trim is repeated once
+                repeat_index = poll_index + TRIM_REPEAT_POLL_COUNT
+            if libc and (has_grown or poll_index == repeat_index):
                 await asyncio.to_thread(libc.malloc_trim, ctypes.c_size_t(0))
+                if prefault is not None:
+                    await asyncio.to_thread(prefault)
                 trimmed_bytes = resident_bytes = _read_resident_bytes()
 
 

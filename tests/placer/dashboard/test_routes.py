@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import json
 
+import aiohttp
 import psutil
 import pytest
 from msgspec.structs import replace
 
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.loading import MAX_DOCUMENT_BYTES
 from tests.monitoring.cluster import PIPELINE, start_cluster
 from tests.polling import wait_until
 
@@ -82,6 +84,21 @@ async def test_sidecars_fail_independently_restart_and_exit_with_the_placer():
         placer.terminate()  # unlike an injected fault, this signals no other process of the group
         await wait_until(lambda: asyncio.to_thread(lambda: not any(map(is_running, processes))))
         await cluster.check_processes()
+
+
+async def test_an_oversized_or_empty_pipeline_is_refused():
+    async def generate_body():
+        for _ in range(MAX_DOCUMENT_BYTES >> 20):
+            yield b" " * 2**20
+        yield b" "
+
+    async with start_cluster() as cluster, aiohttp.ClientSession() as session:
+        config = cluster.client_config
+        url, headers = f"{config.placers[0].url}/v1/pipelines", {"Authorization": f"Bearer {config.token}"}
+        async with session.post(url, data=generate_body(), headers=headers) as response:
+            assert response.status == 413
+        async with session.post(url, headers=headers) as response:
+            assert await response.json() == {"error": "pipeline: the document is empty"}
 
 
 async def test_on_demand_sidecars_exit_when_idle_and_deployments_survive_their_supervisor():

@@ -74,10 +74,11 @@ class SidecarClient:
     def is_supervised(self) -> bool:
         return self._supervisor is not None and self._supervisor.is_alive()
 
-    async def send_request(self, path: str, body: bytes = b"") -> bytes:
+    async def send_request(self, path: str, body: bytes | AsyncIterator[bytes] = b"") -> bytes:
         """POST `body`. Raise `InvalidInputError` if the sidecar refuses it, or `RidethroughError` if that fails."""
+        data = io.BytesIO(body) if isinstance(body, bytes) else body
         try:
-            async with self._session.post(path, data=io.BytesIO(body)) as response:
+            async with self._session.post(path, data=data) as response:
                 content = await response.read()
                 if response.status == InvalidInputError.http_status:
                     raise InvalidInputError(msgspec.json.decode(content, type=ErrorResponse).error)
