@@ -2,9 +2,9 @@
 
 import msgspec
 
-from ridethrough.model.encoding import ENCODER
+from ridethrough.model.encoding import ENCODER, decode_blob
 from ridethrough.model.epoch import decode_record
-from ridethrough.model.layout import build_catalog
+from ridethrough.model.layout import Catalog
 from ridethrough.model.result import PipelineView
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.membership import MembershipChange
@@ -60,5 +60,5 @@ def replace_epoch_fields(record, **fields):
 
 def make_view(state):
     deployment = state.epoch.deployments[0]
-    catalog = build_catalog(state.specification.pipelines[deployment.name].graph)
+    catalog = decode_blob(state.specification.blobs[deployment.catalog_digest], Catalog)
     return PipelineView(state.record, deployment, state.record.layouts[deployment.layout_digest], catalog)
