@@ -420,7 +420,7 @@ class PlacerCore:
         self._rebalance_stop[0] = 1
         needs_rebalance = settings.repair and settings.solver == "auto" and state.epoch.deployments
         is_solved = state.epoch.solve_seconds > 0 and len(state.epoch.deployments) == 1
-        is_pending = needs_rebalance and not (is_solved or state.epoch.cause == "rebalance")
+        is_pending = needs_rebalance and (state.epoch.cause == "rebalance" or not is_solved)  # it proceeds in steps
         self._rebalance_time = now.monotonic + settings.rebalance_delay_s if is_pending else math.inf
         self._is_beside_main_output = self._shares_domain_with_main_output(state)
         self._update_exposure(now.monotonic)
