@@ -29,7 +29,7 @@ Only the last option was built.
 
 The what-if table has its own process: an incomplete result is delivered 100 ms before the deadline, so a longer stall of
 the monitor would be reported as a late window. That can still happen once after a very large deployment, which is one
-reason why alerts take the best view of all placers.
+reason why alerts take the best view of all placers. The what-if process is forked on demand ([memory](memory.md)).
 
 The placer's loop keeps only the overview, at most four times a second whatever the number of viewers. The cluster metrics
 stay in the placer, in a thread, so that they survive a failed monitor. Encoding them at every scrape gave a median

@@ -1,0 +1,69 @@
+# A placer's memory, and its stalls on deployment
+
+Memory is the PSS of 5 placers with etcd and 10 workers under the reference load, as in `flink_comparison --workers 10`.
+The cluster ran on 4 cores of a 32-core VM at a load average of 20 to 80. Other processes mapped the same libraries;
+without them the totals would be about 80 MB higher (computed from the mappings' resident sizes).
+
+| Processes | Before (MB) | After (MB) |
+|---|---|---|
+| Placers | 385 | 242 |
+| Sidecar supervisors, mostly pages shared with the placer | 135 | 141 |
+| Monitors | 190 | 174 |
+| What-if sidecars | 137 | 0 |
+| etcd | 251 | 141 |
+| Workers, which none of these changes affects | 226 | 169 |
+| Total | 1,324 | 868 |
+
+The workers vary from 170 to 250 MB between runs, so gains below are in the anonymous memory of the placers and their
+sidecars: 511 and 517 MB with every change. Each gain is one run with only that change reverted.
+
+| Change | Gain (MB) |
+|---|---|
+| Load cached kernels without Numba's `refresh`, which imports its compiler's library and scipy.linalg | 113 |
+| Decode no source names: the source-to-leaf map comes from the layout, and the values from the catalog | 47 |
+| `malloc_trim` after the resident size has grown | 40 |
+| Fork the what-if sidecar on demand | 26 |
+| Parse and validate in an on-demand sidecar (one placer received the deployment) | 14 |
+| One malloc arena | 8, about the noise |
+| `GOGC=25`, in etcd's memory; no change in its CPU time was visible. `GOGC=10` gains 30 more and was not adopted | 100 |
+
+With an empty Numba cache, as at a machine's first start, compilation left 137 MB of anonymous memory in the placer.
+It now runs in a child process, which leaves 65 MB. Replacing `refresh` relies on a Numba internal;
+`tests/placer/test_kernel_loading.py` fails if it stops working.
+
+## Trimming and the repair path
+
+A trim takes 1 ms, or 4 ms at ten times the size, but the next repair faults its temporaries in again. The placer
+therefore computes and discards one repair after each trim. Medians of 20, with different clusters lost in the two:
+
+| Heap | Page faults | CPU time | Page faults at 10x | CPU time at 10x |
+|---|---|---|---|---|
+| Not trimmed | 0 | 9.7 to 11.0 ms | 0 | 195 to 220 ms |
+| Trimmed | 539 | 13.4 ms | 3,715 | 241 ms |
+| Trimmed and prefaulted (chosen) | 10 | 10.5 ms | 27 | 190 ms |
+
+A trim can fall inside a deployment and miss what that frees later, so it is repeated once after 20 s. Workers are not
+trimmed: one run gave 191 MB, within their usual range, and a takeover would pay the page faults.
+
+## Stalls
+
+`python -m benchmarks.deployment_stall` gives the longest `/healthz` response of three placers, with 30,000 operators
+and 400,000 sources. It includes waiting for a core. The changes are cumulative, with one figure per run.
+
+| Version | Deployment (ms) | Update (ms) | Placers' RSS after the update (MB) |
+|---|---|---|---|
+| Everything in threads | 636 | 594 | 559 to 715 |
+| The compiler sidecar, and no source names | 293, 226 | 223, 268 | 233 to 353 |
+| One decode per version, with the sources cut out of the text | 86, 140 | 134, 162 | 231 to 241 |
+| The body forwarded in chunks | 68, 72, 65 | 209, 197, 87 | 250 to 326 |
+
+Stack dumps of the stalls showed that a follower decoded each new pipeline twice at once, and that msgspec holds the GIL
+for about 50 ms even to skip 26 MB of JSON. Garbage collection was suspected, and needed no change. The other dumps were
+mostly in unrelated short functions, which suggests waiting for a core; an idle machine was not measured.
+At scale 1 on 2 cores, the longest stall fell from 169 to 99 ms, one run each.
+
+## Not done
+
+- Unmapping libllvmlite after loading would lower the PSS, but the kernel can already reclaim those pages.
+- Forking the testbed's placers after loading the solver would share pages that production cannot share.
+- The supervisor holds 10 MB of pages that both the placer and the monitor have since written.
