@@ -11,12 +11,12 @@ from collections import defaultdict
 
 import numpy as np
 
+from benchmarks.trials import make_scaled_workload
 from ridethrough.client.producer_core import ProducerCore
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.membership import MembershipChange
 from ridethrough.placer.proposal import Proposal
 from ridethrough.solver.planner import plan, warm_up
-from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
@@ -74,7 +74,10 @@ def run_producer(state, snapshot, delta):
         )
         with measure_stage("producer: accept a tenth of a window"):
             core.sealer.add_readings(sources, timestamps, values, 0, START)
-    now = Instant(0.1, START + 1)
+        if tick == TICK_COUNT - 2:
+            with measure_stage("producer: sort before the window ends"):
+                core.advance(Instant(0.95, START + 0.95))
+    now = Instant(1, START + 1)
     with measure_stage("producer: seal and batch a window"):
         core.sealer.advance_watermark((START + 1) * 10**9, indices, now.wall)
         core.advance(now)
@@ -108,10 +111,8 @@ def main():
     arguments = parser.parse_args()
     retain_freed_memory()
     warm_up()
-    sizes = {"source_count": 40_000, "readings_per_second": 2_000_000, "operator_count": 3000, "cluster_count": 60}
     for seed in (1, 2, 3):
-        scaled = {name: size * arguments.scale for name, size in sizes.items()}
-        state = make_state(*make_grid_workload(seed, machines=arguments.machines, **scaled))
+        state = make_state(*make_scaled_workload(seed, arguments.scale, machines=arguments.machines))
         proposal = Proposal(state, state.specification, MembershipChange(), PlacerSettings())
         state, _ = proposal.build_state(plan(state.specification.problem, thread_count=2), 3, START)
         snapshot = encode_update(state.record, None)

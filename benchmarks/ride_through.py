@@ -46,7 +46,7 @@ async def run_case(name, arguments):
     runs = []
     for index, seed in zip(range(cluster_count), itertools.cycle(arguments.seeds)):
         with tempfile.TemporaryDirectory() as directory:
-            workload = trials.write_workload(Path(directory), seed, arguments.generator)
+            workload = trials.write_workload(Path(directory), seed, arguments.generator, scale=arguments.scale)
         options = ScenarioOptions(
             cluster=ClusterOptions(
                 placer_count=5, workers_per_cluster=arguments.workers_per_cluster, tls=arguments.tls
@@ -87,6 +87,7 @@ def main():
     parser.add_argument("cases", nargs="+", choices=CASES)
     trials.add_workload_options(parser)
     parser.add_argument("--workers-per-cluster", type=int, default=20)
+    parser.add_argument("--scale", type=int, default=1, help="multiplies the readings, operators and clusters")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
     parser.add_argument("--settle", type=float, default=1.0, help="seconds between a rejoin and the next fault")

@@ -43,14 +43,19 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--generator", type=Path, help="a script that writes the workload; default: the built-in one")
 
 
-def write_workload(directory: Path, seed: int, generator: Path | None = None, utilization: float = 0.7):
+def make_scaled_workload(seed: int, scale: int, **options):
+    sizes = {"source_count": 40_000, "readings_per_second": 2_000_000, "operator_count": 3000, "cluster_count": 60}
+    return make_grid_workload(seed, **{name: size * scale for name, size in sizes.items()}, **options)
+
+
+def write_workload(directory: Path, seed: int, generator: Path | None = None, utilization: float = 0.7, scale: int = 1):
     """Write `pipeline.json` and `inventory.json`, and return their contents."""
     paths = directory / "pipeline.json", directory / "inventory.json"
     if generator is None:
-        for path, document in zip(paths, make_grid_workload(seed, utilization=utilization), strict=True):
+        for path, document in zip(paths, make_scaled_workload(seed, scale, utilization=utilization), strict=True):
             write_document(document, path)
     else:
-        options = [f"--seed={seed}", f"--utilization={utilization}"]
+        options = [f"--seed={seed}", f"--utilization={utilization}", f"--scale={scale}"]
         subprocess.run([sys.executable, generator, directory, *options], check=True)
     return ridethrough.load_pipeline(paths[0]), ridethrough.load_inventory(paths[1])
 
