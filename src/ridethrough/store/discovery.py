@@ -74,6 +74,7 @@ class PeerDiscovery:
         # By member index: when it last responded, and its report, or None if it runs as a voter.
         self._observations: dict[int, tuple[float, DiskReport | None]] = {}
         self._quorum_endpoint: str | None = None
+        self._has_finished = False
 
     async def wait_for_peers(self) -> str | None:
         """Return the client URL of a member of a live quorum, or None if the local member may start from its disk."""
@@ -98,7 +99,7 @@ class PeerDiscovery:
     async def _exchange_reports(self) -> AsyncIterator[None]:
         config = self._config
         application = web.Application()
-        application.router.add_post(f"/v3/{_STATUS_METHOD}", self._handle_probe)
+        application.router.add_post("/v3/{method:.+}", self._handle_request)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         address = urlsplit(config.listen_client_url or config.local_member.client_url)
@@ -110,17 +111,22 @@ class PeerDiscovery:
             probes = [asyncio.create_task(self._poll_peer(index)) for index in peer_indices]
             yield
         finally:
+            self._has_finished = True
             try:
                 await cancel_tasks(probes)
             finally:
                 await runner.cleanup()
 
-    async def _handle_probe(self, request: web.Request) -> web.Response:
-        try:
-            self._record_report(msgspec.json.decode(await request.read(), type=_Message).disk)
-        except (msgspec.DecodeError, ConnectionError):
-            raise web.HTTPServiceUnavailable(text="etcd is stopped and waits for its peers") from None
-        return web.json_response(body=msgspec.json.encode(_Message(self._report)))
+    async def _handle_request(self, request: web.Request) -> web.Response:
+        if request.match_info["method"] == _STATUS_METHOD and not self._has_finished:
+            with contextlib.suppress(msgspec.DecodeError, ConnectionError):
+                self._record_report(msgspec.json.decode(await request.read(), type=_Message).disk)
+                return web.json_response(body=msgspec.json.encode(_Message(self._report)))
+        response = web.Response(status=503, text="etcd is stopped and waits for its peers")
+        # The server's shutdown misses a connection that is in its TLS handshake, and a client would reuse it forever.
+        if self._has_finished:
+            response.force_close()
+        return response
 
     def _record_report(self, report: DiskReport) -> None:
         if report.index != self._config.index and 0 <= report.index < len(self._config.members):

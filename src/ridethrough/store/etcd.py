@@ -168,7 +168,7 @@ class EtcdStore:
                     start_attempt(self._endpoints[0])
                     next_attempt_time = get_time() + self._compute_hedge_delay(len(body), 0)
         finally:
-            await cancel_tasks(tasks)
+            await cancel_tasks({*tasks, *attempts})
         cause = f"last error: {errors[-1]}" if errors else "no member responded"
         raise StoreUnavailableError(f"etcd did not complete {method} within {self._timeout} s; {cause}")
 
