@@ -24,6 +24,27 @@ overloaded, and removing the overloads then moves up to 2,500 operators.
 Together the kept steps take 8 to 24 ms (about 180 ms at ten times the size, against 10 to 30 ms). `refine=False` omits
 them. They gain 0 to 5% on the reference workload, and up to 40% on chains and skewed values.
 
+These figures precede the next section.
+
+## New connections
+
+Each moved survivor, and each cluster over which a consumer's leaves are scattered, needs a connection on the recovery
+path. The root's power domain fails at ten times the size (seed 11, 70% utilization, 6,899 operators displaced). The loss
+is relative to that after an unbounded rebalance.
+
+| Change, cumulative | Survivors moved | New edges between clusters | Clusters per moved sibling group | Loss |
+|---|---|---|---|---|
+| Before | 2,149 | 12,775 | 4.80 | 1.163 |
+| The second variant keeps subtrees of 0.3 clusters together, not single leaves | 2,291 | 7,580 | 2.06 | 1.182 |
+| The greedy places an operator with its leaves, where all of them fit | 2,236 | 5,964 | 1.02 | 1.199 |
+| A moved survivor must gain the mean loss per operator, in the variants and in the descent | 471 | 6,485 | 1.04 | 1.223 |
+
+First fit had put a consumer into a gap that held few of its leaves, and each leaf into another gap. Over all five domains
+(seed 21), the mean loss until the [rebalance](solver-rebalance.md) changed by -2 to +5%, and by +11% with skewed values.
+
+The pass that only seeks a fit does not group siblings, and `regional` stays at 2.3 to 5.8 clusters per group. One
+reference case at 80% utilization, where the survivors barely hold everything, had 6.1, probably from the same pass.
+
 ## Shedding
 
 Subtrees are removed in batches by value per min(demand freed, excess). With restrictions, only operators on clusters

@@ -48,6 +48,7 @@ class Schedule:
     hard_temperature: float  # initial temperature of that phase
     price_step: float = 0.25  # share of the penalty's gradient that each sweep adds to the prices
     scoring_cost_limit: float = math.inf  # an operator with a higher scoring cost is visited proportionally less often
+    exchange_count: int = 100  # approximate limit on the swaps that remove the last overloads
 
 
 @dataclass(frozen=True, eq=False)
@@ -188,7 +189,8 @@ class Annealer:
             self._run_phase(schedule, start, end, Budget(deadline, budget.stop, work))
 
         clusters = self._get_placement()
-        if budget.stop[0] or not resolve_overloads(problem, clusters, capacities, 100 * (problem.operator_count + 100)):
+        work_limit = schedule.exchange_count * (problem.operator_count + 100)
+        if budget.stop[0] or not resolve_overloads(problem, clusters, capacities, work_limit):
             return None
         budget = replace(budget, work=schedule.hard_share * budget.work)
         return self.polish(clusters, budget, schedule.hard_temperature), prices

@@ -23,12 +23,22 @@ STEP_MOVE_LIMIT = 1000  # running operators that one step may move
 # In units of the mean loss per operator: the gain that justifies each move, and the further gain that justifies a step.
 _MOVE_COST = 0.03
 _STEP_COST = 10.0
+_DESCENT_MARGIN = 60.0  # an annealed placement that is worse than its start by more is discarded
+
+_MINIMUM_STEP_GAIN = 0.0007  # as a share of the loss; replaces `_STEP_COST` on the largest problems
 
 _SCHEDULE = Schedule(
-    temperature=0.06, penalty=0.5, price_floor=0.5, hard_share=0.03, hard_temperature=0.0, scoring_cost_limit=20.0
+    temperature=0.06,
+    penalty=0.5,
+    price_floor=0.5,
+    hard_share=0.03,
+    hard_temperature=0.0,
+    scoring_cost_limit=20.0,
+    exchange_count=1500,
 )
-_ANNEALING_SHARE = 0.9  # of the budget; a descent within the move limit gets the rest
+_ANNEALING_SHARE = 0.88  # of the budget; a descent within the move limit gets the rest
 _MOVE_TARGET_SHARE = 0.85  # of the move limit; removing the overloads and the descent need the rest
+_FULL_MOVE_TARGET_SHARE = 0.5  # if a mean cluster has no room for a mean operator, each overload needs many swaps
 _ACTIVE_OPERATOR_COUNT = 9000  # per second; a run over more has too few sweeps for its prices to converge
 _ALWAYS_ACTIVE_CLUSTER_COUNT = 5  # those with the highest prices, for which the upper operators compete
 _ROOT_RANK_PROBABILITY = 0.6  # of the geometric distribution over the ranked clusters for the root
@@ -69,7 +79,10 @@ class _Step:
         self._initial_loss = compute_expected_loss(problem, homes)
         self._loss_scale = max(1e-12, self._initial_loss - (1.0 - compute_live_value(problem, self._is_selected)))
         self._loss_unit = self._loss_scale / problem.operator_count
-        self.score_limit = self._initial_loss - max(1e-12, _STEP_COST * self._loss_unit)
+        minimum_gain = max(1e-12, _STEP_COST * self._loss_unit, _MINIMUM_STEP_GAIN * self._loss_scale)
+        self.score_limit = self._initial_loss - minimum_gain
+        is_full = (capacities - problem.compute_loads(homes))[capacities > 0].mean() < problem.demands.mean()
+        self._move_target = STEP_MOVE_LIMIT * (_FULL_MOVE_TARGET_SHARE if is_full else _MOVE_TARGET_SHARE)
 
     def _choose_clusters(self, clusters: IntArray, generator: np.random.Generator) -> tuple[BoolArray, FloatArray]:
         """Return a random set of clusters whose operators there is time to anneal, and estimated prices."""
@@ -103,12 +116,18 @@ class _Step:
             is_cluster_active=is_active,
         )
         random_state = create_random_state(int(generator.integers(2**63)))
-        annealer = Annealer(replace(instance, move_target=_MOVE_TARGET_SHARE * STEP_MOVE_LIMIT), random_state)
+        annealer = Annealer(replace(instance, move_target=self._move_target), random_state)
         deadline = time.perf_counter() + _ANNEALING_SHARE * budget.get_remaining_seconds()
         result = annealer.run(clusters, prices, _SCHEDULE, replace(budget, deadline=deadline))
         clusters = self._homes if result is None else result[0]
         clusters = revert_moves(self._problem, self._homes, clusters, self._capacities, STEP_MOVE_LIMIT)
-        return annealer.polish(clusters, budget)
+        is_promising = self._compute_score(clusters) < self._initial_loss + _DESCENT_MARGIN * self._loss_unit
+        return annealer.polish(clusters if is_promising else self._homes, budget)
+
+    def _compute_score(self, clusters: IntArray) -> float:
+        """Return the expected loss plus the cost of the moves."""
+        move_cost = _MOVE_COST * self._loss_unit * count_moves(self._homes, clusters)
+        return compute_expected_loss(self._problem, clusters) + move_cost
 
     def _relocate_output(self, generator: np.random.Generator) -> IntArray:
         """Return the homes with an output's cluster exchanged for a promising one, which annealing rarely does."""
@@ -120,11 +139,10 @@ class _Step:
         return exchange_clusters(self._problem, self._homes, self._capacities, pair)
 
     def search(self, generator: np.random.Generator, relocation_probability: float) -> tuple[float, IntArray]:
-        """Return a placement's score, which is its expected loss plus the cost of its moves, and the placement."""
+        """Return the score and the placement of one run."""
         start = self._relocate_output(generator) if generator.random() < relocation_probability else self._homes
         clusters = self._anneal(start, generator)
-        move_cost = _MOVE_COST * self._loss_unit * count_moves(self._homes, clusters)
-        return compute_expected_loss(self._problem, clusters) + move_cost, clusters
+        return self._compute_score(clusters), clusters
 
 
 def search_step(
