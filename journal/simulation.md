@@ -47,15 +47,22 @@ check to add.
 ## False reports
 
 - The checker keeps one copy of a window per producer and pipeline version, so a window that spanned an update looked
-  double-counted. Readings are now recorded against one version that has every source and metric.
+  double-counted. The checker now merges them (history-checker.md).
 - Seed 26102 at 265c2a9 reported a large backlog: the simulated producer kept sending to an undeployed pipeline, where
   `Producer.send` raises. It now stops too.
 - Seed 7185 at 78063c2 reused an epoch number. The swap was applied after every placer was killed, and the restore then
-  erased it, so it was never acknowledged and no node knew of it. The check is unchanged; with the placers stopped, the
-  restore is now injected only if a worker holds the latest epoch.
+  erased it, so it was never acknowledged and no node knew of it. The monitor now discards such an epoch at a restore.
+  A restore is skipped, and not counted, only if an epoch was acknowledged or sent and no worker holds it.
 
 Two full runs were stopped for these seeds and the fixes above, after about 32,000 and 12,000 schedules. The third,
 at 43c69aa, passed seeds 0 to 99,999 at 0.17 CPU-seconds each.
+
+## Restores
+
+The monitor first ignored every gap in the epoch chain after a restore, and the workers were always reachable. That hid
+a fork which real processes showed (test-review.md). A gap is now accepted only if the backup lacks a blob of the lost
+epoch. In a quarter of the restores with stopped placers, they reach no worker for 9 s; without their wait for a worker,
+a reused number is reported. 410 restores passed, 77 of them without workers.
 
 ## Known gaps
 

@@ -14,7 +14,7 @@ is as strict. It then compares the tests with the list of required faults.
 | `full_size_solve` | In part. A stalled placer answers "no leader" without an election. | No. It ignored log entries without a leader, so a leader that resigned and elected itself passed. That had happened. | No placer may log any leader change. Neither version checked that the solve and the rebalance were committed; now it does. |
 | Checker's 10 s limit | For three of the four reports | No, for all four | See below |
 | Simulated producer stops while undeployed | Yes: `Producer.send` raises then. | Yes. The readings are recorded as refused, and every statistic is still compared. | Unchanged |
-| Simulated restore only if a worker holds the head | Yes: nobody can know of an epoch that was never acknowledged or distributed. | Almost. It also skips a head that only a client knows, and a skipped restore counts as a fault. | `old_disks_without_workers` has the harder case, which no schedule had |
+| Simulated restore only if a worker holds the head | Yes: nobody can know of an epoch that was never acknowledged or distributed. | Almost. It also skips a head that only a client knows, and a skipped restore counts as a fault. | That restore runs, skipped ones are not counted, and some restores have no reachable worker |
 | Slow disks | Yes: with the timeout extension disabled, a leader lasted in 1 of 5 runs. | No. The pauses alone cause no extension (60 s with fast disks), but nothing required commits with slow disks and no pauses. | A second test requires 40 commits in 60 s. Without the extension it failed in the other 4 runs. |
 
 The simulation's monitor also changed when sibling leaves began to share a partial. It is as strict: a leaf's sources
@@ -73,6 +73,11 @@ Three earlier fixes had a regression test but no journal entry:
 | On starved CPUs, a full-size update caused an election | `tests/placer/test_peer_timeout.py` |
 
 ## Wrong guesses
+
+`crash_without_placers` first allowed 4 s from the last placer's start. On a loaded host it took 4.4 s, of which 2.6 s was
+etcd's cold start and not the grace period under test. It now allows 2.5 s from the store's quorum. With a second
+cluster and a simulation on the same 4 cores, the scenario still failed: 13.0 s from the restart, of which 5.6 s was
+process start-up and 1.0 s followed the detection. Alone on those cores it took 5.0 s.
 
 Two of the added tests first passed on the defective code, which only running them on it showed. In one, the testbed's
 supervisor killed the sidecars itself. In the other, the partition healed 1.5 s before the majority returned, so the

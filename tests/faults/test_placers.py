@@ -60,10 +60,12 @@ async def test_link_reports_from_an_outage_of_the_majority_quarantine_no_worker(
     assert list_down_workers(outcome.get_epoch(10)) == set()
 
 
-async def test_restarted_placers_remove_a_dead_worker_within_4_seconds(tmp_path):
+async def test_restarted_placers_remove_a_dead_worker_soon_after_the_store_has_a_quorum(tmp_path):
     outcome = await run_scenario_file(tmp_path, "crash_without_placers")
-    start_time = max(entry["time"] for entry in outcome.list_log_entries("started", 2) if "http_address" in entry)
-    assert outcome.report.steps[0].targets[-1] in list_down_workers(outcome.history.find_current_epoch(start_time + 4))
+    messages = [f"etcd member placer-{index}: state=voter " for index in range(5)]
+    quorum_time = sorted(entry["time"] for message in messages for entry in outcome.list_log_entries(message, 2))[2]
+    epoch = outcome.history.find_current_epoch(quorum_time + 2.5)
+    assert outcome.report.steps[0].targets[-1] in list_down_workers(epoch)
 
 
 async def test_a_change_without_a_majority_names_that_cause(tmp_path, monkeypatch):

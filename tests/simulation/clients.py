@@ -11,7 +11,7 @@ from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, R
 from ridethrough.placer import requests
 from ridethrough.placer.specification import compile_pipeline
 from ridethrough.testbed.history import observation, records
-from tests.simulation.workload import READINGS_PER_WINDOW, build_ledger_pipeline, compute_reading, get_source_number
+from tests.simulation.workload import READINGS_PER_WINDOW, compute_reading, get_source_number
 
 ADMIN_POLL_INTERVAL = 0.1
 ADMIN_ATTEMPT_TIMEOUT = 1.0
@@ -25,8 +25,6 @@ class ProducerApplication(ProducerCore):
         self._monitor, self._scheduler, self._process = cluster.monitor, cluster.scheduler, process
         self._share = share_index, share_count
         self._name = f"{process.host.name}#{next(cluster.scheduler.sequence)}"
-        self._ledger = observation.describe_pipeline(build_ledger_pipeline(cluster.schedule, pipeline_name))
-        self._monitor.history.append(self._ledger)
         self._period_ns = cluster.schedule.window_ms * 1_000_000 // READINGS_PER_WINDOW
         self._schedule_sample(int(self._scheduler.wall_time * 1e9) // self._period_ns + 1)
 
@@ -45,7 +43,7 @@ class ProducerApplication(ProducerCore):
             self._monitor.record_refusal(deployment.name, sample_index // READINGS_PER_WINDOW, self.source_indices)
             return
         sources = np.array([self.source_indices[name] for name in names])
-        source_numbers = np.array([get_source_number(name) for name in names], dtype=np.int32)
+        catalog_indices = np.array([catalog_names.index(name) for name in names], dtype=np.int32)
         timestamps, wall_time = np.full(len(names), timestamp), self._process.read_clock().wall
         if len(self.source_indices) > len(catalog_names):
             removed_names = self.source_indices.keys() - catalog_names
@@ -53,12 +51,14 @@ class ProducerApplication(ProducerCore):
         for metric_index, metric in enumerate(self.view.layout.metrics):
             values = np.array([compute_reading(deployment.name, name, metric, timestamp) for name in names])
             report = self.sealer.add_readings(sources, timestamps, values, metric_index, wall_time)
-            columns = source_numbers, timestamps, values
+            columns = catalog_indices, timestamps, values
             if len(report.refused):
                 columns = [np.delete(column, report.refused) for column in columns]
                 refused_names = [names[index] for index in report.refused]
                 self._monitor.record_refusal(deployment.name, sample_index // READINGS_PER_WINDOW, refused_names)
-            self._monitor.history.append(records.ReadingsAccepted(self._name, self._ledger.digest, metric, *columns))
+            self._monitor.history.append(
+                records.ReadingsAccepted(self._name, deployment.pipeline_digest, metric, *columns)
+            )
         if self._scheduler.random.random() < 0.2:  # seals some sources early, so that a leaf emits several partials
             with contextlib.suppress(InvalidInputError):  # refused while this host's clock is far behind
                 self.sealer.advance_watermark(timestamp + self._period_ns, sources[::2], wall_time)

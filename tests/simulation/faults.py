@@ -23,6 +23,7 @@ TARGET_WEIGHTS = {
 }
 REPAIR_POLL_INTERVAL = 0.05
 MAX_REPAIR_WAIT = 20.0  # above the checker's limit, so that a missing repair is reported
+WORKERLESS_DURATION = 9.0  # exceeds the start-up grace period plus the delay for a mass failure
 
 
 class FaultInjector:
@@ -247,13 +248,20 @@ class FaultInjector:
 
     def restore_backup(self, duration, target):
         """Replace the store with an earlier state, usually while every placer is stopped. Then cause a commit."""
-        backup = dict(self._random.choice(self._monitor.backups[1:]))  # the first epoch names no worker to ask
-        if target == "placers" or self._random.random() < 0.7:
+        cluster, monitor = self._cluster, self._monitor
+        if stops_placers := target == "placers" or self._random.random() < 0.7:
             yield from self.kill_hosts(duration, "placers")
-            if all(host.process.node.feed.number < self._monitor.head.number for host in self._cluster.workers):
-                return  # only the store has the latest epoch, so a restore would erase every trace of it
-        self._monitor.trace_event(f"restored the backup of epoch {int(backup['head'][:20])}")
-        self._cluster.store.values, self._monitor.is_restored = backup, True
+            if all(host.process.node.feed.number < monitor.published_number for host in cluster.workers):
+                self.counts.update(restore_backup=-1, faults=-1, skipped_restores=1)
+                return  # the placers learn the latest epoch number only from a worker
+            monitor.discard_unpublished_epochs()
+        backup = dict(self._random.choice(monitor.backups[1:]))  # the first epoch names no worker to ask
+        monitor.trace_event(f"restored the backup of epoch {int(backup['head'][:20])}")
+        cluster.store.values, monitor.is_restored = backup, True
+        if stops_placers and self._random.random() < 0.25:
+            self.counts["restores_without_workers"] += 1
+            routes = [*product(cluster.placers, cluster.workers), *product(cluster.workers, cluster.placers)]
+            yield from self._block_routes(WORKERLESS_DURATION, routes, cluster.placers)
         self._cause_commit(duration)
 
     def _start_action(self, name, steps, delay=0.0):

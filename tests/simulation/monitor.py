@@ -17,6 +17,13 @@ from tests.simulation.workload import READINGS_PER_WINDOW
 CORE_ERROR, LIVENESS, UNBOUNDED_STATE = "core_error", "liveness", "unbounded_state"
 
 
+def has_blobs(values, epoch):
+    digests = [epoch.inventory_digest]
+    for deployment in epoch.deployments:
+        digests += [deployment.pipeline_digest, deployment.layout_digest, deployment.catalog_digest]
+    return all(f"blobs/{digest.hex()}/0" in values for digest in digests)
+
+
 class Monitor(logging.Handler):
     def __init__(self, scheduler):
         super().__init__()
@@ -25,6 +32,7 @@ class Monitor(logging.Handler):
         self.epochs = {}  # every committed epoch, by digest
         self.backups = []  # the store's contents after each commit
         self.is_restored = False
+        self.published_number = 0  # of the latest epoch that was acknowledged or sent to any node
         self._scheduler = scheduler
         self._sent_coverage = defaultdict(BitMap)  # by epoch number, pipeline, window and operator
         self._refused_sources = defaultdict(set)  # by pipeline and window
@@ -58,26 +66,36 @@ class Monitor(logging.Handler):
         if self.head is not None and epoch.number <= self.head.number:
             message = f"epoch {epoch.number} was committed after epoch {self.head.number}"
             self.report_violation(Promise.EPOCH_DURABILITY, message)
-        digests = [epoch.inventory_digest]
-        for deployment in epoch.deployments:
-            digests += [deployment.pipeline_digest, deployment.layout_digest, deployment.catalog_digest]
-        if not all(f"blobs/{digest.hex()}/0" in values for digest in digests):
+        if not has_blobs(values, epoch):
             self.report_violation(Promise.EPOCH_DURABILITY, f"the store lacks a blob of epoch {epoch.number}")
+        # A restore loses an epoch whose blobs the backup lacks. Only then may the checker's chain have a gap.
+        may_skip_epochs = self.is_restored and not has_blobs(values, self.head)
         self.head = self.epochs[compute_digest(data)] = epoch
         self.backups.append(dict(values))
-        # A restore may lose epochs. Their numbers must not be reused, but the checker's chain has a gap there.
-        if not self.is_restored or self.epochs[epoch.previous_digest].number == epoch.number - 1:
+        if not may_skip_epochs or self.epochs[epoch.previous_digest].number == epoch.number - 1:
             self.history.append(records.EpochObserved("store", self._scheduler.wall_time, data))
+
+    def discard_unpublished_epochs(self):
+        """A restore erases an epoch that only the store holds, so its number may be reused."""
+        while self.head.number > self.published_number:
+            self.epochs.popitem()
+            self.backups.pop()
+            self.history.remove(next(item for item in reversed(self.history) if type(item) is records.EpochObserved))
+            self.head = next(reversed(self.epochs.values()))
 
     def observe_acknowledgement(self, cause, report, document):
         self.trace_event(f"{cause} was acknowledged as epoch {report.epoch}")
         self.history += observation.describe_change(self._scheduler.wall_time, cause, report, document)
+        self.published_number = max(self.published_number, report.epoch)
         if report.epoch > self.head.number:
             self.report_violation(Promise.EPOCH_DURABILITY, f"epoch {report.epoch} was acknowledged before its commit")
 
     def observe_message(self, process, message):
-        if type(message) is EpochUpdate and message.digest not in self.epochs:
-            self.report_violation(Promise.EPOCH_DURABILITY, f"epoch {message.epoch} was distributed before its commit")
+        if type(message) is EpochUpdate:
+            self.published_number = max(self.published_number, message.epoch)
+            if message.digest not in self.epochs:
+                description = f"epoch {message.epoch} was distributed before its commit"
+                self.report_violation(Promise.EPOCH_DURABILITY, description)
         elif type(message) is Partials and (epoch := self.epochs.get(message.epoch_digest)):
             slots = epoch.operator_slots[epoch.find_deployment(message.pipeline).operators]
             for partial in message.partials:

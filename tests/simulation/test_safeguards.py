@@ -8,6 +8,7 @@ from pyroaring import BitMap
 from ridethrough.client.sealer import WindowSealer
 from ridethrough.operators import aggregate
 from ridethrough.placer import proposal
+from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.log import HEAD_KEY, EpochLog
 from ridethrough.placer.membership import MembershipPolicy
 from ridethrough.solver import planner
@@ -71,6 +72,13 @@ def test_treating_an_unknown_outcome_as_committed_loses_an_epoch(monkeypatch, ex
 
     monkeypatch.setattr(EpochLog, "commit_epoch", assume_commit)
     expect_violation(Promise.EPOCH_DURABILITY, "before its commit", repeat_fault("fail_store_calls"))
+
+
+def test_restored_placers_that_do_not_wait_for_a_worker_reuse_an_epoch_number(monkeypatch, expect_violation):
+    always_true = property(lambda core: True, lambda core, value: None)
+    monkeypatch.setattr(PlacerCore, "_has_heard_any_worker", always_true, raising=False)
+    schedules = [Schedule(seed, (), restores_backup=True) for seed in range(MAX_SCHEDULE_COUNT)]
+    expect_violation(Promise.EPOCH_DURABILITY, "was committed after epoch", schedules)
 
 
 def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_violation):

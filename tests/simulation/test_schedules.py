@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from tests.simulation.faults import FaultInjector
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import FAULT_WEIGHTS, Fault, Schedule, draw_schedule
 from tests.simulation.store import COMMIT_STEPS
@@ -44,6 +45,19 @@ def test_one_fault_loses_no_coverage(action):
         schedule = Schedule(seed, faults, cluster_sizes=(1, 1, 1), window_ms=1000, deadline_ms=1000)
         counts = check_schedule(schedule).counts
         assert counts["epochs"] >= 5 and not counts["incomplete_windows"]
+
+
+def test_a_restore_may_reuse_the_number_of_an_epoch_that_only_the_store_held():
+    def restore_during_commit(cluster):
+        injector = FaultInjector(cluster)
+        restore = Fault("restore_backup", 0.0, 0.5, "placers")
+        cluster.store.step_triggers["swap_applied"] = lambda host: injector.schedule_fault(restore)
+        injector.schedule_fault(Fault("drain_target", 0.0, 0.1))
+        cluster.scheduler.run_for(12.0)
+
+    trace = check_schedule(Schedule(0, ()), restore_during_commit).trace
+    numbers = [line.split()[2] for line in trace if " has slots " in line]
+    assert len(numbers) == len(set(numbers)) + 1
 
 
 def test_last_epoch_keeps_producing_without_placers():

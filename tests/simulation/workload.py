@@ -61,15 +61,6 @@ def build_second_pipeline(schedule):
     return _build_pipeline(schedule, names, name=SECOND_PIPELINE, operators=operators, outputs=(Output("root"),))
 
 
-def build_ledger_pipeline(schedule, name):
-    """Has every source and metric of any version, so that the checker keeps one copy of a window across an update."""
-    names = tuple(f"sub-{index}" for index in range(10))
-    operators = (Operator("ledger", "aggregate", DEMAND, sources=names),)
-    return _build_pipeline(
-        schedule, names, name=name, metrics=("voltage", "value"), operators=operators, outputs=(Output("ledger"),)
-    )
-
-
 def _build_pipeline(schedule, source_names, **fields):
     rate = READINGS_PER_WINDOW * 1000 / schedule.window_ms if schedule.has_declared_rates else None
     sources = tuple(Source(name, 1.0 + get_source_number(name), rate) for name in source_names)
