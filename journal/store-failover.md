@@ -15,10 +15,43 @@ one table ran at the same time.
 A follower forwards a write once. Without hedging, a write that went to a paused leader hung until etcd's own timeout of
 over 5 s. A short timeout with retries would instead abandon writes that are merely slow. Every store call is idempotent,
 so the client sends it again after 20 ms, or 1.5 times the recent median latency, and takes the first response. It
-alternates between the local member and the others, and slows down as the call ages.
+slows down as the call ages.
 
 The first version cancelled the losing requests. That closed their connections, so the next call paid for a TLS handshake,
-and uvloop logged a fatal error for each handshake that was cut short. Requests now run to their own timeout.
+and uvloop logged a fatal error for each handshake that was cut short. The second version let requests run to their own
+timeout, with one connection each, and failed the soak (fault-tests.md).
+
+The third has at most four connections per member. It tries the members in turn, and an attempt replaces the call's
+previous one at that member, except the oldest, which may be merely slow. An abandoned request is cancelled at an age of
+100 ms, but never during its handshake; without that exception the fatal errors returned on a busy host. A slow call also
+polls the local member's status, and is sent again as soon as that names a leader in a new term.
+
+| Client, 60 alternating pauses of the leader each, 13 KB, 4 cores | Median | 90th percentile | Client CPU, median |
+|---|---|---|---|
+| Second version | 125 | 159 | 17 |
+| Bounded connections alone | 128 | 159 | 20 |
+| With the status poll every 2 ms | 112 | 135 | 38 |
+
+The poll's interval is now 4 ms, to save CPU. What remains is etcd's election timeout.
+
+## Where a fault-free commit's time goes
+
+Five members and the client on 4 cores and one disk; 60 calls per row, 30 ms apart, so CPU caches are cold. Medians in ms.
+
+| Call | Latency | Client CPU |
+|---|---|---|
+| `fdatasync` of 13 KB by one process | 1.3 | |
+| Status: HTTP, TLS and etcd's JSON gateway only | 3.3 | 1.5 |
+| A local read with a 13 KB request | 4.4 | 1.7 |
+| Commit of 1 byte | 7.0 | 1.9 |
+| Commit of 13 KB | 10.2 | 2.1 |
+| The same after 11 s idle, with a 10 s keep-alive (15 calls) | 20.0 | |
+| The same with an unlimited keep-alive (15 calls) | 9.0 | |
+
+Back to back, a commit takes 6.2 ms. It is one round trip, and encoding costs 0.2 ms. The only large cost that was ours
+was the handshake after an idle period. A leader polls the store every second, but a follower does not, so it fell on a
+new leader's first commit. With a bounded pool, connections need not expire. The rest is 1.5 ms of aiohttp, about 3 ms of
+gateway, and Raft with five syncs to one disk. gRPC would avoid the gateway; it was not tried.
 
 ## Election timeout
 
