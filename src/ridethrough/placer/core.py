@@ -19,6 +19,7 @@ from ridethrough.placer.election import MAX_PEER_TIMEOUT, Election
 from ridethrough.placer.membership import MembershipChange, MembershipPolicy
 from ridethrough.placer.proposal import State
 from ridethrough.placer.quarantine import Quarantine
+from ridethrough.solver.planner import STEP_MOVE_LIMIT
 from ridethrough.store.base import Store
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
@@ -420,7 +421,9 @@ class PlacerCore:
         self._rebalance_stop[0] = 1
         needs_rebalance = settings.repair and settings.solver == "auto" and state.epoch.deployments
         is_solved = state.epoch.solve_seconds > 0 and len(state.epoch.deployments) == 1
-        is_pending = needs_rebalance and (state.epoch.cause == "rebalance" or not is_solved)  # it proceeds in steps
+        if state.epoch.cause == "rebalance":  # a larger problem takes several steps
+            is_solved = len(state.clusters) <= STEP_MOVE_LIMIT
+        is_pending = needs_rebalance and not is_solved
         self._rebalance_time = now.monotonic + settings.rebalance_delay_s if is_pending else math.inf
         self._is_beside_main_output = self._shares_domain_with_main_output(state)
         self._update_exposure(now.monotonic)

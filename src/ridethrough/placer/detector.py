@@ -53,7 +53,7 @@ class FailureDetector:
         self._workers: dict[int, _Worker] = {}
         self._workers_by_link: dict[Link, _Worker] = {}
         self._reports: dict[Link, tuple[int, ...]] = {}
-        self._report_deadlines: dict[Link, float] = {}  # in ascending order
+        self._report_deadlines: dict[Link, float] = {}  # oldest report first
         self._report_timeout = 0.1
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
@@ -142,7 +142,8 @@ class FailureDetector:
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
         if abs(report.wall_time - now.wall) <= MAX_CLOCK_OFFSET:
             self._report_deadlines.pop(link, None)
-            self._report_deadlines[link] = now.monotonic + self._report_timeout
+            factor = 2 if self._timeout.is_activating(now.monotonic) else 1  # probes would add to the workers' load
+            self._report_deadlines[link] = now.monotonic + factor * self._report_timeout
             if report.incarnations != self._reports.get(link):
                 self._replace_report(link, report.incarnations, now)
             if report.incarnations and (relay := self._workers_by_link.get(link)):

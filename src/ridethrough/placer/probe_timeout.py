@@ -3,6 +3,7 @@
 import math
 
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.transport.messages import ACTIVATION_PERIOD
 
 ROUND_TRIP_FACTOR = 1.5
 ROUND_TRIP_HALF_LIFE = 2.0
@@ -10,9 +11,8 @@ ROUND_TRIP_HALF_LIFE = 2.0
 SHORT_TIMEOUT = 0.05
 LONG_TERM_FACTOR = 3.0
 LONG_TERM_HALF_LIFE = 10.0
-# Workers connect, replay and recompute after an epoch change. Round trips in that period have their own peak, so that
-# they neither cause a false detection nor delay the detection of a later failure.
-ACTIVATION_PERIOD = 0.6
+# Round trips in an activation period have their own peak, so that they neither cause a false detection in the next one
+# nor delay the detection of a later failure.
 ACTIVATION_HALF_LIFE = 60.0
 # Each recent false detection after the first doubles the upper bound of the timeout, so that they cannot cascade.
 FALSE_DETECTION_HALF_LIFE = 10.0
@@ -33,7 +33,7 @@ class ProbeTimeout:
         """Return the timeout of a probe sent at `sent_time`; by default, of one outside an activation period."""
         floor = min(LONG_TERM_FACTOR * self._long_term_peak, SHORT_TIMEOUT)
         timeout = max(ROUND_TRIP_FACTOR * self._peak, floor, self._settings.min_probe_timeout_s)
-        if self._is_activating(sent_time):
+        if self.is_activating(sent_time):
             timeout = max(2 * timeout, 2 * SHORT_TIMEOUT, ROUND_TRIP_FACTOR * self._activation_peak)
         return min(timeout, self._get_limit())
 
@@ -47,9 +47,9 @@ class ProbeTimeout:
             return
         if has_timed_out and now > self._false_detection_time + FALSE_DETECTION_SPACING:
             self._false_detection_score, self._false_detection_time = self._false_detection_score + 1, now
-        if self._is_activating(sent_time):
+        if self.is_activating(sent_time):
             self._activation_peak = max(self._activation_peak, round_trip)
-        if has_timed_out or not self._is_activating(sent_time):
+        if has_timed_out or not self.is_activating(sent_time):
             self._peak, self._long_term_peak = max(self._peak, round_trip), max(self._long_term_peak, round_trip)
 
     def decay_peaks(self, elapsed: float) -> None:
@@ -60,7 +60,7 @@ class ProbeTimeout:
         self._activation_peak = min(self._activation_peak, max_peak) * 0.5 ** (elapsed / ACTIVATION_HALF_LIFE)
         self._false_detection_score *= 0.5 ** (elapsed / FALSE_DETECTION_HALF_LIFE)
 
-    def _is_activating(self, time: float) -> bool:
+    def is_activating(self, time: float) -> bool:
         return 0 <= time - self._epoch_time < ACTIVATION_PERIOD
 
     def _get_limit(self) -> float:

@@ -9,6 +9,7 @@ from ridethrough.model.summary import Summary
 
 PROTOCOL_VERSION = 1
 MIN_ACKNOWLEDGED_BYTES = 400_000
+ACTIVATION_PERIOD = 0.6  # seconds after an epoch change in which workers connect, replay and recompute
 MAX_CLOCK_OFFSET = 0.4  # seconds; a worker whose wall clock differs by more is taken out of service
 
 

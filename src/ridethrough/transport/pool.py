@@ -9,6 +9,7 @@ from ridethrough.transport.node import Link, Network
 
 MIN_BACKOFF = 0.02
 MAX_BACKOFF = 1.0
+UNCONFIRMED_BACKOFF_FACTOR = 16  # a peer that refuses a reconnection has crashed, and the next epoch replaces it
 PING_INTERVAL = 1.5
 PING_TIMEOUT = 1.5
 
@@ -60,6 +61,11 @@ class LinkPool:
                 del self._addresses[link]
                 link.close()
 
+    def remove_disconnected(self) -> None:
+        """Forget the addresses that are waiting to reconnect, so that `add_address` connects at once."""
+        if self._reconnect_times:
+            self.retain_addresses(self._peers.keys() - self._reconnect_times.keys())
+
     def set_addresses(self, addresses: Collection[str], now: float) -> None:
         self.retain_addresses(addresses)
         for address in sorted(addresses):
@@ -90,7 +96,7 @@ class LinkPool:
         if (address := self._addresses.get(link)) is not None:
             self._ping_deadlines.pop(address, None)
             if self._peers[address].is_unconfirmed:
-                self._peers[address].is_unconfirmed = False
+                self._peers[address].is_unconfirmed, self._peers[address].backoff = False, MIN_BACKOFF
                 self._on_open(address, link)
 
     def collect_silent_addresses(self, now: float) -> list[str]:
@@ -107,7 +113,8 @@ class LinkPool:
         if address is not None:
             peer = self._peers[address]
             peer.link = None
-            peer.backoff = MIN_BACKOFF if now - peer.opened_at > MAX_BACKOFF else min(2 * peer.backoff, MAX_BACKOFF)
+            increased = peer.backoff * (UNCONFIRMED_BACKOFF_FACTOR if peer.is_unconfirmed else 2)
+            peer.backoff = MIN_BACKOFF if now - peer.opened_at > MAX_BACKOFF else min(increased, MAX_BACKOFF)
             self._reconnect_times[address] = now + peer.backoff
         return address
 

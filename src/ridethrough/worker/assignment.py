@@ -39,7 +39,7 @@ class Assignment:
     leaf_groups: LeafGroups
     consumers_by_input: dict[int, list[int]]
     last_window: float = float("inf")  # once superseded: the last window that drains in this epoch
-    checkpoint_deadline: float = 0.0  # monotonic; until then a classifier without a baseline waits for its copy
+    activation_time: float = 0.0  # monotonic
     last_timed_out_window: int = -1
 
     @property

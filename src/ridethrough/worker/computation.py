@@ -13,7 +13,8 @@ from ridethrough.model.pipeline import ANOMALY_KIND
 from ridethrough.model.summary import Annotation, Summary
 from ridethrough.operators import aggregate
 from ridethrough.operators.custom import compute_payload
-from ridethrough.transport.messages import Partial, Stage
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Partial, Stage
+from ridethrough.transport.node import Instant
 from ridethrough.worker.assignment import Assignment, LocalOperator
 from ridethrough.worker.baselines import BaselineStore
 from ridethrough.worker.readings import WindowReadings
@@ -22,6 +23,9 @@ logger = logging.getLogger(__name__)
 
 MAX_EMIT_INTERVAL = 0.02
 DEADLINE_SHARE_FOR_WAITING = 0.1  # summed over all levels, at any depth
+# Inputs arrive over a longer time while an epoch's links open, and each early partial would take CPU time from that.
+ACTIVATION_SHARE_FOR_WAITING = 0.5  # of the time until the release, summed over all levels
+CHECKPOINT_WAIT_SHARE = 0.15  # of the deadline; a moved classifier without a baseline waits this long for its copy
 
 
 @dataclass(slots=True)
@@ -38,17 +42,15 @@ class Computation:
     """An operator emits at once when its stage rises, and otherwise one interval after a change."""
 
     def __init__(self, assignment: Assignment, window: int, readings: WindowReadings, baselines: BaselineStore) -> None:
-        layout = assignment.layout
         self.assignment = assignment
         self.window = window
         self._readings = readings
         self._baselines = baselines
         self._leaf_summaries: dict[int, Summary] = {}
         self._batch_count = 0  # that `_leaf_summaries` include
-        self._interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
-        readings.layouts.add(layout)
+        readings.layouts.add(assignment.layout)
 
     def mark_silent_leaves(self) -> None:
         layout, operators = self.assignment.layout, self.assignment.operators
@@ -76,9 +78,9 @@ class Computation:
             if operator is not None and operator.input_incarnations[partial.operator] == incarnation:
                 self._set_input(consumer, partial)
 
-    def emit_partials(self, now: float) -> tuple[list[tuple[LocalOperator, Partial]], float]:
+    def emit_partials(self, instant: Instant) -> tuple[list[tuple[LocalOperator, Partial]], float]:
         """Evaluate the changed operators, inputs first. Return their partials and the time of the next call."""
-        operators = self.assignment.operators
+        operators, now, interval = self.assignment.operators, instant.monotonic, self._find_interval(instant)
         self._update_leaves()
         queue = [(operators[index].level, index) for index in self._changed if index in operators]
         heapq.heapify(queue)
@@ -88,11 +90,11 @@ class Computation:
             _, index = heapq.heappop(queue)
             operator, state = operators[index], self._states[index]
             stage = self._get_stage(index, operator, state)
-            state.emit_time = min(state.emit_time, now + self._interval)
+            state.emit_time = min(state.emit_time, now + interval)
             emit_time = now if stage > state.stage else state.emit_time
             if operator.spec is not None and operator.spec.kind == ANOMALY_KIND:
                 emit_time = self._find_scoring_time(operator.spec, state)
-                if emitted and emit_time <= now < emit_time + self._interval:  # the next call, after these are sent
+                if emitted and emit_time <= now < emit_time + interval:  # the next call, after these are sent
                     next_time = now
                     continue
             if now < emit_time:
@@ -121,7 +123,16 @@ class Computation:
     def _find_scoring_time(self, spec: OperatorSpec, state: _OperatorState) -> float:
         """Scoring costs more than merging, so a classifier waits at any stage and lets the aggregates go first."""
         has_baseline = self._baselines.get_classifier(self.assignment.layout, spec.name).window_count
-        return state.emit_time if has_baseline else max(state.emit_time, self.assignment.checkpoint_deadline)
+        wait = 0 if has_baseline else CHECKPOINT_WAIT_SHARE * self.assignment.layout.deadline_ms / 1000
+        return max(state.emit_time, self.assignment.activation_time + wait)
+
+    def _find_interval(self, now: Instant) -> float:
+        layout = self.assignment.layout
+        interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
+        if now.monotonic >= self.assignment.activation_time + ACTIVATION_PERIOD:
+            return interval
+        remaining = min(layout.get_release_time(self.window) - now.wall, layout.deadline_ms / 1000, 1.0)
+        return max(interval, ACTIVATION_SHARE_FOR_WAITING * remaining / layout.depth)
 
     def _mark_changed(self, index: int) -> _OperatorState:
         self._changed[index] = None

@@ -32,7 +32,6 @@ logger = logging.getLogger(__name__)
 MAX_DRAINING_EPOCHS = 2
 # A draining epoch is the fallback, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
-CHECKPOINT_WAIT_SHARE = 0.15  # of the deadline
 
 
 class Dataflow:
@@ -69,15 +68,14 @@ class Dataflow:
         layouts = [*(assignment.layout for assignment in assignments), *record.layouts.values()]
         self._layouts = {layout.schema_digest: layout for layout in layouts}
 
+        self.links.remove_disconnected()
         for address in sorted(self._list_addresses(current)):
             self.links.add_address(address, now.monotonic)
         for target_slot, checkpoint in self._baselines.list_transfers(record):
             if target_slot != slot:
                 self._send_checkpoint(record.epoch.get_address(target_slot), checkpoint, now)
         for assignment in current:
-            assignment.checkpoint_deadline = (
-                now.monotonic + CHECKPOINT_WAIT_SHARE * assignment.layout.deadline_ms / 1000
-            )
+            assignment.activation_time = now.monotonic
             for schema_digest, window in list(self._readings):
                 is_awaited = now.wall < assignment.layout.get_release_time(window)
                 if schema_digest == assignment.layout.schema_digest and assignment.leaf_groups.members and is_awaited:
@@ -127,7 +125,7 @@ class Dataflow:
             return next_time
         due = [computation for computation, emit_time in self._pending.items() if emit_time <= now.monotonic]
         for computation in sorted(due, key=lambda item: (item.window, -item.assignment.epoch)):
-            emitted, self._pending[computation] = computation.emit_partials(now.monotonic)
+            emitted, self._pending[computation] = computation.emit_partials(now)
             self._send_partials(computation, emitted, now)
             if self._pending[computation] == math.inf:
                 del self._pending[computation]
