@@ -30,3 +30,11 @@ def test_burst_of_epochs_delays_a_small_failure_but_not_a_large_one():
     assert policy.select_failures(MEMBER_COUNT, True, 1.1)
     policy.update_failures(frozenset(range(2400)), Instant(0.4, 0))
     assert policy.select_failures(MEMBER_COUNT, True, 0.5)
+
+
+def test_an_overdue_epoch_waits_while_failures_keep_arriving_but_not_indefinitely():
+    policy, commit_times = MembershipPolicy(), []
+    for count in range(70):
+        policy.update_failures(frozenset(range(20 + count)), Instant(count / 100, 0))
+        commit_times += [count / 100] * bool(policy.select_failures(1200, False, count / 100))
+    assert commit_times[0] == 0.6

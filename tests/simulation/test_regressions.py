@@ -59,6 +59,27 @@ def test_restored_placers_reuse_no_epoch_number(cause):
     run_script(restore_backup)
 
 
+def test_restored_placers_answer_no_status_with_the_backups_epoch():
+    def restore_backup(cluster):
+        backup = dict(cluster.store.values)
+        cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 1))
+        cluster.scheduler.run_for(1.0)
+        number, loaded, answered = cluster.monitor.head.number, set(), set()
+        for host in cluster.placers:
+            cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(2.5)
+        cluster.store.values, cluster.monitor.is_restored = backup, True
+        for host in cluster.placers:
+            cluster.network.start_process(host)
+        for _ in range(100):
+            cluster.scheduler.run_for(0.05)
+            for core in (host.process.node for host in cluster.placers if host.process.node.controller.state):
+                (loaded if core.is_catching_up() else answered).add(core.controller.state.epoch.number)
+        assert min(loaded) < number == min(answered)
+
+    run_script(restore_backup)
+
+
 def test_two_placers_without_store_access_do_not_alternate_as_leader():
     def crash_worker(cluster):
         cluster.scheduler.run_for(0.5)

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from ridethrough.model.config import Role
 from ridethrough.model.encoding import decompress
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT
 from ridethrough.model.loading import parse_inventory
 from ridethrough.model.status import RETRY_HEADER
@@ -81,6 +81,8 @@ class AdminApi:
         return create_json_response(health, 200 if health.is_ready else 503)
 
     async def _get_status(self, request: web.Request) -> web.Response:
+        if self._core.is_catching_up():
+            raise RidethroughError("this placer has just started and is catching up with the workers' epoch; try again")
         state = self._controller.get_state()
         pipelines = await self._runtime.compute(partial(_get_pipeline_statuses, state))
         return create_json_response(build_status(self._core, state, pipelines, time.monotonic()))

@@ -133,6 +133,13 @@ class PlacerCore:
         has_stalled = now - self._last_tick_time > STALL_THRESHOLD or now - self._stall_end_time < STALL_THRESHOLD
         return len(self.config.placers) == 1 or not has_stalled
 
+    def is_catching_up(self) -> bool:
+        """Whether the loaded epoch is rolled back, or workers that could show this have not had time to connect."""
+        if self.has_caught_up or self.controller.state is None:
+            return False
+        is_waiting = not self._has_heard_any_worker and self._read_observer_clock().monotonic < STARTUP_GRACE_PERIOD
+        return is_waiting or self.controller.state.epoch.number < self.controller.highest_seen_epoch
+
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
         now = self._clock.convert_time(now)
         match message:

@@ -9,6 +9,7 @@ from ridethrough.transport.node import Instant
 
 FAILURE_QUIET_PERIOD = 0.004  # failures that arrive together become one epoch
 MAX_FAILURE_DELAY = 0.3  # while a silent cluster is undecided: an epoch for part of a domain has no prepared repair
+FINAL_QUIET_PERIOD = 0.03  # after that delay, for at most as long again
 # Thousands of failures take longer to arrive. An epoch for the first of them would delay the epoch for the rest.
 LARGE_FLEET_SIZE = 1200
 GROUP_DELAY_PER_WORKER = 25e-6  # beyond that size
@@ -96,7 +97,9 @@ class MembershipPolicy:
             return None
         group_delay = max(member_count - LARGE_FLEET_SIZE, 0) * GROUP_DELAY_PER_WORKER if is_group else 0.0
         is_quiet = now - last.monotonic >= FAILURE_QUIET_PERIOD + GROUP_QUIET_SHARE * group_delay
-        if age < MAX_FAILURE_DELAY + group_delay and not (is_settled and is_quiet):
+        overdue = age - MAX_FAILURE_DELAY - group_delay
+        has_timed_out = overdue >= (0 if now - last.monotonic >= FINAL_QUIET_PERIOD else MAX_FAILURE_DELAY)
+        if not (has_timed_out or (is_settled and is_quiet)):
             return None
         return MembershipChange(failed=self._failed, detected_ms=int(first.wall * 1000))
 
