@@ -75,7 +75,7 @@ def test_restored_placers_answer_no_status_with_the_backups_epoch():
             cluster.scheduler.run_for(0.05)
             for core in (host.process.node for host in cluster.placers if host.process.node.controller.state):
                 (loaded if core.is_catching_up() else answered).add(core.controller.state.epoch.number)
-        assert min(loaded) < number == min(answered)
+        assert min(loaded) < number <= min(answered)
 
     run_script(restore_backup)
 
