@@ -77,14 +77,27 @@ about 1 MB per minute passes a 30-minute run, so the output also lists the peak 
 |---|---|---|---|
 | 15 minutes, seed 1 | 75 | 0 | All met |
 | 30 minutes, seed 2 | 150 | 0 | One exceeded: an etcd member's descriptors peaked at 62, 67 and 93 |
-
-That failure is open. Another member rose to 90 in the second third and no further, and one placer rose from at most 123
-to 146. Steps of about 25 suggest a high-water mark and not a steady leak: the placer's connection pool for etcd has no
-size limit and keeps idle connections for 300 s. This was not confirmed, because the soak keeps only the peaks.
+| The same with a 10 s keep-alive | 150 | 0 | Two exceeded: a member's peak rose from 61 to 94, and a placer's from 117 to 153 |
+| The same with bounded connections, at 746930c | 150 | One repair took 16.1 s | All met: members peaked at 67, 66 and 70 descriptors, placers at 122, 125 and 124 |
 
 ## The soak's descriptor limit
 
-Shortening the etcd client's keep-alive from 300 s to 10 s did not fix it: the same seed again raised one member's peak to
-94, and its placer's from 117 to 153. It does not look like a leak. Five quorum losses in a row, each from pausing three
-members for 3 s, left the five members at 249 to 257 descriptors in all 30 s later. The likely cause is a burst of hedged
-requests, but that experiment did not reproduce the size of the peak. Bounding the attempts in flight is the next step.
+Wrong guess: that idle connections accumulated. Shortening the keep-alive from 300 s to 10 s changed nothing. Pausing or
+partitioning the leader of a quiet cluster did not reproduce the peak either.
+
+Replaying the seed's faults from 1,260 s to 1,690 s, with every descriptor classified each 0.4 s, gave peaks of 84 and 140.
+The growth was in client connections: 18 from a placer to its own member after the leader's partition at 1,525 s, and 21
+after 1,617 s, when two placers are partitioned while a third restarts. A call that etcd could not complete opened a
+connection for each hedged attempt, and every other attempt went to the local member. The client now holds at most four
+connections per member (store-failover.md). In the regression test, three calls without a quorum opened 37 before the change.
+
+## The soak's 16 s repair
+
+This failure is open, and the soak still exits 1. From 762 s of the schedule, with placer 4 paused:
+
+1. Placer 0 restarted with an intact disk, found a quorum of 1, 2 and 3, and discarded its data to rejoin as a learner.
+2. About 0.2 s later, before the promotion, placer 2 was partitioned for 16 s.
+3. Placers 0, 1 and 3 were a connected majority with only two voters, so nothing was committed until the partition ended.
+
+No result was wrong and no write was lost. The checker is right, because no fault had damaged placer 0's disk. The cause is
+the first known cost in store-rejoin.md; the two earlier runs of this seed did not hit that interval.

@@ -61,9 +61,38 @@ reads the log itself and answers on etcd's client port. That needs no further po
 or rolled-back disks per round. Seven runs of 40 rounds (seeds 1 to 4 before the last change; 1, 5 and 6 after it) had
 2,405 member faults and 17,315 acknowledged writes. None was lost, and every round ended with five voters.
 
+## Members that are starting
+
+etcd serves nothing until it has a quorum. In traces of the slow rounds, a member that restarted during a cold start took
+its running partners for absent, and waited for their start timeout or for `cold_start_timeout_ms`. Now a supervisor sends
+its report to its peers until its etcd serves, and so does a learner's.
+
+The argument above is unchanged. A starting member counts among the three, like a running voter, and the others are the
+greatest remaining logs. While a member runs on a copied disk and another is absent, nobody joins it. `test_cold_start.py`
+enumerates these states too.
+
+| Version | Seeds | First commit, 90th percentile | Worst |
+|---|---|---|---|
+| Before | 1, 5 | 2.4, 2.7 s | 3.5 s; the 11.9 s did not recur |
+| Reports from starting members, a separate timeout for the promotion, and an unlimited keep-alive | 1, 5, 5 | 1.3 s, none, 1.1 s | 14.7 s, over 60 s, 2.0 s |
+| Also closing connections that outlive the discovery server | 1, 5, 6 | 0.7, 0.9, 0.6 s | 1.04 s |
+
+In the second row every member voted, yet nothing was committed. aiohttp's shutdown misses a connection that is in its TLS
+handshake, so the stopped discovery server went on answering 404 on it, and the client reused it. `test_discovery.py`
+reproduces the surviving connection; that it caused those stalls is inferred, because the instrumented run had none. The
+defect predates the longer keep-alive and may explain the 11.9 s. The last row had 981 member faults and lost none of 10,287
+acknowledged writes.
+
+With real placers on 4 cores, one run each, the next repair was committed 3.9 s after all five restarted: 1.7 s to start the
+process, 0.8 s for etcd and 1.3 s in the placers. With only three restarted it took 5.9 s, of which 3 s is
+`cold_start_timeout_ms`.
+
 ## Known costs
 
-- A member that has discarded an intact disk counts as faulty until it is promoted, about a second later.
+- A member that has discarded an intact disk counts as faulty until it is promoted, about a second later. If the quorum
+  is lost in between, it stays faulty until an absent member returns. That delayed a repair by 16 s in the soak
+  (fault-tests.md), and is open. An untried remedy is to keep the intact directory until the old identity is removed, and to
+  report it in a cold start. It also needs the next item solved, and leaves the interval between removal and promotion.
 - A member that moved its old identity and then lost the quorum cannot be dialled by its peers. If it is needed for a cold
   start, it may have to wait for an absent member. The runs above always brought every member back, so they do not test this.
 - Only the log has checksums. A flipped bit in the database file goes unnoticed in a cold start.
