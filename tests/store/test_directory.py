@@ -5,6 +5,7 @@ import pytest
 from ridethrough.store import wal
 from ridethrough.store.config import EtcdConfig, EtcdMember
 from ridethrough.store.directory import DiskState, MemberDirectory, mark_bootstrap
+from ridethrough.store.resume import randomize_term
 
 CONFIG = EtcdConfig([EtcdMember(f"placer-{n}", f"unix://peer-{n}:0", f"http://127.0.0.1:237{n}") for n in range(3)], 0)
 
@@ -50,3 +51,24 @@ def test_rejoin_keeps_the_data_of_another_cluster_only(directory):
     (kept_path,) = directory.path.glob("etcd-data-*")
     assert wal.read_log_summary(kept_path / "member/wal").position == (1, 3)
     assert directory.inspect_disk() == DiskState(None, False)
+
+
+def test_raised_term_replaces_a_torn_record_and_keeps_the_entries(directory):
+    end = directory.read_log().end
+    with end.path.open("r+b") as file:
+        file.seek(end.offset)
+        file.write((1024).to_bytes(8, "little") + b"\x01" * 100)
+    randomize_term(directory)
+    assert directory.inspect_disk() == DiskState((1, 3), True)
+    state = directory.read_log().hard_state
+    assert state.term > 1
+    assert state.commit_index == 3
+
+
+def test_term_of_a_corrupt_log_is_not_raised(directory):
+    """A record written at the corrupt offset would make the log look intact."""
+    (path,) = directory.etcd_path.rglob("*.wal")
+    content = path.read_bytes().replace(b"placer-1", b"placer-9")
+    path.write_bytes(content)
+    randomize_term(directory)
+    assert path.read_bytes() == content

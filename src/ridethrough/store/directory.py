@@ -21,6 +21,7 @@ import msgspec
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.store import wal
 from ridethrough.store.config import EtcdConfig
+from ridethrough.store.database import read_applied_index
 
 Role = Literal["bootstrap", "learner", "voter"]
 _MAX_OUTPUT_BYTES = 8 << 20
@@ -62,6 +63,18 @@ class MemberDirectory:
         if state is None or state.role != "voter" or (summary := wal.read_log_summary(self._wal_path)) is None:
             return DiskState(None, False)
         return DiskState(summary.position, summary.is_intact and self._is_sealed(state))
+
+    def read_log(self) -> wal.LogSummary | None:
+        """Return the log's summary, or None unless the log is intact.
+
+        etcd does not sync its commit index, so the result's is raised to the last entry that the database has applied.
+        """
+        log = wal.read_log_summary(self._wal_path)
+        if log is None or not log.is_intact:
+            return None
+        applied_index = min(read_applied_index(self.etcd_path / "member" / "snap" / "db"), log.position[1])
+        commit_index = max(log.hard_state.commit_index, applied_index)
+        return log._replace(hard_state=log.hard_state._replace(commit_index=commit_index))
 
     def write_seal(self, role: Role) -> None:
         """Durably record that the directory is current and has `role`. A crash leaves the old or the new seal valid."""

@@ -38,6 +38,11 @@ async def confirm_quorum(api: EtcdApi, endpoint: str) -> None:
     await api.call_method(endpoint, "kv/range", {"key": b"\0", "count_only": True}, timeout=_PROBE_TIMEOUT)
 
 
+async def commit_barrier(api: EtcdApi, endpoint: str, timeout: float = _PROBE_TIMEOUT) -> None:
+    """Commit a log entry that changes nothing: the deletion of an absent key."""
+    await api.call_method(endpoint, "kv/deleterange", {"key": b"\0"}, timeout=timeout)
+
+
 async def find_quorum(api: EtcdApi, endpoints: list[str]) -> str:
     """Return the first of `endpoints` to pass `confirm_quorum`."""
     probes = {asyncio.create_task(confirm_quorum(api, endpoint)): endpoint for endpoint in endpoints}

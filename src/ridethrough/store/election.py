@@ -13,6 +13,7 @@ import msgspec
 
 from ridethrough.store.cold_start import compute_quorum
 from ridethrough.store.config import EtcdConfig
+from ridethrough.store.discovery import commit_barrier
 from ridethrough.store.etcd_api import EtcdApi, retry_call
 from ridethrough.store.maintenance import MemberStatus, fetch_status
 
@@ -25,10 +26,7 @@ _MAX_TRANSFER_INTERVAL = 60.0
 async def detect_livelock(config: EtcdConfig, api: EtcdApi) -> bool:
     """Return whether no write commits for at least 4 s although a majority of the voters responds."""
     write_timeout = max(1.0, 5 * config.election_timeout_ms / 1000)
-    # Deleting an absent key changes nothing, but passes through every member's log.
-    write = partial(
-        api.call_method, config.local_member.client_url, "kv/deleterange", {"key": b"\0"}, timeout=write_timeout
-    )
+    write = partial(commit_barrier, api, config.local_member.client_url, write_timeout)
     for _ in range(2):
         statuses = await asyncio.gather(*(fetch_status(api, url) for url in config.endpoints), return_exceptions=True)
         voter_count = sum(isinstance(status, MemberStatus) and not status.is_learner for status in statuses)

@@ -16,6 +16,7 @@ _COMPACTION_REVISIONS = 100
 
 class _Header(msgspec.Struct, frozen=True):
     member_id: int
+    cluster_id: int = 0
     revision: int = 0
 
 

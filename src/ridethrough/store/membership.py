@@ -1,4 +1,4 @@
-"""Replaces the local member's Raft identity through a live quorum.
+"""Replaces the local member's Raft identity through a live quorum, if resume.py cannot keep it.
 
 A new identity has cast no vote and acknowledged no entry, so it is safe whatever happened to the disk. The steps are:
 move the previous identity to an unused URL, add a learner, let it catch up, then swap the two. etcd admits one learner

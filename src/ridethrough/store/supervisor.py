@@ -1,7 +1,8 @@
 """Runs the local etcd member, and never lets it vote with a disk that may have lost acknowledged writes.
 
-Before each start of etcd the supervisor looks for its peers (discovery.py). If they have a quorum, the member rejoins
-under a new identity (membership.py). Otherwise it starts from its disk only if cold_start.py selects it.
+Before each start of etcd the supervisor looks for its peers (discovery.py). If they have a quorum, a member with an
+intact disk resumes under its own identity (resume.py), and any other rejoins under a new one (membership.py). Without a
+quorum, it starts from its disk only if cold_start.py selects it.
 """
 
 import asyncio
@@ -24,6 +25,7 @@ from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call
 from ridethrough.store.maintenance import Maintenance, MemberStatus, fetch_status
 from ridethrough.store.membership import INITIAL_LEARNER_TIMEOUT, Membership, transfer_leadership
 from ridethrough.store.process import build_command, run_etcd, wait_for_exit
+from ridethrough.store.resume import prepare_resume, randomize_term
 
 __all__ = ["EtcdStatus", "EtcdSupervisor", "mark_bootstrap"]
 
@@ -40,7 +42,10 @@ _STALL_CHECK_COUNT = 10
 _COLD_START_TIMEOUT = 3.0
 _LEARNER_START_TIMEOUT = 8.0
 _MAX_START_TIMEOUT_FACTOR = 32
-# After etcd exits during a cold start, the member reports no log for this long, so that another one is selected.
+# A log that conflicts with the quorum's never catches up. It is discarded after this many resumes that did not serve.
+_MAX_RESUME_ATTEMPTS = 2
+# After etcd exits while starting, the member reports no log for this long. It then rejoins a live quorum as a learner,
+# and a cold start selects another member.
 _DISK_EXCLUSION_SECONDS = 5.0
 # A learner that keeps exiting must leave the other members time to remove it and rejoin.
 _LEARNER_RESTART_DELAY = INITIAL_LEARNER_TIMEOUT + 1
@@ -74,6 +79,7 @@ class EtcdSupervisor:
         self._status = EtcdStatus("external" if config.external else "stopped")
         self._start_report = DiskReport(config.index, None, False)  # sent from the launch of etcd until it serves
         self._start_timeout_factor = 1
+        self._resume_attempt_count = 0  # since etcd last served or was cold-started
         self._disk_excluded_until = 0.0
         self._transfer_backoff = TransferBackoff()
 
@@ -125,13 +131,22 @@ class EtcdSupervisor:
         async with asyncio.timeout(exclusion_seconds if exclusion_seconds > 0 else None):
             endpoint = await PeerDiscovery(self._config, self._api, report).wait_for_peers()
         if endpoint is None:
-            self._start_report = msgspec.structs.replace(report, is_starting=True)
-            return "starting"
+            self._resume_attempt_count = 0
+            await asyncio.to_thread(randomize_term, self._directory)
+        else:
+            await asyncio.to_thread(self._directory.require_free_space)
+            may_resume = report.is_sealed and self._resume_attempt_count < _MAX_RESUME_ATTEMPTS
+            if not (may_resume and await prepare_resume(self._config, self._api, endpoint, self._directory)):
+                await self._prepare_learner(endpoint)
+                return "learner"
+            self._resume_attempt_count += 1
+        self._start_report = msgspec.structs.replace(report, is_starting=True)
+        return "starting"
+
+    async def _prepare_learner(self, endpoint: str) -> None:
         self._start_report = DiskReport(self._config.index, None, False)
-        await asyncio.to_thread(self._directory.require_free_space)
         member_id, cluster_id = await self._membership.add_learner(endpoint)
         await asyncio.to_thread(self._directory.reset_log, member_id, cluster_id)
-        return "learner"
 
     async def _run_member(self, state: State) -> None:
         """Run etcd until it exits. Raise `StoreUnavailableError` if it does not become a voter in time."""
@@ -180,15 +195,16 @@ class EtcdSupervisor:
         """Return if etcd should restart at once. That is safe: the disk is the one that it has just run on."""
         if self._status.state == "learner" and await self._detect_snapshot_stall():
             return
-        is_cold_start = self._status.state == "starting"
-        timeout = self._start_timeout_factor * (_COLD_START_TIMEOUT if is_cold_start else _LEARNER_START_TIMEOUT)
+        is_starting = self._status.state == "starting"
+        timeout = self._start_timeout_factor * (_COLD_START_TIMEOUT if is_starting else _LEARNER_START_TIMEOUT)
         try:
             async with asyncio.timeout(timeout):
                 member_id = (await self._wait_until_serving()).header.member_id
+            self._resume_attempt_count = 0
             async with asyncio.timeout(timeout):  # The member may now be part of a quorum, which a restart would end.
                 await retry_call(lambda: self._membership.promote_member(member_id))
         except TimeoutError:
-            if is_cold_start and self._start_timeout_factor > 1:
+            if is_starting and not self._resume_attempt_count and self._start_timeout_factor > 1:
                 self._extend_election_timeout()
             self._start_timeout_factor = min(2 * self._start_timeout_factor, _MAX_START_TIMEOUT_FACTOR)
             raise StoreUnavailableError(f"etcd did not join a quorum within {timeout} s") from None

@@ -1,4 +1,4 @@
-"""The two operations on etcd's write-ahead log that its API lacks: read the last position, and create a member's log.
+"""The operations on etcd's write-ahead log that its API lacks: read the last position, raise the term, create a log.
 
 etcd could create the log, but it first queries every peer in turn, and blocks on any that is paused or still starting.
 
@@ -7,6 +7,7 @@ A segment is a sequence of frames: a little-endian 64-bit length whose top byte 
 """
 
 import hashlib
+import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -24,32 +25,62 @@ _CONFIGURATION_ENTRY = 1
 _ADD_VOTER_CHANGE = 0
 
 
+class HardState(NamedTuple):
+    term: int
+    vote: int  # the member ID that received this member's vote in `term`, or 0
+    commit_index: int
+
+
+class _LogEnd(NamedTuple):
+    path: Path
+    offset: int
+    crc: int
+
+
 class LogSummary(NamedTuple):
+    member_id: int
     cluster_id: int
     # The term and index of the last valid entry. Raft elects a candidate only if no voter has a greater pair.
     position: tuple[int, int]
     # False if more records follow an invalid one. etcd may then truncate the log there and start without an error.
     is_intact: bool
+    hard_state: HardState
+    end: _LogEnd  # of the last valid record
 
 
 def read_log_summary(wal_directory: Path) -> LogSummary | None:
     """Return None if there is no readable log."""
-    cluster_id, position, crc = None, (0, 0), 0
-    records = (record for path in sorted(wal_directory.glob("*.wal")) for record in _read_frames(path))
-    for record in records:
+    identity, end, position, hard_state, crc = None, None, (0, 0), HardState(0, 0, 0), 0
+    records = ((path, *frame) for path in sorted(wal_directory.glob("*.wal")) for frame in _read_frames(path))
+    for path, record, end_offset in records:
         header, data = _decode_message(record)
         record_type = header.get(1)
         crc = header.get(2, 0) if record_type == _CRC_RECORD else google_crc32c.extend(crc, data)
         if crc != header.get(2):
             break
+        end = _LogEnd(path, end_offset, crc)
         fields, _ = _decode_message(data)
         if record_type == _METADATA_RECORD:
-            cluster_id = fields[2]
+            identity = (fields[1], fields[2])
+        elif record_type == _HARD_STATE_RECORD:
+            hard_state = HardState(fields[1], fields[2], fields[3])
         elif record_type == _ENTRY_RECORD:
             position = (fields[2], fields[3])
         elif record_type == _SNAPSHOT_RECORD:
             position = max(position, (fields[2], fields[1]))
-    return None if cluster_id is None else LogSummary(cluster_id, position, next(records, None) is None)
+    if identity is None or end is None:
+        return None
+    return LogSummary(*identity, position, next(records, None) is None, hard_state, end)
+
+
+def append_hard_state(summary: LogSummary, hard_state: HardState) -> None:
+    """Durably append `hard_state` to the intact log that `summary` describes. etcd must be stopped."""
+    frame = _encode_frames([(_HARD_STATE_RECORD, _encode_message(*hard_state))], summary.end.crc)
+    with summary.end.path.open("r+b") as file:
+        file.seek(summary.end.offset)
+        file.write(frame + bytes(8))  # A zero length ends the log before the remainder of a torn record.
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def encode_learner_log(member_id: int, cluster_id: int) -> bytes:
@@ -76,13 +107,17 @@ def _derive_id(value: object) -> int:
 
 
 def _encode_segment(member_id: int, cluster_id: int, records: Sequence[tuple[int, bytes]]) -> bytes:
-    segment, crc = bytearray(), 0
-    for record_type, data in (
+    header = [
         (_CRC_RECORD, b""),
         (_METADATA_RECORD, _encode_message(member_id, cluster_id)),
         (_SNAPSHOT_RECORD, _encode_message(0, 0)),
-        *records,
-    ):
+    ]
+    return _encode_frames([*header, *records], crc=0)
+
+
+def _encode_frames(records: Sequence[tuple[int, bytes]], crc: int) -> bytes:
+    segment = bytearray()
+    for record_type, data in records:
         crc = google_crc32c.extend(crc, data)
         record = _encode_message(record_type, crc, data)
         padding = -len(record) % 8
@@ -91,12 +126,12 @@ def _encode_segment(member_id: int, cluster_id: int, records: Sequence[tuple[int
     return bytes(segment)
 
 
-def _read_frames(path: Path) -> Iterator[bytes]:
+def _read_frames(path: Path) -> Iterator[tuple[bytes, int]]:
+    """Yield each record and the offset at which its frame ends."""
     size = path.stat().st_size
     with path.open("rb") as file:
         while len(header := file.read(8)) == 8 and (length := int.from_bytes(header[:7], "little")):
-            yield file.read(min(length, size))
-            file.read(header[7] & 7)
+            yield file.read(min(length, size)), file.seek(header[7] & 7, os.SEEK_CUR)
 
 
 def _decode_message(message: bytes) -> tuple[dict[int, int], bytes]:
