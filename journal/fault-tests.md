@@ -8,14 +8,14 @@ need evidence from real processes, under load.
 ## Design
 
 Each case is a scenario file and a few assertions. Every case requires a history without violations and full coverage
-in its last two windows. That alone was not enough: none of the runtime bugs below violated a promise. All were found by
+in its last two windows. That alone was not enough: most of the runtime bugs below violated no promise, and were found by
 a case's own assertions, such as "no operator moves" or "no coverage is lost".
 
 Most cases use 20 workers, 5 placers with etcd and 50,000 readings/s, so that they fit on 2 cores. The two-domain cases
-use 60 clusters, and `full_size_solve` uses the full 3,000 operators with a tenth of the readings. The 29 tests take
+use 60 clusters, and `full_size_solve` uses the full 3,000 operators with a tenth of the readings. The first 29 tests took
 4 minutes with four at a time, and 15 minutes one by one on 2 cores.
 
-All runs below shared a 32-core machine whose load average was between 40 and 460. That was not planned, but it exposed
+The first runs shared a 32-core machine whose load average was between 40 and 460. That was not planned, but it exposed
 the cascade sooner than the test written for it would have.
 
 ## Bugs found in the runtime
@@ -26,22 +26,23 @@ the cascade sooner than the test written for it would have.
 | `classifier_moves` | A moved classifier was warming up for 6 and for 12 windows | It scored and learned before its baseline arrived | Fixed. It was intermittent: the second run passed without the fix |
 | `saturated_cpus` | Three clusters declared dead in a chain, 36 operators shed, LCS 5.0 | The probe timeout followed idle workers and had a 0.35 s cap, so whichever cluster received the operators failed next | Fixed |
 | `data_links_cut` | A broken worker was readmitted 6 s into a 15 s quarantine | Only the evicting leader knew of the quarantine, and a rebalance changed the leader | Fixed. It was intermittent: it needs that leader change |
+| `inbound_partition` | LCS 3.6 and 5.6 when the root's power domain could send but not receive | Its relays kept reporting its workers as alive, so they were removed only as silent data links, one per second | Fixed: a relay names no worker unless a placer acknowledges its reports. That alone still lost 3.0, because a placer inside the domain acknowledged them; now only a placer with a majority does |
+| `partition_without_majority` | A healed worker was quarantined for 15 s | The returning majority acted on silent-link reports that dated from the outage | Fixed: reports older than 1 s, and those by or about a worker that was unreachable, are discarded. That passed only in the simulation; a placer that stalled or had no majority now also ignores reports for one ping timeout |
+| Campaign 4, then `crash_without_placers` | Repairs 13.5 s and 10.6 s after the injection | Each restarted placer waited 5 s before it voted a worker down, and the waits added up over restarts | Fixed: once most workers have connected, the start-up grace period ends 1.25 s after the last connection |
+| `old_disks_without_workers` | Two different epochs 4, and an acknowledged drain lost | Placers on rolled-back disks had heard no worker, and removed them all from the old epoch | Fixed: no commit until a worker has reported its epoch, nor while the placer is behind it |
+| `majority_rolled_back` | `/healthz` was ready with epoch 3 after epoch 4 | A restarted placer reported the store's epoch at once | Fixed: it is not ready until it has caught up with the workers |
+| Soak, seed 2 | A repair took 16.1 s with a connected majority | A restarted etcd member discarded an intact disk; see below | Fixed: it keeps its identity |
 
 ## Known misses
 
-- On 2 cores, decoding a full-size pipeline stalls each placer for more than 250 ms at a time. Placers then report no
-  leader, and once the leader resigned and elected itself again 27 ms later. No other placer led and no worker was removed.
-  In a second run, `full_size_solve` failed: one worker was falsely detected for 0.3 s, before the solve, at no cost in
-  coverage. Both runs were pinned to 2 cores that other jobs also used (load average 40 and 99). The other 28 tests
-  passed on those cores.
-- With the testbed's inbound-only partition, workers keep sending heartbeats and receive nothing. They are removed
-  only as silent data links, one per second and at most a tenth of the fleet. For the root's power domain that cost
-  3.6 and 5.6 coverage-seconds. Real TCP should stop the heartbeats once acknowledgements stop; that was not tested here.
-- After an outage of the placer majority, healthy workers are sometimes quarantined for a "silent data link" that
-  dates from the outage. It costs capacity for 15 s.
-- One repair in the last campaign came 13.5 s after its injection, summed over three periods with a majority. Five placer
-  restarts fell in between, and each restarted placer waits 5 s before it votes. The detection preceded the commit by
-  0.04 s. The next longest was 6.7 s.
+- The time from a restart of all placers to a repair includes the start of their processes. With a second cluster and a
+  simulation on the same 4 cores, `crash_without_placers` took 13.0 s from the restart, of which 1.0 s followed the
+  detection. Alone on those cores it took 5.0 s.
+- `full_size_solve` once falsely detected a worker for 0.3 s, on 2 cores that other jobs also used. Parsing has since moved
+  to a sidecar and the peer timeout adapts, but this journal has no later run on 2 contended cores.
+- A block-level rollback can lose an acknowledged write while members are absent, and an etcd learner cannot complete a
+  quorum. [store-rejoin.md](store-rejoin.md) states both conditions.
+- Crashes are SIGKILL, which keeps the page cache. Only the runs on separate machines drop unsynced writes.
 
 ## Tests that were wrong
 
@@ -49,6 +50,8 @@ the cascade sooner than the test written for it would have.
 |---|---|---|
 | `root_domain` | A rebalance moved the root out of the selected domain 220 ms before the pause | The later faults are 4 to 5 s earlier, and the test asserts that the root was in the domain at each injection |
 | `full_size_solve` | It counted a stalled follower's "no leader" as an election | It reads every leader change from the placers' logs, not only sampled polls, and requires that no other placer leads |
+
+[test-review.md](test-review.md) found both replacements less strict than the originals, and tightened them.
 
 The suite and the campaign first kept each run's data directory. etcd preallocates its log, so about 100 runs filled
 70 GB. They now keep only logs and histories.
@@ -93,11 +96,12 @@ connections per member (store-failover.md). In the regression test, three calls 
 
 ## The soak's 16 s repair
 
-This failure is open, and the soak still exits 1. From 762 s of the schedule, with placer 4 paused:
+From 762 s of the schedule, with placer 4 paused:
 
 1. Placer 0 restarted with an intact disk, found a quorum of 1, 2 and 3, and discarded its data to rejoin as a learner.
 2. About 0.2 s later, before the promotion, placer 2 was partitioned for 16 s.
 3. Placers 0, 1 and 3 were a connected majority with only two voters, so nothing was committed until the partition ended.
 
-No result was wrong and no write was lost. The checker is right, because no fault had damaged placer 0's disk. The cause is
-the first known cost in store-rejoin.md; the two earlier runs of this seed did not hit that interval.
+No result was wrong and no write was lost. The checker is right, because no fault had damaged placer 0's disk. The two earlier
+runs of this seed did not hit that interval. A member with an intact disk now keeps its identity
+([store-rejoin.md](store-rejoin.md)), and `tests/store/test_resume.py` injects the second fault at each step of the restart.

@@ -6,9 +6,61 @@ Raft assumes that a member remembers its votes and the entries that it acknowled
 and etcd does not notice. `test_acknowledged_write_is_lost_without_the_safeguard` shows it: members 0, 1 and 2
 acknowledge a write, 2 gets an old disk, and 2, 3 and 4 elect a leader without the write.
 
-## With a live quorum: a new identity
+## With a live quorum and an intact disk: a barrier
 
-An identity that has never voted or acknowledged has nothing to forget, so the member never trusts its disk here. It
+At first every restarted member took a new identity, as in the next section. In the soak a member discarded an intact disk
+while one peer was paused, a second peer was partitioned 0.2 s later, and three connected placers had two votes for 16 s.
+
+| Option | Why it fails |
+|---|---|
+| Keep the old directory until the old identity is removed | Between the removal and the promotion, the machine has no voting identity |
+| Promote first, then remove | Six voters need four votes, so the machine would have to run both identities |
+| Take a new identity only while all peers respond | Two faults in the same interval have the same effect |
+| Trust the seal and start | A block-level rollback keeps the seal, and a linearizable read does not prove that a quorum stores a write |
+
+These were rejected by argument and not built. Every change of identity has such an interval, so an intact disk now keeps
+its identity (`resume.py`). The procedure assumes that the disk was rolled back undetectably:
+
+1. While its etcd is stopped, the member has the others commit a *barrier*, an entry without effect, in some term T. A
+   majority Q that excludes the member now stores every acknowledged write, so its forgotten acknowledgements do not matter.
+2. It checks that its identity is still a voter at its URL, and that its log is not ahead of the barrier.
+3. It appends a hard state to its log, with at least term T and a vote cast. It cannot vote twice in a term up to T.
+4. It starts. An election after T needs a vote from Q, which only a candidate with the barrier gets. That candidate's
+   campaign began after the member had stopped, so no forgotten vote can count for it.
+
+The member may therefore vote before it has caught up, but its vote can elect only a log that has every acknowledged write.
+Liveness requires that: if the quorum disappears now, it is the third voter, and an old disk looks like an intact one.
+Empty, copied and corrupt disks still catch up first. If the leader remembers a later position than the disk has, etcd
+panics and the member becomes a learner.
+
+| The quorum disappears | Result |
+|---|---|
+| Before the barrier commits | The disk is unchanged. The call times out in 1 s, and a cold start follows after `cold_start_timeout_ms`. |
+| After the barrier | etcd starts as a voter and completes the quorum |
+| With the member itself, at any step | The directory is a sealed voter's throughout, so it counts in a cold start |
+
+`test_resume.py` pauses a second peer after each of three steps and requires a commit in 10 s. Two of the three cases fail
+on the previous code. `store_faults` with seeds 7, 8 and 9 had 1,043 member faults and lost none of 4,869 acknowledged
+writes; the slowest first commits took 1.5, 1.9 and 3.7 s, on four cores shared with other tests. A one-off run under writes
+upgraded five supervisors of the previous release one at a time, cold-started a mixed cluster, and downgraded it again.
+
+### Logs from another history
+
+Discarding every disk had a second benefit. After a restore, or after the undetectable rollback described below, an absent
+member holds writes that the cluster does not have, under a valid identity. It must not serve them. Two measures make Raft
+see the conflict, so that the member never catches up and becomes a learner after two start timeouts:
+
+| Measure | Without it, in `test_resume.py` |
+|---|---|
+| A cold start raises the term by a random amount up to 2^32 | Both histories use the same term and index. The member served the lost key in 2 of 3 cases. |
+| The commit index is raised to the database's applied index, because etcd does not sync the former | Raft overwrites the entry and the database keeps its effect: 1 of 3 cases |
+
+A random identifier of the history, stored as a key, was the alternative. Existing directories lack it, backups would
+copy it, and every member that missed a cold start would have become a learner.
+
+## With a live quorum and any other disk: a new identity
+
+An identity that has never voted or acknowledged has nothing to forget, whatever happened to the disk. The member
 moves its old identity to an unused URL, adds a learner, catches up, and swaps the two.
 
 - "Remove, then add" is simpler, but two members that restart together would leave three voters. etcd admits one learner
@@ -30,7 +82,7 @@ Take five members. An acknowledged write is on three disks. Call a member *fault
    compare logs while etcd is stopped, and **exactly three** run, including the greatest log. A winner then needs every
    vote, so its log is at least that great. Voters that are still running count among the three. If the three greatest logs
    are equal, every member with that log may start, which is the usual case after a power loss.
-3. The rest see a live quorum, proved by a linearizable read, and rejoin under new identities.
+3. The rest see a live quorum, proved by a linearizable read, and join it as above.
 
 With three or more faulty members it depends on what can be detected. Empty, copied and corrupt disks can, and then nobody
 votes until three intact disks are present; any three intersect the three that acknowledged. If all five are present and
@@ -89,11 +141,14 @@ process, 0.8 s for etcd and 1.3 s in the placers. With only three restarted it t
 
 ## Known costs
 
-- A member that has discarded an intact disk counts as faulty until it is promoted, about a second later. If the quorum
-  is lost in between, it stays faulty until an absent member returns. That delayed a repair by 16 s in the soak
-  (fault-tests.md), and is open. An untried remedy is to keep the intact directory until the old identity is removed, and to
-  report it in a cold start. It also needs the next item solved, and leaves the interval between removal and promotion.
-- A member that moved its old identity and then lost the quorum cannot be dialled by its peers. If it is needed for a cold
-  start, it may have to wait for an absent member. The runs above always brought every member back, so they do not test this.
+- A learner counts as faulty until it is promoted. If the quorum is lost in between, it stays faulty until an absent member
+  returns. An intact disk of the current history still takes that path in four cases: the placer runs the previous release;
+  its peer URL changed; etcd alone exits between its launch and the `voter` state; or two consecutive resumes, each after a
+  barrier, do not serve within 3 s and 6 s. The last needs a slow snapshot transfer, or a fault in both starts.
+- In those cases, a member that moved its old identity and then lost the quorum cannot be dialled by its peers. If it is
+  needed for a cold start, it may have to wait for an absent member. No run tests this.
+- The previous release does not randomize the term. If its members alone begin another history, and an absent member then
+  returns with this release, that member may keep a lost write.
+- The supervisor depends on the formats of etcd's log and, for one value, of its database. Tests compare both with etcd.
 - Only the log has checksums. A flipped bit in the database file goes unnoticed in a cold start.
 - The tests kill processes; they do not drop unsynced writes.
