@@ -55,6 +55,12 @@ see the conflict, so that the member never catches up and becomes a learner afte
 | A cold start raises the term by a random amount up to 2^32 | Both histories use the same term and index. The member served the lost key in 2 of 3 cases. |
 | The commit index is raised to the database's applied index, because etcd does not sync the former | Raft overwrites the entry and the database keeps its effect: 1 of 3 cases |
 
+A member that was only paused passes through no start. With a commit index ahead of the new leader's log, it served its
+own history indefinitely, in the previous release too. Now each voter compares its applied term with one peer's every
+second. If it has a leader, is in an earlier term and commits nothing for 3 s, it restarts and meets the checks above.
+Until then the leader counts its commit index as an acknowledgement. A running member from before a *restore* may have the
+later term and is not detected, which is why a restore begins by stopping every placer.
+
 A random identifier of the history, stored as a key, was the alternative. Existing directories lack it, backups would
 copy it, and every member that missed a cold start would have become a learner.
 
@@ -139,6 +145,11 @@ With real placers on 4 cores, one run each, the next repair was committed 3.9 s 
 process, 0.8 s for etcd and 1.3 s in the placers. With only three restarted it took 5.9 s, of which 3 s is
 `cold_start_timeout_ms`.
 
+On saturated cores, four campaign runs exceeded the 10 s limit (up to 22.1 s). One cause was the 3 s start timeout: it stopped
+a member just before its partners ran, and each new attempt waited for the absent members again. On an intact disk the
+timeout now begins once a quorum is live, or after 6 s. A selection that can never form a quorum therefore lasts 9 s
+instead of 3 s. The other causes remain: 3.5 to 8 s of process start-up there, and `cold_start_timeout_ms`.
+
 ## Known costs
 
 - A learner counts as faulty until it is promoted. If the quorum is lost in between, it stays faulty until an absent member
@@ -150,5 +161,7 @@ process, 0.8 s for etcd and 1.3 s in the placers. With only three restarted it t
 - The previous release does not randomize the term. If its members alone begin another history, and an absent member then
   returns with this release, that member may keep a lost write.
 - The supervisor depends on the formats of etcd's log and, for one value, of its database. Tests compare both with etcd.
+- A slow member that has extended its election timeout may keep the leadership and slow every commit. That is our reading of
+  one failure of `test_slow_member_that_requests_leadership_does_not_block_commits` on two saturated cores.
 - Only the log has checksums. A flipped bit in the database file goes unnoticed in a cold start.
 - The tests kill processes; they do not drop unsynced writes.

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from functools import partial
 
 import pytest
 
@@ -10,8 +11,10 @@ from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.database import read_applied_index
 from ridethrough.store.directory import MemberDirectory
 from ridethrough.store.discovery import PeerDiscovery
+from ridethrough.store.etcd_api import retry_call
 from ridethrough.store.maintenance import fetch_status
-from tests.store.cluster import Writer
+from tests.polling import wait_until
+from tests.store.cluster import Writer, write_wrapper
 
 pytestmark = pytest.mark.cluster
 
@@ -104,6 +107,38 @@ async def test_member_discards_a_write_that_an_undetected_rollback_lost(cluster,
     await cluster.restart(2, 3, 4)
     await cluster.restart(0)
     await assert_member_lacks_key(cluster, 0, b"lost")
+
+
+async def test_paused_members_discard_writes_that_an_undetected_rollback_lost(cluster):
+    cluster.config_options["cold_start_timeout_ms"] = 0
+    await cluster.move_leadership(0)
+    cluster.save_disk(2)
+    await cluster.crash(3, 4)
+    for _ in range(50):
+        await cluster.api.call_method(cluster.members[0].client_url, "kv/put", {"key": b"lost"}, timeout=20)
+    for index in (0, 1):
+        cluster.find_process(index).suspend()
+    await cluster.crash(2)
+    cluster.replace_disk(2, "rolled-back")
+    await cluster.restart(2, 3, 4)
+    paused_processes = [cluster.find_process(index) for index in (0, 1)]
+    for process in paused_processes:
+        process.resume()
+    await wait_until(lambda: not any(process.is_running() for process in paused_processes), timeout=20)
+    await cluster.wait_for_state("voter", *cluster.indices)
+    for index in (0, 1):
+        await asyncio.wait_for(retry_call(partial(assert_member_lacks_key, cluster, index, b"lost")), 30)
+
+
+async def test_cold_start_outlasts_a_partner_that_launches_slowly(cluster):
+    cluster.config_options["cold_start_timeout_ms"] = 0
+    await cluster.crash(*cluster.indices)
+    cluster.start(0, 1)
+    cluster.config_options["executable"] = write_wrapper(cluster.directory, "sleep 4; exec etcd")
+    cluster.start(2)
+    first_process = await wait_until(lambda: cluster.find_process(0))
+    await cluster.wait_for_state("voter", 0, 1, 2)
+    assert cluster.find_process(0) == first_process
 
 
 async def test_member_discards_its_data_from_before_a_second_bootstrap(cluster, monkeypatch):

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import io
 import ssl
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
+from typing import Any, NoReturn, TypeVar
 
 import aiohttp
 import msgspec
@@ -40,6 +40,18 @@ async def cancel_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def run_with_watchdog(
+    operation: Coroutine[Any, Any, _Result], watchdog: Coroutine[Any, Any, NoReturn]
+) -> _Result:
+    """Return the result of `operation`, unless `watchdog` raises first."""
+    operation_task, watchdog_task = asyncio.create_task(operation), asyncio.create_task(watchdog)
+    try:
+        await asyncio.wait([operation_task, watchdog_task], return_when=asyncio.FIRST_COMPLETED)
+        return operation_task.result() if operation_task.done() else watchdog_task.result()
+    finally:
+        await cancel_tasks([operation_task, watchdog_task])
 
 
 async def retry_call(call: Callable[[], Awaitable[_Result]]) -> _Result:

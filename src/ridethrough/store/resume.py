@@ -6,9 +6,13 @@ this member votes. The argument is in journal/store-rejoin.md.
 """
 
 import asyncio
+import contextlib
+import itertools
 import secrets
+from typing import NoReturn
 
 from ridethrough.store import wal
+from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory
 from ridethrough.store.discovery import commit_barrier
@@ -17,6 +21,8 @@ from ridethrough.store.maintenance import fetch_status
 from ridethrough.store.membership import list_members
 
 _MAX_TERM_INCREMENT = 1 << 32
+_DIVERGENCE_POLL_INTERVAL = 1.0
+_DIVERGENCE_POLL_COUNT = 3
 
 
 async def prepare_resume(config: EtcdConfig, api: EtcdApi, endpoint: str, directory: MemberDirectory) -> bool:
@@ -48,6 +54,38 @@ def randomize_term(directory: MemberDirectory) -> None:
     """
     if log := directory.read_log():
         _raise_term(log, log.hard_state.term + 1 + secrets.randbelow(_MAX_TERM_INCREMENT))
+
+
+async def watch_divergence(config: EtcdConfig, api: EtcdApi) -> NoReturn:
+    """Raise `StoreUnavailableError` if the running voter has a leader but commits no entry of a peer's later term.
+
+    A member that was paused or partitioned while another history began would otherwise serve its own indefinitely.
+    """
+    peer_endpoints = itertools.cycle(config.endpoints[1:] or config.endpoints)
+    while True:
+        await asyncio.sleep(_DIVERGENCE_POLL_INTERVAL)
+        has_diverged = False
+        with contextlib.suppress(StoreUnavailableError):
+            has_diverged = await _detect_divergence(api, config.local_member.client_url, next(peer_endpoints))
+        if has_diverged:
+            raise StoreUnavailableError("etcd has a leader but does not replicate its log")
+
+
+async def _detect_divergence(api: EtcdApi, local_endpoint: str, peer_endpoint: str) -> bool:
+    peer_term = (await fetch_status(api, peer_endpoint)).raft_term  # the term of the last applied entry
+    initial = await fetch_status(api, local_endpoint)
+    if not initial.leader or initial.raft_term >= peer_term:
+        return False
+    for _ in range(_DIVERGENCE_POLL_COUNT):
+        await asyncio.sleep(_DIVERGENCE_POLL_INTERVAL)
+        current = await fetch_status(api, local_endpoint)
+        if (current.leader, current.raft_term, current.raft_index) != (
+            initial.leader,
+            initial.raft_term,
+            initial.raft_index,
+        ):
+            return False
+    return True
 
 
 def _raise_term(log: wal.LogSummary, term: int) -> None:

@@ -6,11 +6,12 @@ quorum, it starts from its disk only if cold_start.py selects it.
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NoReturn
 
 import aiohttp
 import msgspec
@@ -19,13 +20,13 @@ from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.cold_start import DiskReport
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory, mark_bootstrap
-from ridethrough.store.discovery import PeerDiscovery, announce_report
+from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum
 from ridethrough.store.election import TransferBackoff, detect_livelock, extend_timeouts
-from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call
+from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call, run_with_watchdog
 from ridethrough.store.maintenance import Maintenance, MemberStatus, fetch_status
 from ridethrough.store.membership import INITIAL_LEARNER_TIMEOUT, Membership, transfer_leadership
 from ridethrough.store.process import build_command, run_etcd, wait_for_exit
-from ridethrough.store.resume import prepare_resume, randomize_term
+from ridethrough.store.resume import prepare_resume, randomize_term, watch_divergence
 
 __all__ = ["EtcdStatus", "EtcdSupervisor", "mark_bootstrap"]
 
@@ -42,6 +43,9 @@ _STALL_CHECK_COUNT = 10
 _COLD_START_TIMEOUT = 3.0
 _LEARNER_START_TIMEOUT = 8.0
 _MAX_START_TIMEOUT_FACTOR = 32
+# On an intact disk, that time begins once a quorum is live, or after this long. An earlier restart would make members
+# that start at different times miss each other.
+_QUORUM_WAIT_TIMEOUT = 6.0
 # A log that conflicts with the quorum's never catches up. It is discarded after this many resumes that did not serve.
 _MAX_RESUME_ATTEMPTS = 2
 # After etcd exits while starting, the member reports no log for this long. It then rejoins a live quorum as a learner,
@@ -198,11 +202,10 @@ class EtcdSupervisor:
         is_starting = self._status.state == "starting"
         timeout = self._start_timeout_factor * (_COLD_START_TIMEOUT if is_starting else _LEARNER_START_TIMEOUT)
         try:
-            async with asyncio.timeout(timeout):
-                member_id = (await self._wait_until_serving()).header.member_id
+            status = await run_with_watchdog(self._wait_until_serving(), self._expire_start_timeout(timeout))
             self._resume_attempt_count = 0
             async with asyncio.timeout(timeout):  # The member may now be part of a quorum, which a restart would end.
-                await retry_call(lambda: self._membership.promote_member(member_id))
+                await retry_call(lambda: self._membership.promote_member(status.header.member_id))
         except TimeoutError:
             if is_starting and not self._resume_attempt_count and self._start_timeout_factor > 1:
                 self._extend_election_timeout()
@@ -211,11 +214,20 @@ class EtcdSupervisor:
         self._start_timeout_factor = 1
         await asyncio.to_thread(self._directory.write_seal, "voter")
         self._set_state("voter")
-        await self._maintain_voter()
+        await run_with_watchdog(self._maintain_voter(), watch_divergence(self._config, self._api))
         self._start_timeout_factor = 4  # The disk may be slow.
         # The log's position is unknown. The lowest one never lets more than a quorum start.
         self._start_report = DiskReport(self._config.index, (0, 0), True, is_starting=True)
         self._set_state("starting")
+
+    async def _expire_start_timeout(self, timeout: float) -> NoReturn:
+        if self._start_report.is_sealed:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_QUORUM_WAIT_TIMEOUT):
+                    await asyncio.sleep(_MONITOR_INTERVAL)  # Most starts finish first, and need no probe.
+                    await retry_call(lambda: find_quorum(self._api, self._config.endpoints))
+        await asyncio.sleep(timeout)
+        raise TimeoutError
 
     async def _maintain_voter(self) -> None:
         """Poll the member and reclaim its space. Return after extending the election timeout."""
