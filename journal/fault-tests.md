@@ -35,6 +35,8 @@ the cascade sooner than the test written for it would have.
 
 ## Known misses
 
+- At 9ae6d38, campaign seed 9 exceeds the limit: 13.6 s from the injection, over four overlapping placer restarts.
+  [store-rejoin.md](store-rejoin.md) has the cause. The soak was not repeated at that commit.
 - The time from a restart of all placers to a repair includes the start of their processes. With a second cluster and a
   simulation on the same 4 cores, `crash_without_placers` took 13.0 s from the restart, of which 1.0 s followed the
   detection. Alone on those cores it took 5.0 s.
@@ -82,6 +84,7 @@ about 1 MB per minute passes a 30-minute run, so the output also lists the peak 
 | 30 minutes, seed 2 | 150 | 0 | One exceeded: an etcd member's descriptors peaked at 62, 67 and 93 |
 | The same with a 10 s keep-alive | 150 | 0 | Two exceeded: a member's peak rose from 61 to 94, and a placer's from 117 to 153 |
 | The same with bounded connections, at 746930c | 150 | One repair took 16.1 s | All met: members peaked at 67, 66 and 70 descriptors, placers at 122, 125 and 124 |
+| The same with resumed identities, at 3cc82c8, on 4 cores | 150 | 0; the longest commit took 2.6 s from detection and 5.8 s from injection | All met: members peaked at 67, 65 and 68 descriptors, placers at 121, 122 and 124 |
 
 ## The soak's descriptor limit
 

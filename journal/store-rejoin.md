@@ -163,5 +163,12 @@ instead of 3 s. The other causes remain: 3.5 to 8 s of process start-up there, a
 - The supervisor depends on the formats of etcd's log and, for one value, of its database. Tests compare both with etcd.
 - A slow member that has extended its election timeout may keep the leadership and slow every commit. That is our reading of
   one failure of `test_slow_member_that_requests_leadership_does_not_block_commits` on two saturated cores.
+- A cold start cannot tell an abandoned history from the current one, because a second bootstrap derives the same cluster ID
+  and the abandoned log may have the higher term. With two such disks among five, an acknowledged write of the new history was
+  lost; with a shorter old log the store stayed unavailable. The previous release has this defect too, and random terms do not
+  help. It is open. A random cluster ID would fix the restore case, but the founders would have to agree on it.
+- A restarted member waits `cold_start_timeout_ms` even if its peers already have, and a partner can still reach its start
+  timeout just before that. Campaign seed 9, with four overlapping restarts, took 13.6 s from the injection. It is open;
+  reports could carry the time already waited.
 - Only the log has checksums. A flipped bit in the database file goes unnoticed in a cold start.
 - The tests kill processes; they do not drop unsynced writes.
