@@ -82,3 +82,43 @@ process start-up and 1.0 s followed the detection. Alone on those cores it took 
 Two of the added tests first passed on the defective code, which only running them on it showed. In one, the testbed's
 supervisor killed the sidecars itself. In the other, the partition healed 1.5 s before the majority returned, so the
 link reports had expired.
+
+## Second review
+
+By another model that wrote neither the system nor its tests.
+
+### Fault campaign: fails
+
+`python -m benchmarks.fault_campaign --first-seed 1 --runs 12`, on 8 saturated cores that other jobs shared, except for seeds
+9 to 12 of the first row. The load differs between the rows, so they do not isolate the effect of 9ae6d38.
+
+| Commit | `--jobs` | Faults | Results | Violations | Worst from detection | Worst from injection |
+|---|---|---|---|---|---|---|
+| 83448d0 | 4 | 650 | 7,019 | 10, in seeds 1 to 5, 7 and 9 | 22.1 s | 24.9 s, never repaired |
+| 9ae6d38 | 3 | 650 | 7,043 | 1, in seed 9 | 7.7 s | 13.7 s, never repaired |
+
+Every violation is of the 10 s limit, and spans overlapping placer restarts that left etcd without a quorum. A restart costs
+the process's start-up (1.5 to 8 s here), which the checker counts, and then `cold_start_timeout_ms`. The start timeout also
+stops a member just before its partner starts. 9ae6d38 only postpones that: in seed 9, two members stopped at 16.2 s and the
+third started at 16.4 s. A separate run of seeds 2, 7 and 9 at that commit also failed in seed 9 alone (13.6 s).
+
+The campaign's `max_injection_to_commit_seconds` omits faults that were reversed before a repair. It printed 11.0 and 9.6 s.
+
+### Resuming an etcd member (3cc82c8): sound within one history
+
+A comparison with Raft and etcd 3.4.23 found no interleaving in which the barrier loses a write, even with a rolled-back disk.
+`store_faults --seed 23` at 83448d0 had 263 member faults and lost none of 1,538 acknowledged writes; the slowest first commit
+took 1.34 s. Three defects arise once a second history exists. Each was reproduced on real etcd, at 83448d0 and on the release.
+
+| Interleaving | Result |
+|---|---|
+| Members 0 and 1 are paused, 2 is rolled back, 2 to 4 cold-start and commit, and 0 and 1 continue | Five voters gave two different linearizable reads. With 9ae6d38 the fork was present after 3 s and gone after 13 s. |
+| 2 to 4 are emptied and bootstrapped while 0 and 1 are absent, and acknowledge a write. Then all five cold-start. | The abandoned history has the same cluster ID and a higher term. Its snapshot **erases the write**, although all three disks that stored it are intact. |
+| 0 to 2 cold-start without a client write, 2 is rolled back, and 2 to 4 commit. Then all five cold-start. | Members with conflicting logs are selected, and no read succeeded in 28 s |
+
+9ae6d38 does not address the last two.
+
+### `crash_without_placers`: the change is accepted
+
+With its limit of 2.5 s from the quorum, the test failed 3 of 3 runs on the release (3.0 to 3.6 s) and passed 2 of 2 at 83448d0
+(1.3 and 1.4 s). The grace period runs from the placer's start, so a cold start that is 0.5 to 1.1 s slower would hide the defect.
