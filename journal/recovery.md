@@ -70,7 +70,33 @@ down 240 processes competes for the same cores, and their failures arrive as two
 - Heartbeats were budgeted by their bytes. Their cost is waking a process with cold caches: the idle fleet used 10 cores on
   a busy machine.
 
+## Second round: stalls and wasted work
+
+The guess above, that the cost per operator was what remained, was mostly wrong. A trace of every process at 10 workers
+showed larger items. Figures are from single traces on a shared machine unless stated, so read them as ±30%.
+
+| Finding | Change | Gain by itself |
+|---|---|---|
+| Scoring five classifiers blocked the root's worker for 16 to 25 ms, and learning for 21 ms at the next window's end | One classifier per loop iteration, after ready partials; complete windows are learned at half the deadline | Longest block 2 to 4 ms |
+| Sealing sorted 100,000 runs of five readings | Sort at 92% of the window, and merge the rest at the seal | 10 to 14 ms → 2.5 to 4 ms |
+| One summary and partial per leaf | Sibling leaves on a worker are fused. An array per level was not needed | Not measured alone. With the two above, latency 62 → 38 ms |
+| A new epoch recomputed a delivered window, and the draining epoch competed with it | No replay past the release time; a draining epoch waits | With destination-ordered sorting: latency 39 → 28 ms, crash 0.150 → 0.082 s (one run each; the first had the stall below) |
+| `accept` blocked for 17 ms, and one worker for 40 ms | Linux waits for an RCU grace period when a process with threads doubles its descriptor table, and uvloop's `sock_connect` had started the threads. The table is grown at start, and connecting uses no thread | Pause 0.168 → 0.139 s |
+| Replays went to crashed workers on every reconnection | Replay after a pong, with a steeper backoff. Together with fewer early partials and probes after an epoch | None outside the noise: TLS crash at 1,200 workers 0.91, 0.79 → 0.94, 0.75 s |
+| The slow replies after an epoch raised the next fault's timeout to 220 to 380 ms | A separate peak for activations | 70 ms in one trace, but still 290 ms in another |
+| A fixed 50 ms lower bound | 20 ms after a calm period | Suspicion to vote 52 → 21 to 36 ms |
+| A crash of 240 workers became two epochs, neither with a prepared repair | Wait for silent clusters, not for any suspect | With all of the above: 0.69 → 0.43 s (medians of 3, alternating; `baseline` 0.57) |
+
+Wrong guess: that the 120 ms wait had made crashes slow. It was too short. A profile of the crash shows 4 of 12 CPU-seconds
+in `do_exit`, mostly spinning on the kernel's page-freeing locks, while three placers did not run for 160 to 190 ms. Separate
+machines do not share that cost: on 68 VMs a crash commits in 0.20 s. Pinning the victims to a few cores would have hidden it,
+so the testbed's crash is unchanged.
+
+Hot, the reduction takes 0.25 ms per MB; in a running worker, with cold caches, 1.5 to 2 ms.
+
 ## Open
 
-At 1,200 workers a domain's crash now recovers in about 0.6 s, against the baseline's 0.45 s. The wait for related failures
-rose from 50 to 120 ms so that one epoch would match a prepared repair; that is the first suspect, and was not measured alone.
+Half of Flink's recovery at 10 workers is about 70 ms, of which 50 pass before the window ends. A crash is committed by then,
+so only the 27 ms latency remains: 8 in the producer and the rest in four or five hops. Sending readings before the seal would
+remove part of it, but a source-window would no longer be accepted whole. A pause adds 15 to 40 ms until a report is missed,
+20 to 35 for the probe and 20 to commit, so it would also need reports every few milliseconds.

@@ -30,7 +30,8 @@ against 120 ms of round trips.
 The first guess was that producers' lazy connections were the limit. They were the smaller part.
 
 A domain that can send but not receive is detected about 0.9 s later than a full partition, because TCP keeps delivering
-its relays' reports without acknowledgements. It lost 0.41 and 1.0 coverage-seconds. This is not fixed.
+its relays' reports without acknowledgements. It lost 0.41 and 1.0 coverage-seconds, and none once relays
+needed acknowledgements.
 
 ## The placer at 12,000 workers
 
@@ -80,6 +81,28 @@ at phase 0.95. No run had a violation.
 
 A fifth run, with six faults a minute apart, recorded no results: the failed `deploy` call above ended the recording host.
 The placers' logs give 0.33 to 0.84 s from detection to commit.
+
+## Fewer links
+
+Since links were the limit, three changes reduce their number: a repair keeps siblings together (solver-repair.md), a cluster
+fills its workers in subtree order, and a rebalance proceeds in steps (solver-rebalance.md). On VMs they were measured only
+together with the changes in recovery.md, on other seeds and machines.
+
+| | Before | After |
+|---|---|---|
+| Recovery on 68 VMs | 0.69 to 0.82 s | 0.45 to 0.56 s |
+| Median latency there | 157 ms | 118 ms |
+| LCS per fault at 12,000 workers | 2.4 (phase 0.95) | 2.5 at phase 0.95, 0.6 at 0.5 |
+| LCS of one rebalance epoch there | 0.2 to 2.6 | At most 0.04 |
+| Median latency there | 361 ms | 455 ms |
+
+So rebalances are solved, and the fault itself is not. After two of six faults, workers of one cluster were evicted for silent
+data links about once per second, for up to 17 s. The cause is not established. The suspect is a congested VM, where each
+eviction moves the same operators to a neighbour and replays them. Next: find that cause, and repair away from a cluster
+with repeated evictions.
+
+On one machine, 600 workers at 20 million readings/s received 7,400 batches per window, because the solver gives each cluster
+leaves of many producers. With tracing on, latency was 450 to 700 ms, and overload evictions then made it worse.
 
 ## At 100 times the size
 
