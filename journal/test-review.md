@@ -122,3 +122,11 @@ took 1.34 s. Three defects arise once a second history exists. Each was reproduc
 
 With its limit of 2.5 s from the quorum, the test failed 3 of 3 runs on the release (3.0 to 3.6 s) and passed 2 of 2 at 83448d0
 (1.3 and 1.4 s). The grace period runs from the placer's start, so a cold start that is 0.5 to 1.1 s slower would hide the defect.
+
+## The slow-disk test's final read
+
+`..._extends_its_election_timeout` failed once: its single 5 s read of the acknowledged keys found no member serving, after all
+three had extended their timeouts, which restarts them on 250 ms disks. It then passed 10 of 10 runs, as did the release. That read
+now has 30 s. A second model's review found the original wrong, because a restart may cost time, and proposed retrying the read
+until a deadline. It rejected a first attempt, waiting for three voters, because a member that has yet to restart is a voter too.
+The writes' timeout and the durability assertion are unchanged. A 5 s read during those restarts is no longer required.

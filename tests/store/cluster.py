@@ -162,8 +162,9 @@ class EtcdCluster:
 class Writer:
     """Commits a chain of heads in the background, and checks on exit that every acknowledged commit survived."""
 
-    def __init__(self, store, record_bytes=1000, interval=0.01):
+    def __init__(self, store, record_bytes=1000, interval=0.01, verification_store=None):
         self.store = store
+        self._verification_store = verification_store or store
         self.acknowledged_numbers = []
         self._record = bytes(record_bytes)
         self._interval = interval
@@ -178,7 +179,7 @@ class Writer:
             if exception_type is None:
                 await self.wait_for_commits()
                 expected_keys = {f"record/{number}" for number in self.acknowledged_numbers}
-                assert expected_keys <= set(await self.store.list_keys("record/"))
+                assert expected_keys <= set(await self._verification_store.list_keys("record/"))
         finally:
             self._task.cancel()
             with contextlib.suppress(asyncio.CancelledError):

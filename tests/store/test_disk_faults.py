@@ -60,7 +60,9 @@ async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_
     async with create_slow_cluster(tmp_path) as cluster:
         await cluster.bootstrap()
         configured_timeout_ms = cluster.get_config(0).election_timeout_ms
-        async with Writer(cluster.open_store(timeout=5)), asyncio.TaskGroup() as group:
+        # Each member restarts to extend its timeout, which may coincide with the final read.
+        writer = Writer(cluster.open_store(timeout=5), verification_store=cluster.open_store(timeout=30))
+        async with writer, asyncio.TaskGroup() as group:
             elections = group.create_task(force_elections(cluster))
             await wait_until(
                 lambda: any(
