@@ -2,6 +2,9 @@
 
 PROJECT_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 TOOLS_DIRECTORY=$PROJECT_DIRECTORY/.tools
+DEBIAN_ROOT=$TOOLS_DIRECTORY/debian
+DEBIAN_LIBRARY_PATH=$(printf '%s:' "$DEBIAN_ROOT"{/usr,}"/lib/$(uname -m)-linux-gnu"{,/pulseaudio,/systemd})
+DEBIAN_LIBRARY_PATH=${DEBIAN_LIBRARY_PATH%:}
 export PATH=$PROJECT_DIRECTORY/.venv/bin:$TOOLS_DIRECTORY/bin:$PATH
 
 # Usage: sync_environment [UV_SYNC_OPTION]...
@@ -34,27 +37,45 @@ require_tool() {
     return 1
 }
 
+# Provides Chromium, and what it and Playwright lack on a minimal system. Call it after sync_environment.
+require_browser() {
+    require_tool chromium "chromium chromium-common"
+    if ! playwright --version >/dev/null 2>&1; then # Its Node.js links to libatomic.
+        export PLAYWRIGHT_NODEJS_PATH=$TOOLS_DIRECTORY/bin/playwright-node
+        write_launcher playwright-node "$PROJECT_DIRECTORY"/.venv/lib/*/site-packages/playwright/driver/node "$DEBIAN_LIBRARY_PATH"
+        playwright --version >/dev/null 2>&1 || unpack_debian_packages libatomic1 >&2 || playwright --version
+    fi
+    if [[ ! -e ${FONTCONFIG_FILE:-/etc/fonts/fonts.conf} && -d $DEBIAN_ROOT/usr/share/fonts ]]; then
+        export FONTCONFIG_FILE=$DEBIAN_ROOT/fonts.conf # Chromium aborts if it finds no font.
+        echo '<fontconfig><dir prefix="relative">usr/share/fonts</dir></fontconfig>' >"$FONTCONFIG_FILE"
+    fi
+}
+
 # Unpacks the packages, and those of their dependencies that are not installed, using private package lists.
-install_from_debian() {
-    local command=$1 packages=$2 state=$TOOLS_DIRECTORY/apt root=$TOOLS_DIRECTORY/debian archive executable
+unpack_debian_packages() {
+    local packages=$1 state=$TOOLS_DIRECTORY/apt archive
     command -v apt-get >/dev/null || return
     local options=(-qq -o "Dir::State::Lists=$state/lists" -o "Dir::Cache=$state/cache" -o Debug::NoLocking=true
         -o "APT::Sandbox::User=$(id -un)")
     rm -rf "$state/downloads"
-    mkdir -p "$state/lists/partial" "$state/cache/archives/partial" "$state/downloads" "$root"
+    mkdir -p "$state/lists/partial" "$state/cache/archives/partial" "$state/downloads" "$DEBIAN_ROOT"
     apt-get "${options[@]}" update || return
     # shellcheck disable=SC2086
     packages+=" $(apt-get "${options[@]}" install --simulate --no-install-recommends $packages | awk '/^Inst / {print $2}')"
     # shellcheck disable=SC2086
     (cd "$state/downloads" && apt-get "${options[@]}" download $packages) || return
     for archive in "$state"/downloads/*.deb; do
-        dpkg -x "$archive" "$root" || return
+        dpkg -x "$archive" "$DEBIAN_ROOT" || return
     done
+}
+
+install_from_debian() {
+    local command=$1 executable
+    unpack_debian_packages "$2" || return
     # Where both exist, the one in usr/bin is a script with absolute paths.
-    for executable in "$root/usr/lib/$command/$command" "$root/usr/bin/$command"; do
+    for executable in "$DEBIAN_ROOT/usr/lib/$command/$command" "$DEBIAN_ROOT/usr/bin/$command"; do
         if [[ -x $executable ]]; then
-            local libraries=$root/usr/lib/$(uname -m)-linux-gnu
-            write_launcher "$command" "$executable" "$libraries:$libraries/pulseaudio:$libraries/systemd:$root/lib/$(uname -m)-linux-gnu"
+            write_launcher "$command" "$executable" "$DEBIAN_LIBRARY_PATH"
             return
         fi
     done

@@ -48,10 +48,13 @@ def test_systemd_accepts_every_unit_without_a_warning(site):
     site.hosts_file["gateways"] = [{"host": "127.0.1.2"}] * 2
     site.configure_hosts()
     units = list(site.output_directory.glob("hosts/127.0.1.2/*.service"))
-    # Every service requires this target, which is absent where systemd is unpacked but not installed.
-    (site.directory / "sysinit.target").write_text("[Unit]\nDefaultDependencies=no\n")
-    environment = os.environ | {"SYSTEMD_UNIT_PATH": str(site.directory)}
-    result = subprocess.run(["systemd-analyze", "verify", *units], env=environment, capture_output=True, text=True)
+    # Every service requires these targets, which are absent where systemd is unpacked but not installed.
+    for target in ("sysinit.target", "basic.target"):
+        (site.directory / target).write_text("[Unit]\nDefaultDependencies=no\n")
+    environment = os.environ | dict.fromkeys(["SYSTEMD_UNIT_PATH", "XDG_RUNTIME_DIR"], str(site.directory))
+    # The system scope needs /run/systemd, which only root can create. The user scope has the same parser.
+    command = ["systemd-analyze", "--system" if os.path.isdir("/run/systemd") else "--user", "verify", *units]
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
     assert len(units) == 4 and result.returncode == 0 and "ridethrough" not in result.stdout + result.stderr
 
 
