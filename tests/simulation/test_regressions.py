@@ -1,12 +1,17 @@
 """Scripted schedules for the defects in journal/simulation.md."""
 
+import asyncio
+import json
 from itertools import permutations, product
 
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.model.errors import RidethroughError
+from ridethrough.placer.api import AdminApi
 from ridethrough.placer.log import RETAINED_EPOCH_COUNT
 from ridethrough.placer.quarantine import Quarantine
+from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.testbed.history.epochs import COMMIT_TIMEOUT
 from tests.epochs import RecordingLink
 from tests.simulation import workload
@@ -59,6 +64,15 @@ def test_restored_placers_reuse_no_epoch_number(cause):
     run_script(restore_backup)
 
 
+def fetch_status_epoch(core):
+    """Return the epoch with which the handler of `GET /v1/status` answers, or None if it refuses."""
+    api = AdminApi(core, store=None, runtime=AsyncioRuntime(thread_count=1), what_if=None, compiler=None)
+    try:
+        return json.loads(asyncio.run(api._get_status(request=None)).body)["epoch"]
+    except RidethroughError:
+        return None
+
+
 def test_restored_placers_answer_no_status_with_the_backups_epoch():
     def restore_backup(cluster):
         backup = dict(cluster.store.values)
@@ -73,9 +87,13 @@ def test_restored_placers_answer_no_status_with_the_backups_epoch():
             cluster.network.start_process(host)
         for _ in range(100):
             cluster.scheduler.run_for(0.05)
-            for core in (host.process.node for host in cluster.placers if host.process.node.controller.state):
-                (loaded if core.is_catching_up() else answered).add(core.controller.state.epoch.number)
-        assert min(loaded) < number <= min(answered)
+            cores = [host.process.node for host in cluster.placers]
+            loaded.update(core.controller.state.epoch.number for core in cores if core.controller.state)
+            answered.update(map(fetch_status_epoch, cores))
+        assert min(loaded) < number
+        # The backup lacks the pipeline of the workers' epoch, so the placers supersede that epoch and cannot adopt it.
+        assert answered == {None, number + 1}
+        assert set(map(fetch_status_epoch, cores)) == {number + 1}
 
     run_script(restore_backup)
 

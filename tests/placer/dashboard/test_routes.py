@@ -17,10 +17,14 @@ from tests.polling import wait_until
 pytestmark = pytest.mark.cluster
 
 
-def find_sidecar(cluster, name):
+def find_sidecar_id(cluster, name):
     lines = [line for path in cluster.directory.logs_path.glob("placer*") for line in path.read_text().splitlines()]
     entries = [json.loads(line) for line in lines if f'"placer:0/{name}"' in line and "process_id" in line]
-    return psutil.Process(entries[-1]["process_id"])
+    return entries[-1]["process_id"]
+
+
+def find_sidecar(cluster, name):
+    return psutil.Process(find_sidecar_id(cluster, name))
 
 
 def is_running(process):
@@ -80,7 +84,9 @@ async def test_sidecars_fail_independently_restart_and_exit_with_the_placer():
 
         placer = psutil.Process((await cluster.get_process_status()).process_ids["placer:0"])
         processes = [placer, *placer.children(recursive=True)]
-        assert {find_sidecar(cluster, name) for name in ("monitor", "what-if")} < set(processes)
+        sidecars = [find_sidecar(cluster, name) for name in ("monitor", "what-if")]
+        compiler_id = find_sidecar_id(cluster, "compiler")  # It may have reached its idle timeout.
+        assert {item for item in processes if item.pid != compiler_id} == {placer, sidecars[0].parent(), *sidecars}
         placer.terminate()  # unlike an injected fault, this signals no other process of the group
         await wait_until(lambda: asyncio.to_thread(lambda: not any(map(is_running, processes))))
         await cluster.check_processes()
