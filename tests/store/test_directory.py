@@ -72,3 +72,53 @@ def test_term_of_a_corrupt_log_is_not_raised(directory):
     path.write_bytes(content)
     randomize_term(directory)
     assert path.read_bytes() == content
+
+
+def append_records(directory, records):
+    """Append ("entry" or "snapshot", term, index) records to the log."""
+    end = directory.read_log().end
+    messages = [
+        (wal._ENTRY_RECORD, wal._encode_message(0, term, index))
+        if kind == "entry"
+        else (wal._SNAPSHOT_RECORD, wal._encode_message(index, term))
+        for kind, term, index in records
+    ]
+    with end.path.open("r+b") as file:
+        file.seek(end.offset)
+        file.write(wal._encode_frames(messages, end.crc))
+
+
+@pytest.mark.parametrize(
+    ("last_record", "expected_ranges"),
+    [
+        (("entry", 3, 7), [(1, 1, 3), (2, 4, 6), (3, 7, 7)]),
+        (("entry", 3, 5), [(1, 1, 3), (2, 4, 4), (3, 5, 5)]),
+        (("entry", 3, 4), [(1, 1, 3), (3, 4, 4)]),
+        (("snapshot", 2, 5), [(1, 1, 3), (2, 4, 6)]),
+        (("snapshot", 3, 5), [(3, 5, 5)]),
+        (("snapshot", 3, 900), [(3, 900, 900)]),
+    ],
+)
+def test_history_omits_overwritten_entries(directory, last_record, expected_ranges):
+    append_records(directory, [("entry", 2, 4), ("entry", 2, 5), ("entry", 2, 6), last_record])
+    assert list(directory.inspect_disk().history.term_ranges) == expected_ranges
+
+
+def test_only_a_founder_adopts_a_cluster_id_and_it_keeps_its_vote(directory):
+    randomize_term(directory)
+    previous = directory.read_log()
+    directory.adopt_cluster_id(7)
+    assert directory.read_log()._replace(end=None) == previous._replace(cluster_id=7, end=None)
+    assert directory.inspect_disk().is_sealed
+    append_records(directory, [("entry", 2, 4)])
+    directory.adopt_cluster_id(8)
+    assert directory.read_log().cluster_id == 7
+
+
+def test_founder_with_a_torn_last_record_adopts_a_cluster_id(directory):
+    previous = directory.read_log()
+    with previous.end.path.open("r+b") as file:
+        file.seek(previous.end.offset)
+        file.write((1024).to_bytes(8, "little") + b"\x01" * 100)
+    directory.adopt_cluster_id(7)
+    assert directory.read_log()._replace(end=None) == previous._replace(cluster_id=7, end=None)

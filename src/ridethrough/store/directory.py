@@ -13,8 +13,9 @@ import errno
 import os
 import secrets
 import shutil
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
@@ -22,9 +23,11 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.store import wal
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.database import read_applied_index
+from ridethrough.store.history import BOOTSTRAP_TERM, LogHistory, find_position
 
 Role = Literal["bootstrap", "learner", "voter"]
 _MAX_OUTPUT_BYTES = 8 << 20
+_MAX_REPORTED_TERMS = 1000
 # etcd preallocates two log segments.
 _MIN_FREE_BYTES = 2 * wal.SEGMENT_BYTES + 32_000_000
 
@@ -35,11 +38,13 @@ class _StateFile(msgspec.Struct, frozen=True):
     seal_identity: tuple[int, int] | None
 
 
-class DiskState(NamedTuple):
+@dataclass(frozen=True)
+class DiskState:
     # The term and index of the last log entry, or None if the directory cannot run a voter.
     position: tuple[int, int] | None
     # False if the directory is a copy or is corrupt, and so may lack entries and votes that the member acknowledged.
     is_sealed: bool
+    history: LogHistory = field(default_factory=LogHistory, compare=False)
 
 
 class MemberDirectory:
@@ -62,19 +67,25 @@ class MemberDirectory:
         state = self._read_state()
         if state is None or state.role != "voter" or (summary := wal.read_log_summary(self._wal_path)) is None:
             return DiskState(None, False)
-        return DiskState(summary.position, summary.is_intact and self._is_sealed(state))
+        is_sealed = summary.is_intact and self._is_sealed(state)
+        # The database of a copy may be more recent than its log.
+        commit_index = self._read_commit_index(summary) if is_sealed else summary.hard_state.commit_index
+        term_ranges = tuple(summary.term_ranges[-_MAX_REPORTED_TERMS:])
+        history = LogHistory(summary.cluster_id, term_ranges, find_position(term_ranges, commit_index))
+        return DiskState(summary.position, is_sealed, history)
 
     def read_log(self) -> wal.LogSummary | None:
-        """Return the log's summary, or None unless the log is intact.
-
-        etcd does not sync its commit index, so the result's is raised to the last entry that the database has applied.
-        """
+        """Return the log's summary with the commit index of `_read_commit_index`, or None unless the log is intact."""
         log = wal.read_log_summary(self._wal_path)
         if log is None or not log.is_intact:
             return None
-        applied_index = min(read_applied_index(self.etcd_path / "member" / "snap" / "db"), log.position[1])
-        commit_index = max(log.hard_state.commit_index, applied_index)
-        return log._replace(hard_state=log.hard_state._replace(commit_index=commit_index))
+        return log._replace(hard_state=log.hard_state._replace(commit_index=self._read_commit_index(log)))
+
+    def adopt_cluster_id(self, cluster_id: int) -> None:
+        """Move a founder to the cluster `cluster_id`. A log that holds a leader's entry is left unchanged."""
+        log = self.read_log()
+        if log is not None and log.position[0] == BOOTSTRAP_TERM and log.cluster_id != cluster_id:
+            self._create_log(wal.encode_log_with_cluster_id(log, cluster_id))
 
     def write_seal(self, role: Role) -> None:
         """Durably record that the directory is current and has `role`. A crash leaves the old or the new seal valid."""
@@ -114,10 +125,10 @@ class MemberDirectory:
         self._create_log(wal.encode_learner_log(member_id, cluster_id))
 
     def bootstrap_if_marked(self, config: EtcdConfig) -> None:
-        """Consume a valid bootstrap mark: create the log of a founding member."""
+        """Consume a valid bootstrap mark: create the log of a founding member, which proposes a random cluster ID."""
         state = self._read_state()
         if state is not None and state.role == "bootstrap" and self._is_sealed(state):
-            self._create_log(wal.encode_bootstrap_log(config))
+            self._create_log(wal.encode_bootstrap_log(config, cluster_id=1 + secrets.randbits(63)))
             self.write_seal("voter")
 
     def rotate_output(self) -> None:
@@ -132,11 +143,17 @@ class MemberDirectory:
         for directory in (self.etcd_path, self._wal_path.parent, self._wal_path):
             directory.mkdir(mode=0o700, exist_ok=True)
             _sync_path(directory.parent)
-        with (self._wal_path / wal.FIRST_SEGMENT_NAME).open("wb", buffering=0) as file:
+        temporary_path = self.etcd_path / "segment.tmp"
+        _write_durably(temporary_path, segment)
+        with temporary_path.replace(self._wal_path / wal.FIRST_SEGMENT_NAME).open("r+b") as file:
             os.posix_fallocate(file.fileno(), 0, wal.SEGMENT_BYTES)
-            file.write(segment)
             os.fsync(file.fileno())
         _sync_path(self._wal_path)
+
+    def _read_commit_index(self, log: wal.LogSummary) -> int:
+        """etcd does not sync its commit index, so it is raised to the last entry that the database has applied."""
+        applied_index = min(read_applied_index(self.etcd_path / "member" / "snap" / "db"), log.position[1])
+        return max(log.hard_state.commit_index, applied_index)
 
     def _is_sealed(self, state: _StateFile) -> bool:
         return _get_file_identity(self.path / state.seal_name) == state.seal_identity

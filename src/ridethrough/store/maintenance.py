@@ -26,7 +26,8 @@ class MemberStatus(msgspec.Struct, frozen=True, rename="camel"):
     header: _Header
     leader: int = 0
     raft_index: int = 0
-    raft_term: int = 0
+    raft_applied_index: int = 0
+    raft_term: int = 0  # of the entry at `raft_applied_index`
     db_size: int = 0
     db_size_in_use: int = 0
     is_learner: bool = False

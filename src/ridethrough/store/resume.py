@@ -9,14 +9,16 @@ import asyncio
 import contextlib
 import itertools
 import secrets
+from time import time_ns
 from typing import NoReturn
 
 from ridethrough.store import wal
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory
-from ridethrough.store.discovery import commit_barrier
+from ridethrough.store.discovery import commit_barrier, confirm_quorum
 from ridethrough.store.etcd_api import EtcdApi
+from ridethrough.store.history import BOOTSTRAP_TERM
 from ridethrough.store.maintenance import fetch_status
 from ridethrough.store.membership import list_members
 
@@ -35,6 +37,10 @@ async def prepare_resume(config: EtcdConfig, api: EtcdApi, endpoint: str, direct
         return False
     await commit_barrier(api, endpoint)
     status = await fetch_status(api, endpoint)
+    if log.position[0] == BOOTSTRAP_TERM:  # The other founders chose the cluster ID without this member.
+        await asyncio.to_thread(directory.adopt_cluster_id, status.header.cluster_id)
+        if (log := await asyncio.to_thread(directory.read_log)) is None:
+            return False
     is_voter = log.cluster_id == status.header.cluster_id and any(
         member.id == log.member_id and not member.is_learner and member.peer_urls == [config.local_member.peer_url]
         for member in await list_members(api, endpoint)
@@ -47,18 +53,21 @@ async def prepare_resume(config: EtcdConfig, api: EtcdApi, endpoint: str, direct
 
 
 def randomize_term(directory: MemberDirectory) -> None:
-    """Raise the term by a random amount before a cold start.
+    """Raise the term before a cold start: to the time in microseconds or, if it is above that, by a random amount.
 
-    A cold start after a restore or an undetected rollback begins a history that conflicts with an absent member's.
-    Raft compares entries by term and index only, so it detects that conflict only if the histories share no new term.
+    A cold start after an undetected rollback begins a history that conflicts with an absent member's. Raft compares
+    entries by term and index only, so the conflict is detectable only if the histories share no new term. Where no
+    supervisor can compare the two logs, the time makes Raft prefer the later history.
     """
     if log := directory.read_log():
-        _raise_term(log, log.hard_state.term + 1 + secrets.randbelow(_MAX_TERM_INCREMENT))
+        term, clock_term = log.hard_state.term, time_ns() // 1000
+        _raise_term(log, clock_term if clock_term > term else term + 1 + secrets.randbelow(_MAX_TERM_INCREMENT))
 
 
 async def watch_divergence(config: EtcdConfig, api: EtcdApi) -> NoReturn:
-    """Raise `StoreUnavailableError` if the running voter has a leader but commits no entry of a peer's later term.
+    """Raise `StoreUnavailableError` if the running voter belongs to another history than a peer.
 
+    That is so if it has a leader but commits no entry of the peer's later term, or if only the peer's cluster is live.
     A member that was paused or partitioned while another history began would otherwise serve its own indefinitely.
     """
     peer_endpoints = itertools.cycle(config.endpoints[1:] or config.endpoints)
@@ -68,13 +77,16 @@ async def watch_divergence(config: EtcdConfig, api: EtcdApi) -> NoReturn:
         with contextlib.suppress(StoreUnavailableError):
             has_diverged = await _detect_divergence(api, config.local_member.client_url, next(peer_endpoints))
         if has_diverged:
-            raise StoreUnavailableError("etcd has a leader but does not replicate its log")
+            raise StoreUnavailableError("etcd's log belongs to another history than the live quorum's")
 
 
 async def _detect_divergence(api: EtcdApi, local_endpoint: str, peer_endpoint: str) -> bool:
-    peer_term = (await fetch_status(api, peer_endpoint)).raft_term  # the term of the last applied entry
+    peer = await fetch_status(api, peer_endpoint)
     initial = await fetch_status(api, local_endpoint)
-    if not initial.leader or initial.raft_term >= peer_term:
+    if peer.header.cluster_id != initial.header.cluster_id:
+        await confirm_quorum(api, peer_endpoint)
+        return not initial.leader
+    if not initial.leader or initial.raft_term >= peer.raft_term:
         return False
     for _ in range(_DIVERGENCE_POLL_COUNT):
         await asyncio.sleep(_DIVERGENCE_POLL_INTERVAL)

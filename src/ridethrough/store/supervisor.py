@@ -17,16 +17,18 @@ import aiohttp
 import msgspec
 
 from ridethrough.store.base import StoreUnavailableError
-from ridethrough.store.cold_start import DiskReport
+from ridethrough.store.cold_start import ColdStartPlan, DiskReport
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory, mark_bootstrap
 from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum
 from ridethrough.store.election import TransferBackoff, detect_livelock, extend_timeouts
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call, run_with_watchdog
+from ridethrough.store.history import LogHistory
 from ridethrough.store.maintenance import Maintenance, MemberStatus, fetch_status
 from ridethrough.store.membership import INITIAL_LEARNER_TIMEOUT, Membership, transfer_leadership
 from ridethrough.store.process import build_command, run_etcd, wait_for_exit
 from ridethrough.store.resume import prepare_resume, randomize_term, watch_divergence
+from ridethrough.store.wal import derive_configuration_id
 
 __all__ = ["EtcdStatus", "EtcdSupervisor", "mark_bootstrap"]
 
@@ -130,22 +132,32 @@ class EtcdSupervisor:
         """Wait until etcd may run on the directory, and return the state in which it starts."""
         await asyncio.to_thread(self._directory.bootstrap_if_marked, self._config)
         exclusion_seconds = self._disk_excluded_until - time.monotonic()
-        disk = (None, False) if exclusion_seconds > 0 else await asyncio.to_thread(self._directory.inspect_disk)
-        report = DiskReport(self._config.index, *disk)
+        report = DiskReport(self._config.index, None, False) if exclusion_seconds > 0 else await self._read_report()
         async with asyncio.timeout(exclusion_seconds if exclusion_seconds > 0 else None):
-            endpoint = await PeerDiscovery(self._config, self._api, report).wait_for_peers()
-        if endpoint is None:
+            result = await PeerDiscovery(self._config, self._api, report).wait_for_peers()
+        compared_position = None
+        if isinstance(result, ColdStartPlan):
             self._resume_attempt_count = 0
+            compared_position = result.latest_position
+            if report.is_founder:
+                cluster_id = result.cluster_id or derive_configuration_id(self._config)
+                await asyncio.to_thread(self._directory.adopt_cluster_id, cluster_id)
             await asyncio.to_thread(randomize_term, self._directory)
         else:
             await asyncio.to_thread(self._directory.require_free_space)
             may_resume = report.is_sealed and self._resume_attempt_count < _MAX_RESUME_ATTEMPTS
-            if not (may_resume and await prepare_resume(self._config, self._api, endpoint, self._directory)):
-                await self._prepare_learner(endpoint)
+            if not (may_resume and await prepare_resume(self._config, self._api, result, self._directory)):
+                await self._prepare_learner(endpoint=result)
                 return "learner"
             self._resume_attempt_count += 1
-        self._start_report = msgspec.structs.replace(report, is_starting=True)
+        if report.is_founder:  # Its cluster ID may have changed.
+            report = await self._read_report()
+        self._start_report = msgspec.structs.replace(report, is_starting=True, compared_position=compared_position)
         return "starting"
+
+    async def _read_report(self) -> DiskReport:
+        disk = await asyncio.to_thread(self._directory.inspect_disk)
+        return DiskReport(self._config.index, disk.position, disk.is_sealed, history=disk.history)
 
     async def _prepare_learner(self, endpoint: str) -> None:
         self._start_report = DiskReport(self._config.index, None, False)
@@ -217,7 +229,8 @@ class EtcdSupervisor:
         await run_with_watchdog(self._maintain_voter(), watch_divergence(self._config, self._api))
         self._start_timeout_factor = 4  # The disk may be slow.
         # The log's position is unknown. The lowest one never lets more than a quorum start.
-        self._start_report = DiskReport(self._config.index, (0, 0), True, is_starting=True)
+        history = LogHistory(status.header.cluster_id)
+        self._start_report = DiskReport(self._config.index, (0, 0), True, is_starting=True, history=history)
         self._set_state("starting")
 
     async def _expire_start_timeout(self, timeout: float) -> NoReturn:

@@ -16,6 +16,7 @@ import google_crc32c
 import msgspec
 
 from ridethrough.store.config import EtcdConfig
+from ridethrough.store.history import BOOTSTRAP_TERM, TermRange, find_position
 
 FIRST_SEGMENT_NAME = f"{0:016x}-{0:016x}.wal"
 SEGMENT_BYTES = 64_000_000
@@ -46,11 +47,13 @@ class LogSummary(NamedTuple):
     is_intact: bool
     hard_state: HardState
     end: _LogEnd  # of the last valid record
+    term_ranges: list[TermRange]  # of the entries that the segments still hold
 
 
 def read_log_summary(wal_directory: Path) -> LogSummary | None:
     """Return None if there is no readable log."""
     identity, end, position, hard_state, crc = None, None, (0, 0), HardState(0, 0, 0), 0
+    term_ranges: list[TermRange] = []
     records = ((path, *frame) for path in sorted(wal_directory.glob("*.wal")) for frame in _read_frames(path))
     for path, record, end_offset in records:
         header, data = _decode_message(record)
@@ -66,11 +69,13 @@ def read_log_summary(wal_directory: Path) -> LogSummary | None:
             hard_state = HardState(fields[1], fields[2], fields[3])
         elif record_type == _ENTRY_RECORD:
             position = (fields[2], fields[3])
+            _record_entry(term_ranges, *position)
         elif record_type == _SNAPSHOT_RECORD:
             position = max(position, (fields[2], fields[1]))
+            _record_snapshot(term_ranges, fields[2], fields[1])
     if identity is None or end is None:
         return None
-    return LogSummary(*identity, position, next(records, None) is None, hard_state, end)
+    return LogSummary(*identity, position, next(records, None) is None, hard_state, end, term_ranges)
 
 
 def append_hard_state(summary: LogSummary, hard_state: HardState) -> None:
@@ -88,18 +93,51 @@ def encode_learner_log(member_id: int, cluster_id: int) -> bytes:
     return _encode_segment(member_id, cluster_id, [])
 
 
-def encode_bootstrap_log(config: EtcdConfig) -> bytes:
-    """Return the first segment of a founding member: one committed entry of term 1 adds each voter."""
+def derive_configuration_id(config: EtcdConfig) -> int:
+    """Return the value from which the founders' member IDs derive. Earlier releases use it as the cluster ID too."""
+    return _derive_id(sorted((member.name, member.peer_url) for member in config.members))
+
+
+def encode_bootstrap_log(config: EtcdConfig, cluster_id: int) -> bytes:
+    """Return the first segment of a founding member: one committed entry of `BOOTSTRAP_TERM` adds each voter."""
     members = sorted(config.members, key=lambda member: member.name)
-    cluster_id = _derive_id([(member.name, member.peer_url) for member in members])
+    configuration_id = derive_configuration_id(config)
     records = []
     for index, member in enumerate(members, start=1):
-        member_id = _derive_id([cluster_id, member.name])
+        member_id = _derive_id([configuration_id, member.name])
         attributes = msgspec.json.encode({"id": member_id, "peerURLs": [member.peer_url], "name": member.name})
         change = _encode_message(0, _ADD_VOTER_CHANGE, member_id, attributes)
-        records.append((_ENTRY_RECORD, _encode_message(_CONFIGURATION_ENTRY, 1, index, change)))
-    records.append((_HARD_STATE_RECORD, _encode_message(1, 0, len(members))))
-    return _encode_segment(_derive_id([cluster_id, config.local_member.name]), cluster_id, records)
+        records.append((_ENTRY_RECORD, _encode_message(_CONFIGURATION_ENTRY, BOOTSTRAP_TERM, index, change)))
+    records.append((_HARD_STATE_RECORD, _encode_message(BOOTSTRAP_TERM, 0, len(members))))
+    return _encode_segment(_derive_id([configuration_id, config.local_member.name]), cluster_id, records)
+
+
+def encode_log_with_cluster_id(summary: LogSummary, cluster_id: int) -> bytes:
+    """Return the only segment of the intact log that `summary` describes, with its cluster ID replaced."""
+    metadata = _encode_message(summary.member_id, cluster_id)
+    frames = _read_frames(summary.end.path)
+    messages = (_decode_message(record) for record, end_offset in frames if end_offset <= summary.end.offset)
+    records = [(header[1], metadata if header[1] == _METADATA_RECORD else data) for header, data in messages]
+    return _encode_frames(records, crc=0)
+
+
+def _record_entry(term_ranges: list[TermRange], term: int, index: int) -> None:
+    """An entry replaces the earlier entries at `index` and above."""
+    while term_ranges and term_ranges[-1].first_index >= index:
+        term_ranges.pop()
+    first_index = index
+    if term_ranges and term_ranges[-1].term == term:
+        first_index = term_ranges.pop().first_index
+    elif term_ranges and term_ranges[-1].last_index >= index:
+        term_ranges[-1] = term_ranges[-1]._replace(last_index=index - 1)
+    term_ranges.append(TermRange(term, first_index, index))
+
+
+def _record_snapshot(term_ranges: list[TermRange], term: int, index: int) -> None:
+    """A leader's snapshot replaces every entry. The member's own snapshot is of an entry that it has or had."""
+    first_index = term_ranges[0].first_index if term_ranges else 1
+    if index >= first_index and find_position(term_ranges, index) != (term, index):
+        term_ranges[:] = [TermRange(term, index, index)]
 
 
 def _derive_id(value: object) -> int:
