@@ -1,18 +1,17 @@
 import pytest
 
-from ridethrough.transport.messages import Checkpoint
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Checkpoint
 from ridethrough.worker.baselines import CHECKPOINT_BYTES_PER_WINDOW, BaselineStore
 from tests.epochs import make_state, make_view
 
 WINDOW = 100
 FAILED_INCARNATION = 999
+HOLDER_INCARNATION = 998
 
 
-def make_store(layout, size):
+def make_store(layout, size, incarnation=FAILED_INCARNATION):
     store = BaselineStore()
-    store.store_checkpoint(
-        Checkpoint(layout.schema_digest, "classifier", FAILED_INCARNATION, WINDOW, 1, 0, bytes(size))
-    )
+    store.store_checkpoint(Checkpoint(layout.schema_digest, "classifier", incarnation, WINDOW, 1, 0, bytes(size)))
     return store
 
 
@@ -28,4 +27,28 @@ def test_checkpoint_interval_grows_with_its_size(size_factor, expected_interval)
 def test_only_a_small_checkpoint_is_transferred_again(size_factor, expected_counts):
     view = make_view(make_state())
     store = make_store(view.layout, size_factor * CHECKPOINT_BYTES_PER_WINDOW)
-    assert [len(store.list_transfers(view.record)) for _ in range(2)] == expected_counts
+    counts = []
+    for now in (0, 10):
+        store.schedule_transfers(view.record, HOLDER_INCARNATION, now)
+        counts.append(len(store.collect_transfers(now + 5)))
+    assert counts == expected_counts
+
+
+@pytest.mark.parametrize(("size_factor", "expected_time"), [(1, 0), (4, ACTIVATION_PERIOD)])
+def test_only_a_large_transfer_waits_for_the_replay_and_no_epoch_postpones_it(size_factor, expected_time):
+    view = make_view(make_state())
+    store = make_store(view.layout, size_factor * CHECKPOINT_BYTES_PER_WINDOW)
+    for now in (0, 0.5):
+        store.schedule_transfers(view.record, HOLDER_INCARNATION, now)
+    assert store.next_transfer_time == expected_time
+    assert [len(store.collect_transfers(expected_time + offset)) for offset in (-0.01, 0, 1)] == [0, 1, 0]
+
+
+def test_after_a_planned_move_only_the_previous_worker_sends_a_large_checkpoint():
+    view = make_view(make_state())
+    epoch = view.record.epoch
+    previous = epoch.incarnations.item(epoch.operator_slots[view.layout.outputs["classifier"]] - 1)
+    for incarnation, expected_count in ((previous, 1), (HOLDER_INCARNATION, 0)):
+        store = make_store(view.layout, 4 * CHECKPOINT_BYTES_PER_WINDOW, previous)
+        store.schedule_transfers(view.record, incarnation, 0)
+        assert len(store.collect_transfers(0)) == expected_count

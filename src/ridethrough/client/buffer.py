@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import (
+    NO_INDICES,
     BoolArray,
     FloatArray,
     IntArray,
@@ -31,8 +32,7 @@ class Runs(NamedTuple):
         return Runs(self.sources[indices], self.metrics[indices], lengths, readings)
 
 
-_NO_INDICES = np.zeros(0, dtype=np.int64)
-_NO_RUNS = Runs(_NO_INDICES, _NO_INDICES, _NO_INDICES, np.zeros((0, 1)))
+_NO_RUNS = Runs(NO_INDICES, NO_INDICES, NO_INDICES, np.zeros((0, 1)))
 
 
 def _concatenate_runs(chunks: list[Runs]) -> Runs:

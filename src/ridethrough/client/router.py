@@ -7,7 +7,7 @@ import numpy as np
 from ridethrough.client.admission import AdmissionControl
 from ridethrough.client.buffer import sort_stably
 from ridethrough.client.sealer import SealedWindow
-from ridethrough.model.arrays import IntArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.model.arrays import IndexArray, IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.result import PipelineView
 from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch
@@ -37,12 +37,12 @@ class Router:
         self._incarnations: dict[str, int] = {}  # by address, of the workers that were sent to
         self._view: PipelineView | None = None
         self._pipeline_indices = self._leaves = self.ranks
-        self._ranked_view: PipelineView | None = None
+        self._ranked_slots: IndexArray | None = None  # the assignment for which `ranks` was computed
 
     def set_view(self, view: PipelineView, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
         if self._view is None or self._view.layout is not view.layout:
-            self._leaves = view.layout.find_leaves(pipeline_indices).astype(np.int64)
+            self._leaves, self._ranked_slots = view.layout.find_leaves(pipeline_indices).astype(np.int64), None
             if self._view is not None and self._view.layout.schema_digest != view.layout.schema_digest:
                 for retained in self._retained:
                     retained.receivers[:] = 0
@@ -52,14 +52,14 @@ class Router:
         self._unsent = [
             retained
             for retained in self._retained
-            if wall_time < view.layout.get_release_time(retained.sealed.window)  # a later replay would only use CPU
+            if view.layout.is_window_awaited(retained.sealed.window, wall_time)  # a later replay would only use CPU
         ]
 
     def update_ranks(self, view: PipelineView) -> None:
-        if self._ranked_view is not view:
-            slots = view.record.epoch.operator_slots[view.deployment.operators]
+        slots = view.record.epoch.operator_slots[view.deployment.operators]
+        if self._ranked_slots is None or not np.array_equal(slots, self._ranked_slots):
             leaf_ranks = np.lexsort((view.layout.subtree_ranks, slots)).argsort()
-            self._ranked_view, self.ranks = view, np.empty_like(self._leaves)
+            self._ranked_slots, self.ranks = slots, np.empty_like(self._leaves)
             self.ranks[sort_stably(leaf_ranks[self._leaves], len(slots))] = np.arange(len(self.ranks))
 
     def discard_windows(self, first_open_window: float) -> None:

@@ -11,13 +11,12 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.client.buffer import WindowBuffer, sort_stably
-from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, find_run_starts
+from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IntArray, find_run_starts
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Layout
 
 MAX_BUFFERED_READINGS = 200_000_000
 _NEVER = np.iinfo(np.int64).max
-_NO_INDICES = np.zeros(0, dtype=np.int64)
 
 
 @dataclass(frozen=True)
@@ -68,9 +67,9 @@ class WindowSealer:
         self._counters = counters
         self._is_removed: BoolArray | None = None
         self._buffers: dict[int, WindowBuffer] = {}
-        self._first_observed = _NO_INDICES  # Unix nanoseconds, by source
+        self._first_observed = NO_INDICES  # Unix nanoseconds, by source
         self._event_times = np.zeros((len(layout.metrics), 0), dtype=np.int64)
-        self._sealed_until = _NO_INDICES  # the start of each source's first open window
+        self._sealed_until = NO_INDICES  # the start of each source's first open window
         self._sealing_range: tuple[int, int] | None = None  # the windows in which some source became sealed
         # The readings that `replaced` accepted are gone, so no window up to its latest one can be sealed as whole.
         self._lost_until: int = max(replaced._event_times.max(), replaced._lost_until) if replaced else -1
@@ -192,7 +191,7 @@ class WindowSealer:
         if self._is_removed is not None:
             is_valid &= ~self._is_removed[sources]
         if is_valid.all():
-            return SendReport(len(sources), 0, 0, 0, _NO_INDICES), None
+            return SendReport(len(sources), 0, 0, 0, NO_INDICES), None
         refused = (~is_valid).nonzero()[0]
         non_finite, future = int((~is_finite).sum()), int((is_future & is_finite).sum())
         late = int((is_late & is_finite & ~is_future).sum())

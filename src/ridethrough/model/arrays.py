@@ -10,6 +10,7 @@ IntArray = NDArray[np.int64]
 IndexArray = NDArray[np.signedinteger[Any]]  # 32 bits wide where it is stored or sent
 FloatArray = NDArray[np.float64]
 
+NO_INDICES = np.zeros(0, dtype=np.int64)
 MIN_SLICE_LENGTH = 64  # below this mean length of a range, an index array is faster than one slice for each
 
 

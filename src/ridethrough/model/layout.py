@@ -75,6 +75,11 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
             unused_ends[parents[operator]] -= sizes[operator]
         return np.array(ranks)
 
+    def uses_source_means(self, operator: int) -> bool:
+        """Whether `operator` scores or forwards the source means of its inputs."""
+        spec = self.specs.get(operator)
+        return self.needs_source_means.item(operator) or (spec is not None and spec.kind == ANOMALY_KIND)
+
     def find_leaves(self, sources: IndexArray) -> IndexArray:
         return self.run_leaves[self.run_starts.searchsorted(sources, side="right") - 1]
 
@@ -96,6 +101,9 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
     def get_release_time(self, window: int) -> float:
         """Return the Unix time at which subscribers stop waiting for a better result of `window`."""
         return self.get_deadline(window) - min(MAX_DELIVERY_MARGIN, DELIVERY_MARGIN_SHARE * self.deadline_ms / 1000)
+
+    def is_window_awaited(self, window: int, wall_time: float) -> bool:
+        return wall_time < self.get_release_time(window)
 
     def find_first_open_window(self, wall_time: float) -> int:
         """Return the first window whose deadline is after `wall_time`."""

@@ -135,6 +135,7 @@ def merge_summaries(summaries: Sequence[Summary], keep_source_means: bool) -> Su
     if len(covered) != sum(map(len, bitmaps)):
         summaries = select_disjoint(summaries)
         covered = BitMap.union(*[summary.covered for summary in summaries])
+    covered.run_optimize()  # consecutive sources then take 4 bytes in all, instead of 2 each
     annotations = [summary.annotations for summary in summaries if summary.annotations]
     by_metric = zip(*[summary.moments for summary in summaries if summary.moments], strict=True)
     return Summary(

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.model.layout import OperatorSpec
 from ridethrough.model.summary import Summary
@@ -24,21 +24,22 @@ VARIANCE_MEMORY_WINDOWS = 256
 LEARNING_THRESHOLD_SHARE = 0.75
 RELEARN_WINDOWS = 30  # a deviation that lasts this long becomes the new baseline
 MIN_RELATIVE_DEVIATION = 1e-9  # so that rounding noise on a constant signal is not an anomaly
+_MAX_WINDOW_COUNT = 1 << 30  # of a source, which is stored in 32 bits
 
 
 class Baseline(msgspec.Struct, array_like=True):
     """Moving averages for one input and metric. Variances are those of the one-window prediction error."""
 
-    sources: IntArray  # ascending
+    sources: IndexArray  # ascending
     levels: FloatArray
     variances: FloatArray
-    window_counts: IntArray
+    window_counts: IndexArray
     input_variance: float = 0.0  # of the mean over sources; includes their correlation
     independent_variance: float = 0.0  # what `input_variance` would be for independent sources
     window_count: int = 0
     deviation_count: int = 0  # consecutive
 
-    def find_rows(self, sources: IntArray) -> IntArray:
+    def find_rows(self, sources: IndexArray) -> IntArray:
         """Return the row of each of `sources`, adding rows for new ones."""
         rows = self.sources.searchsorted(sources)
         if rows.max() < len(self.sources) and (self.sources[rows] == sources).all():
@@ -69,7 +70,7 @@ class Baseline(msgspec.Struct, array_like=True):
         counts = self.window_counts[rows]
         errors = means - self.levels[rows]
         self.levels[rows] += errors / np.minimum(counts + 1, LEVEL_MEMORY_WINDOWS)
-        self.window_counts[rows] = counts + 1
+        self.window_counts[rows] = np.minimum(counts + 1, _MAX_WINDOW_COUNT)
         has_level: BoolArray = counts > 0
         if not has_level.any():
             return
@@ -83,7 +84,7 @@ class Baseline(msgspec.Struct, array_like=True):
 
 
 def _create_baseline() -> Baseline:
-    return Baseline(np.zeros(0, dtype=np.int64), np.zeros(0), np.zeros(0), np.zeros(0, dtype=np.int64))
+    return Baseline(np.zeros(0, dtype=np.int32), np.zeros(0), np.zeros(0), np.zeros(0, dtype=np.int32))
 
 
 _STATE_DECODER = make_decoder(dict[str, list[Baseline]])
@@ -160,9 +161,9 @@ class Classifier:
             self._baselines[name] = [_create_baseline() for _ in range(self._metric_count)]
         return self._baselines[name]
 
-    def _read_source_means(self, summary: Summary) -> tuple[IntArray, FloatArray]:
+    def _read_source_means(self, summary: Summary) -> tuple[IndexArray, FloatArray]:
         rows = np.frombuffer(summary.source_means).reshape(-1, 1 + self._metric_count)
-        return rows[:, 0].astype(np.int64), rows[:, 1:]
+        return rows[:, 0].astype(np.int32), rows[:, 1:]
 
     def _score_input(self, spec: OperatorSpec, operator: int, summary: Summary) -> list[float | None]:
         if not summary.source_means:

@@ -16,7 +16,7 @@ from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import Epoch, EpochRecord, decode_epoch, decode_record
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.status import ChangeReport
+from ridethrough.model.status import ChangeReport, HistoryEntry
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.log import EpochLog
 from ridethrough.placer.membership import MembershipChange
@@ -89,7 +89,7 @@ class Controller:
         proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self._settings))
         solution = await self._runtime.compute(partial(proposal.rebalance_placement, stop))
         if solution is not None and not stop[0]:
-            await self._commit_placement(base, proposal, solution)
+            await self._commit_state(base, partial(proposal.build_state, solution))
 
     async def apply_request(
         self, request: ChangeRequest, dry_run: bool = False, is_retry: bool = False
@@ -120,26 +120,26 @@ class Controller:
             if dry_run:
                 preview, _ = await self._runtime.compute(partial(proposal.build_state, placement, base.epoch.number, 0))
                 return await self._runtime.compute(partial(build_report, base, preview, False))
-            if state := await self._commit_placement(base, proposal, placement):
+            if state := await self._commit_state(base, partial(proposal.build_state, placement)):
                 return await self._runtime.compute(partial(build_report, base, state, True))
         raise RidethroughError(f"other epochs superseded the change {MAX_COMMIT_ATTEMPTS} times; try again")
 
     async def _commit_repair(self, base: State | None, specification: Specification, change: MembershipChange) -> None:
-        def compute_repair() -> tuple[Proposal, IntArray]:
+        def build_repair(number: int, _: float) -> tuple[State, HistoryEntry]:
             proposal = Proposal(base, specification, change, self._settings)
-            return proposal, proposal.repair_placement()
+            placement = proposal.repair_placement()
+            return proposal.build_state(placement, number, self._runtime.read_clock().wall)
 
-        await self._commit_placement(base, *await self._runtime.compute(compute_repair))
+        await self._commit_state(base, build_repair)  # one call: each return to a busy event loop takes milliseconds
 
-    async def _commit_placement(
-        self, base: State | None, proposal: Proposal, placement: IntArray | Solution
+    async def _commit_state(
+        self, base: State | None, build_state: Callable[[int, float], tuple[State, HistoryEntry]]
     ) -> State | None:
         """Return the committed state, or None if another epoch superseded `base`."""
         if self.state is not base:
             return None
         number = max(base.epoch.number if base else 0, self.highest_seen_epoch) + 1
-        start = self._runtime.read_clock()
-        state, entry = await self._runtime.compute(partial(proposal.build_state, placement, number, start.wall))
+        state, entry = await self._runtime.compute(partial(build_state, number, self._runtime.read_clock().wall))
         if not await self.log.commit_epoch(base, state, entry):
             await self.load_head()
             return None

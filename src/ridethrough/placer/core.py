@@ -2,7 +2,6 @@
 
 import logging
 import math
-from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import lru_cache, partial
@@ -15,6 +14,7 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.controller import Controller, Runtime
 from ridethrough.placer.detector import STARTUP_GRACE_PERIOD, FailureDetector
+from ridethrough.placer.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.election import MAX_PEER_TIMEOUT, Election
 from ridethrough.placer.membership import MembershipChange, MembershipPolicy
 from ridethrough.placer.proposal import State
@@ -29,7 +29,7 @@ from ridethrough.transport.pool import LinkPool
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL = 0.0125
-URGENT_TICK_INTERVAL = 0.002  # while a failure is suspected or not yet repaired
+URGENT_TICK_INTERVAL = 0.002  # from the suspicion of a failure until its commit starts
 MAX_OBSERVED_STEP = 0.02
 MAX_OBSERVED_TICK = 0.05  # a busy placer has unread reports, which must not expire
 STALL_THRESHOLD = 0.25
@@ -47,9 +47,7 @@ WARNING_INTERVAL = 10.0
 FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch remove every worker
 MAX_SILENT_LINK_DELAY = 1.0  # an older report was queued during an outage that may be over
 ADOPTION_TIMEOUT = 3.0  # for an epoch that the store lacks; afterwards a higher number supersedes it
-EAGER_UPDATE_BYTES = 16_384  # every placer pushes a smaller update at once; larger ones are left to the leader
 LARGE_UPDATE_DELAY = 0.5  # per placer index
-UPDATE_BYTES_PER_TICK = 512 << 10  # more would queue ahead of heartbeats and of the store's traffic
 
 
 @lru_cache(maxsize=1)
@@ -61,6 +59,12 @@ def _index_addresses(record: EpochRecord) -> dict[bytes, list[int]]:
         if incarnation:
             index.setdefault(address, []).append(incarnation)
     return index
+
+
+@lru_cache(maxsize=1)
+def _intersect_sets(first: frozenset[int], second: frozenset[int]) -> frozenset[int]:
+    """Cached, because every tick repeats it while thousands of failures are undecided."""
+    return first & second
 
 
 class ObserverClock:
@@ -97,7 +101,7 @@ class PlacerCore:
         self.detector = FailureDetector(config.settings)
         self.election = Election(config.index, len(config.placers))
         self.membership = MembershipPolicy()
-        self.feed = EpochFeed()
+        self.feed = EpochFeed(defers_updates=True)
         self.is_store_leader = False  # set by the driver, as is the next
         self.is_store_ready = config.etcd is None
         self.has_caught_up = False  # with the workers' epoch, since the start; the store may have been rolled back
@@ -125,8 +129,7 @@ class PlacerCore:
         self._rebalance_time = math.inf
         self._prepared_epoch = 0
         self._busy_time = -math.inf
-        self._update_budget = UPDATE_BYTES_PER_TICK
-        self._queued_updates: deque[tuple[int, float]] = deque()  # a relay's incarnation, and `max_bytes`
+        self._updates = UpdateQueue(self.feed, self.detector.get_link)
 
     def is_view_current(self, now: float) -> bool:
         """Return False right after a stall of this process, when its peers may have deposed it unnoticed."""
@@ -146,14 +149,15 @@ class PlacerCore:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
                 self._report_time, self._has_heard_any_worker = now.monotonic, True
-                if (
-                    message.needs_acknowledgement and self.election.has_majority
-                ):  # else it may be cut off with the relay
+                # Without a majority, this placer may be cut off together with the relay.
+                if message.needs_acknowledgement and self.election.has_majority:
                     link.send(messages.ReportAcknowledgement())
                 if not self.controller.has_heard_workers:
                     self._heard_incarnations.update(message.incarnations)
                 if message.epoch != self.feed.number:
                     self._reconcile_epoch(link, message.epoch, True, now)
+                elif now.monotonic < self._epoch_time + PREPARATION_DELAY:  # cancels a queued copy
+                    self.feed.send_update(link, message.epoch)
             case messages.ProbeReply():
                 self.detector.record_probe_reply(link, message, now)
                 self._has_heard_any_worker = True
@@ -200,13 +204,13 @@ class PlacerCore:
             elif now.monotonic - self._last_tick_time > STALL_THRESHOLD:
                 self._stall_end_time = now.monotonic
             self._peer_links.advance(now.monotonic)
-            self._update_budget = min(self._update_budget, 0) + UPDATE_BYTES_PER_TICK
-            self._send_queued_updates()
+            self._updates.start_tick()
             observed = self._clock.start_tick(now)
             if self._stall_end_time == now.monotonic or not self.election.has_majority:
                 self._quarantine.suspend_link_reports(observed.monotonic)
             self._run_tick(observed)
-            is_urgent = self.election.has_majority and (self.detector.suspects or self.detector.get_votes().failed)
+            is_deciding = self.election.has_majority and self._task_times.get("commit") != math.inf
+            is_urgent = is_deciding and (self.detector.suspects or self.detector.get_votes().failed)
             self._last_tick_time = now.monotonic
             delay = max(
                 0 if is_urgent else self.detector.next_report_deadline - observed.monotonic, URGENT_TICK_INTERVAL
@@ -296,12 +300,13 @@ class PlacerCore:
         if not self._has_heard_any_worker or self.feed.number < self.controller.highest_seen_epoch:
             return None
         is_settled = bool(agreed.failed) and self.detector.is_settled(agreed.failed)
-        return self.membership.select_failures(len(self.detector.members), is_settled, now)
+        is_prepared = self.controller.state is not None and agreed.failed in self.controller.state.prepared_failures
+        return self.membership.select_failures(len(self.detector.members), is_settled, now, is_prepared)
 
     def _select_removable(self, agreed: messages.Votes, now: float) -> frozenset[int]:
         """If every member is voted failed while relays still report, the placers are at fault: keep the connected."""
         members = self.detector.members
-        failed = agreed.failed & members
+        failed = _intersect_sets(agreed.failed, members)
         if not failed or len(failed) < len(members) or agreed.joined or now > self._report_time + FLEET_SILENCE_TIMEOUT:
             return failed
         if now >= self._task_times.get("warning", 0):
@@ -448,13 +453,7 @@ class PlacerCore:
         epoch, previous_members = record.epoch, self.detector.members
         self._epoch_time = now.monotonic
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, epoch.number)
-        # A cluster's relays forward to each other, so its first relay has priority and alone receives a large update.
-        relays = epoch.incarnations[epoch.relay_slots]
-        is_first = np.diff(epoch.find_clusters(epoch.relay_slots), prepend=-1) > 0
-        max_bytes = math.inf if self.election.is_leader else EAGER_UPDATE_BYTES
-        self._queued_updates = deque((relay, max_bytes) for relay in relays[is_first].tolist())
-        self._queued_updates.extend((relay, EAGER_UPDATE_BYTES) for relay in relays[~is_first].tolist())
-        self._send_queued_updates()
+        self._updates.enqueue_epoch(epoch, self.election)
         for incarnation in previous_members.difference(epoch.incarnations.tolist(), self._leaving_incarnations):
             if identity := self.detector.get_identity(incarnation):
                 self.membership.record_removal(identity, now.monotonic)
@@ -464,12 +463,6 @@ class PlacerCore:
         self._quarantine.record_epoch(epoch.cause, previous_members, self.detector.members, now.monotonic)
         self._request_tick()
 
-    def _send_queued_updates(self) -> None:
-        while self._queued_updates and self._update_budget > 0:
-            incarnation, max_bytes = self._queued_updates.popleft()
-            if link := self.detector.get_link(incarnation):
-                self._update_budget -= self.feed.send_update(link, 0, max_bytes)
-
     def _reconcile_epoch(self, link: Link, held_number: int, is_relay: bool, now: Instant) -> None:
         """React to a worker whose epoch differs from this placer's."""
         if held_number > self.feed.number:
@@ -477,8 +470,8 @@ class PlacerCore:
             if now.monotonic > max(self._caught_up_time + LARGE_UPDATE_DELAY, self._task_times.get("adopt", 0)):
                 self._task_times["adopt"] = now.monotonic + TASK_RETRY_DELAY
                 link.send(messages.Watch(self.feed.number))
-        elif self._update_budget > 0 and (is_relay or self.detector.get_incarnation(link) in self.detector.members):
+        elif is_relay or self.detector.get_incarnation(link) in self.detector.members:
             rank = 1 if self.election.is_leader else 2 + self.config.index
             is_overdue = now.monotonic >= self._epoch_time + rank * LARGE_UPDATE_DELAY
             max_bytes = math.inf if is_overdue else EAGER_UPDATE_BYTES
-            self._update_budget -= self.feed.send_update(link, held_number, max_bytes)
+            self._updates.send_update(link, held_number, max_bytes)

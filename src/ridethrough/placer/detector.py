@@ -261,6 +261,8 @@ class FailureDetector:
         incarnation = worker.incarnation
         worker.is_alive = is_alive = is_alive and not worker.is_leaving
         is_member = incarnation in self.members
+        if not is_alive and self.suspects == {incarnation}:  # no further vote is expected, so none is worth a delay
+            self._next_vote_time = 0.0
         self.suspects.discard(incarnation)
         for votes, is_voted in ((self._failed, is_member and not is_alive), (self._joined, is_alive and not is_member)):
             if (incarnation in votes) != is_voted:

@@ -4,7 +4,6 @@ Leadership only avoids duplicate work: two leaders are safe, because every commi
 """
 
 import math
-from collections import Counter
 from dataclasses import dataclass
 
 from ridethrough.transport.messages import PlacerHeartbeat, Votes
@@ -40,6 +39,11 @@ class Election:
     @property
     def is_leader(self) -> bool:
         return self.leader == self._index
+
+    @property
+    def rank(self) -> int:
+        """The number of `peers` with a lower index."""
+        return sum(index < self._index for index in self.peers)
 
     def record_heartbeat(self, link: Link, heartbeat: PlacerHeartbeat, now: float) -> None:
         if heartbeat.index != self._index and 0 <= heartbeat.index < self._placer_count:
@@ -106,7 +110,8 @@ class Election:
         return gap * math.pow(0.5, (now - time) / GAP_HALF_LIFE)
 
     def _select_majority(self, ballots: list[frozenset[int]]) -> frozenset[int]:
-        counts: Counter[int] = Counter()
-        for ballot in ballots:
-            counts.update(ballot)
-        return frozenset([incarnation for incarnation, count in counts.items() if 2 * count > self._placer_count])
+        supported: list[frozenset[int]] = [frozenset()] * (self._placer_count // 2 + 1)  # by more than `index` ballots
+        for ballot in filter(None, ballots):
+            for index in reversed(range(len(supported))):
+                supported[index] |= supported[index - 1] & ballot if index else ballot
+        return supported[-1]

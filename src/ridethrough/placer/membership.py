@@ -68,7 +68,7 @@ class MembershipPolicy:
         return now < self._next_epoch_time
 
     def update_failures(self, failed: frozenset[int], now: Instant) -> None:
-        if failed != self._failed:
+        if failed is not self._failed and failed != self._failed:
             self._detections = [(time, rest) for time, group in self._detections if (rest := group & failed)]
             if added := failed - self._failed:
                 self._detections.append((now, added))
@@ -83,8 +83,13 @@ class MembershipPolicy:
                 for identity in identities
             }
 
-    def select_failures(self, member_count: int, is_settled: bool, now: float) -> MembershipChange | None:
-        """`is_settled` is False while the failure of a cluster is suspected."""
+    def select_failures(
+        self, member_count: int, is_settled: bool, now: float, is_prepared: bool = False
+    ) -> MembershipChange | None:
+        """`is_settled` is False while the failure of a cluster is suspected.
+
+        With `is_prepared`, the failures are exactly one domain with a prepared repair, so no further ones are awaited.
+        """
         if not self._detections:
             return None
         first, last = self._detections[0][0], self._detections[-1][0]
@@ -99,7 +104,7 @@ class MembershipPolicy:
         is_quiet = now - last.monotonic >= FAILURE_QUIET_PERIOD + GROUP_QUIET_SHARE * group_delay
         overdue = age - MAX_FAILURE_DELAY - group_delay
         has_timed_out = overdue >= (0 if now - last.monotonic >= FINAL_QUIET_PERIOD else MAX_FAILURE_DELAY)
-        if not (has_timed_out or (is_settled and is_quiet)):
+        if not (has_timed_out or (is_settled and (is_quiet or is_prepared))):
             return None
         return MembershipChange(failed=self._failed, detected_ms=int(first.wall * 1000))
 

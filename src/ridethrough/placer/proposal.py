@@ -32,6 +32,7 @@ class State:
     record: EpochRecord
     specification: Specification
     prepared_repairs: dict[bytes, IntArray] = field(default_factory=dict)  # by the bytes of the live capacities
+    prepared_failures: set[frozenset[int]] = field(default_factory=set)  # the incarnations that each of them removes
 
     @property
     def epoch(self) -> Epoch:
@@ -69,6 +70,8 @@ class State:
                 capacities[clusters] = 0
                 repair = planner.repair(self.specification.problem, self.clusters, capacities)
                 self.prepared_repairs[capacities.tobytes()] = repair
+                members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
+                self.prepared_failures.add(frozenset(np.concatenate(members).tolist()) - {0})
 
 
 class Proposal:

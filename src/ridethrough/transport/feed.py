@@ -22,16 +22,20 @@ def encode_update(record: EpochRecord, base: EpochRecord | None) -> EpochUpdate:
 
 
 class EpochFeed:
-    """Holds the highest epoch seen. Refuses a lower one, and the same number with another digest."""
+    """Holds the highest epoch seen. Refuses a lower one, and the same number with another digest.
 
-    def __init__(self) -> None:
+    With `defers_updates`, the owner calls `send_update` for `watchers` after each epoch, in its own order.
+    """
+
+    def __init__(self, defers_updates: bool = False) -> None:
+        self._defers_updates = defers_updates
         self.record: EpochRecord | None = None
         self.number = 0
         self._delta: EpochUpdate | None = None
         self._delta_base_number = 0
         self._snapshot: EpochUpdate | None = None
         self._held_numbers: dict[Link, int] = {}
-        self._watchers: dict[Link, None] = {}
+        self.watchers: dict[Link, None] = {}
 
     def receive_update(self, link: Link, update: EpochUpdate) -> EpochRecord | None:
         """Adopt and forward `update`. Return its record, or None if it was not adopted."""
@@ -66,7 +70,7 @@ class EpochFeed:
         self.add_watcher(link, watch.epoch)
 
     def add_watcher(self, link: Link, held_number: int) -> None:
-        self._watchers[link] = None
+        self.watchers[link] = None
         self.send_update(link, held_number)
 
     def send_update(self, link: Link, held_number: int = 0, max_bytes: float = math.inf) -> int:
@@ -87,11 +91,17 @@ class EpochFeed:
 
     def handle_close(self, link: Link) -> None:
         self._held_numbers.pop(link, None)
-        self._watchers.pop(link, None)
+        self.watchers.pop(link, None)
 
     def _adopt_record(self, record: EpochRecord, update: EpochUpdate) -> None:
+        if self._defers_updates:  # so that no watcher skips the previous epoch
+            self._update_watchers()
         self._delta_base_number = self.number
         self._delta, self._snapshot = (update, None) if update.base_digest else (None, update)
         self.record, self.number = record, record.epoch.number
-        for link in self._watchers:
+        if not self._defers_updates:
+            self._update_watchers()
+
+    def _update_watchers(self) -> None:
+        for link in self.watchers:
             self.send_update(link)

@@ -61,9 +61,11 @@ class FrameReader:
                 self._chunks.append(bytes(view))
                 self._buffered_bytes, self._required_bytes = len(view), end
                 return
-            try:
-                message = self.decoder.decode(view[HEADER_BYTES:end])
-            except (ValueError, msgspec.DecodeError, RecursionError) as error:
-                raise ProtocolError(f"the message is malformed or the token's role may not send it: {error}") from None
-            yield message
+            yield self.decode_message(view[HEADER_BYTES:end])
             view = view[end:]
+
+    def decode_message(self, data: bytes | memoryview) -> Message:
+        try:
+            return self.decoder.decode(data)
+        except (ValueError, msgspec.DecodeError, RecursionError) as error:
+            raise ProtocolError(f"the message is malformed or the token's role may not send it: {error}") from None

@@ -36,7 +36,13 @@ class Ping(Message, frozen=True):
 
 
 class Pong(Message, frozen=True):
-    pass
+    accepts_compression: bool = False  # the receiver of the ping can read `Compressed`
+
+
+class Compressed(Message, frozen=True):
+    """Another message, as encoded by `DeltaCodec`. A link expands it before its node sees it."""
+
+    payload: bytes
 
 
 class Watch(Message, frozen=True):
@@ -203,7 +209,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.PLACER: (PlacerHeartbeat, Watch),
     Role.WORKER: (
         *(Register, Leave, Heartbeat, RelayReport, ProbeReply, SilentLink, Overloaded),
-        *(Watch, EpochUpdate, Partials, Checkpoint, Ping),
+        *(Watch, EpochUpdate, Partials, Compressed, Checkpoint, Ping),
     ),
     Role.PRODUCER: (Watch, CatalogRequest, Batch, SilentLink, Ping),
     Role.READER: (Watch, CatalogRequest, Subscribe, Ping),

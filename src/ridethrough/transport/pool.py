@@ -33,6 +33,7 @@ class LinkPool:
     def __init__(
         self, network: Network, on_open: Callable[[str, Link], None], confirms_reconnections: bool = False
     ) -> None:
+        self.min_backoff = MIN_BACKOFF
         self._confirms_reconnections = confirms_reconnections
         self._network = network
         self._on_open = on_open
@@ -115,6 +116,7 @@ class LinkPool:
             peer.link = None
             increased = peer.backoff * (UNCONFIRMED_BACKOFF_FACTOR if peer.is_unconfirmed else 2)
             peer.backoff = MIN_BACKOFF if now - peer.opened_at > MAX_BACKOFF else min(increased, MAX_BACKOFF)
+            peer.backoff = max(peer.backoff, self.min_backoff)
             self._reconnect_times[address] = now + peer.backoff
         return address
 

@@ -15,7 +15,8 @@ from typing import Any, cast
 from ridethrough.model.config import ClientConfig, Role, ServerConfig, split_address
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.transport import framing
-from ridethrough.transport.messages import PROTOCOL_VERSION, Hello, Message, Refusal
+from ridethrough.transport.compression import DeltaCodec
+from ridethrough.transport.messages import PROTOCOL_VERSION, Compressed, Hello, Message, Pong, Refusal
 from ridethrough.transport.node import Instant, Node, ProtocolError
 from ridethrough.transport.tls import check_encryption, create_client_context, create_server_context
 
@@ -31,7 +32,14 @@ ACCEPT_BATCH_SIZE = 16
 ACCEPT_RETRY_DELAY = 0.1
 LISTEN_BACKLOG = 65_535
 RESERVED_DESCRIPTOR_COUNT = 4096
+EARLY_FLUSH_BYTES = (
+    4096  # a write costs little beside that many, and their receiver can start before the next is encoded
+)
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
+# Freeing a TLS connection's state takes as long as handling its loss, so it waits until a failover is over.
+RELEASE_DELAY = 1.0
+RELEASE_SPACING = 0.0003
+MAX_RELEASE_DELAY = 3.0
 # TCP's retransmission backoff stalls a connection for seconds after a partition heals; reconnecting is faster.
 UNACKNOWLEDGED_TIMEOUT_MS = 3000
 KEEPALIVE_IDLE_S = 3
@@ -77,7 +85,7 @@ async def _connect_address(loop: asyncio.AbstractEventLoop, connection: socket.s
 
 
 class TcpLink(asyncio.Protocol):
-    """One connection. `address` is None for an accepted one. Messages sent in one loop iteration share a write."""
+    """One connection. `address` is None for an accepted one. Small messages of one loop iteration share a write."""
 
     def __init__(self, network: "TcpNetwork", address: str | None) -> None:
         self.network = network
@@ -85,6 +93,8 @@ class TcpLink(asyncio.Protocol):
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
         self._output = bytearray()
+        self._codec = DeltaCodec()  # only the connecting end compresses
+        self._is_compressing = False
         self._hello_timer: asyncio.TimerHandle | None = None
         if address is None:
             self._reader = framing.FrameReader(framing.HELLO_DECODER, framing.MAX_HELLO_BYTES)
@@ -94,8 +104,12 @@ class TcpLink(asyncio.Protocol):
 
     def send(self, message: Message) -> None:
         if not self.is_closed:
-            framing.append_frame(self._output, message)
+            framing.append_frame(
+                self._output, self._codec.compress_message(message) if self._is_compressing else message
+            )
             self.network.schedule_flush(self)
+            if len(self._output) >= EARLY_FLUSH_BYTES:
+                self.flush()
 
     def close(self) -> None:
         self.is_closed = True
@@ -152,6 +166,10 @@ class TcpLink(asyncio.Protocol):
                     continue
                 if type(message) is Refusal:
                     logger.warning("%s refused the link: %s", self.address, message.reason)
+                elif type(message) is Pong:  # on loopback, bytes cost less than compression
+                    self._is_compressing = message.accepts_compression and self.network.is_remote
+                elif type(message) is Compressed:
+                    message = self._reader.decode_message(self._codec.expand_message(message))
                 self.network.node.handle_message(self, message, now)
         except ProtocolError as error:
             logger.warning("refused a link", extra={"reason": str(error)})
@@ -164,6 +182,8 @@ class TcpLink(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.network.links.discard(self)
+        if self.network.client_context is not None and self.transport is not None:
+            self.network.release_later(self.transport)
         self.transport = None
         self._cancel_hello_timer()
         self._report_close()
@@ -200,6 +220,7 @@ class TcpNetwork:
         self.config = config
         self.loop = asyncio.get_running_loop()
         self.client_context = create_client_context(config)
+        self.is_remote = config.tls is not None or config.allow_plaintext  # whether links may leave this machine
         self.links: set[TcpLink] = set()
         self.failure: asyncio.Future[None] = self.loop.create_future()  # holds an exception from `Node.advance`
         self._link_type = link_type
@@ -210,6 +231,7 @@ class TcpNetwork:
         self._is_advance_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
+        self._release_time = -math.inf
         _reserve_descriptors()
         for placer in config.placers:
             check_encryption(config, split_address(placer.address)[0])
@@ -256,6 +278,13 @@ class TcpNetwork:
     @property
     def has_queued_output(self) -> bool:
         return any(link.has_queued_output for link in self.links)
+
+    def release_later(self, transport: asyncio.Transport) -> None:
+        """Keep a reference to the closed `transport` for a short time."""
+        now = self.loop.time()
+        if self._release_time < now + MAX_RELEASE_DELAY:
+            self._release_time = max(self._release_time + RELEASE_SPACING, now + RELEASE_DELAY)
+            self.loop.call_at(self._release_time, id, transport)
 
     def schedule_flush(self, link: TcpLink) -> None:
         self._unflushed[link] = None

@@ -22,7 +22,7 @@ class LocalOperator:
     needs_source_means: bool
     input_incarnations: dict[int, int]  # each input that is not shed, and the only worker that may send it
     local_consumers: list[int]
-    consumer_addresses: list[str]
+    consumer_addresses: dict[str, bool]  # whether a consumer there uses the source means
     output_name: str | None
     checkpoint_address: str | None
 
@@ -93,7 +93,7 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
             needs_source_means=layout.needs_source_means.item(index),
             input_incarnations={},
             local_consumers=[],
-            consumer_addresses=[],
+            consumer_addresses={},
             output_name=output_names.get(index),
             checkpoint_address=None if checkpoint_slot is None else get_address(checkpoint_slot),
         )
@@ -106,8 +106,9 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
         for index, consumer, other in _list_edges(layout.consumer_offsets, layout.consumer_operators, senders, slots):
             if other == slot:
                 operators[index].local_consumers.append(consumer)
-            elif get_address(other) not in operators[index].consumer_addresses:
-                operators[index].consumer_addresses.append(get_address(other))
+            else:
+                addresses, address = operators[index].consumer_addresses, get_address(other)
+                addresses[address] = addresses.get(address) or layout.uses_source_means(consumer)
     return assignment
 
 

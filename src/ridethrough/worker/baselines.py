@@ -1,14 +1,20 @@
 """Classifier baselines on a worker: the ones that it uses, and copies that it keeps for other workers."""
 
+import math
+
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.layout import Layout
 from ridethrough.operators.anomaly import Classifier
-from ridethrough.transport.messages import Checkpoint
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Checkpoint
 
 CHECKPOINT_RETENTION = 30.0  # seconds after its window's deadline; an older baseline would raise false alerts
 # A larger baseline is copied less often: megabytes per window delay the partials and pings on the same link.
 CHECKPOINT_BYTES_PER_WINDOW = 1 << 20
 MAX_CHECKPOINT_INTERVAL_MS = 10_000
+# Classifiers tend to move to the root's cluster together. Their large baselines are transferred one after another, and
+# after a failure only once the replay is over, so that they do not fill that cluster's uplink.
+LARGE_TRANSFER_SPACING = 0.25
+MAX_TRANSFER_RANKS = 8
 
 _Key = tuple[bytes, str]  # schema digest and operator name
 
@@ -18,6 +24,7 @@ class BaselineStore:
         self._classifiers: dict[_Key, Classifier] = {}
         self._checkpoints: dict[_Key, Checkpoint] = {}
         self._receivers: dict[_Key, int] = {}  # the incarnation to which a large checkpoint was last transferred
+        self._transfers: dict[_Key, tuple[float, int, str]] = {}  # the due time, and the receiver and its address
 
     def get_classifier(self, layout: Layout, operator_name: str) -> Classifier:
         key = (layout.schema_digest, operator_name)
@@ -56,25 +63,45 @@ class BaselineStore:
         if key not in self._checkpoints or self._checkpoints[key].window_count < checkpoint.window_count:
             self._checkpoints[key] = checkpoint
 
-    def list_transfers(self, record: EpochRecord) -> list[tuple[int, Checkpoint]]:
-        """Return each held checkpoint whose classifier has moved since it was taken, with the classifier's slot.
+    def schedule_transfers(self, record: EpochRecord, incarnation: int, now: float) -> None:
+        """Schedule each held checkpoint whose classifier has moved since it was taken. `incarnation` is this worker's.
 
-        A large checkpoint is returned only once for each receiver.
+        A large checkpoint is sent once to each receiver, and only by the worker that took it if that one is up.
         """
-        transfers = []
-        for deployment in record.epoch.deployments if self._checkpoints else ():
+        epoch, previous, self._transfers = record.epoch, self._transfers, {}
+        for deployment in epoch.deployments if self._checkpoints else ():
             layout = record.layouts[deployment.layout_digest]
-            for index, spec in layout.specs.items():
+            for rank, (index, spec) in enumerate(layout.specs.items()):
                 key = (layout.schema_digest, spec.name)
                 checkpoint = self._checkpoints.get(key)
-                slot = record.epoch.operator_slots.item(deployment.operator_offset + index)
+                slot = epoch.operator_slots.item(deployment.operator_offset + index)
                 if checkpoint is None or slot == UNASSIGNED:
                     continue
-                receiver = record.epoch.incarnations.item(slot)
-                if receiver not in (checkpoint.incarnation, self._receivers.get(key)):
-                    transfers.append((slot, checkpoint))
-                    if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
-                        self._receivers[key] = receiver
+                receiver, due_time = epoch.incarnations.item(slot), now
+                if receiver in (incarnation, checkpoint.incarnation, self._receivers.get(key)):
+                    continue
+                if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
+                    is_failover = epoch.find_slot(checkpoint.incarnation) is None
+                    if not is_failover and checkpoint.incarnation != incarnation:
+                        continue
+                    due_time += is_failover * ACTIVATION_PERIOD + rank % MAX_TRANSFER_RANKS * LARGE_TRANSFER_SPACING
+                if key in previous:  # further epochs must not postpone it
+                    due_time = min(due_time, previous[key][0])
+                self._transfers[key] = (due_time, receiver, epoch.get_address(slot))
+
+    @property
+    def next_transfer_time(self) -> float:
+        return min(self._transfers.values())[0] if self._transfers else math.inf
+
+    def collect_transfers(self, now: float) -> list[tuple[str, Checkpoint]]:
+        """Remove and return the transfers that are due, each with its receiver's address."""
+        transfers = []
+        for key in [key for key, (due_time, _, _) in self._transfers.items() if due_time <= now]:
+            _, receiver, address = self._transfers.pop(key)
+            if checkpoint := self._checkpoints.get(key):
+                transfers.append((address, checkpoint))
+                if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
+                    self._receivers[key] = receiver
         return transfers
 
     def remove_expired(self, wall_time: float) -> None:

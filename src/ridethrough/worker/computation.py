@@ -179,7 +179,7 @@ class Computation:
             if state.silent_leaves:
                 summary = msgspec.structs.replace(summary, annotations=summary.annotations | state.silent_leaves)
         else:
-            summaries = [partial.summary for partial in state.inputs.values()]
+            summaries = [state.inputs[child].summary for child in sorted(state.inputs)]  # equal in every epoch
             summary = aggregate.merge_summaries(summaries, operator.needs_source_means)
         if spec is None or not summary.covered:
             return summary

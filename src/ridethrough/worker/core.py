@@ -9,7 +9,7 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.transport.pool import LinkPool
+from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker.dataflow import Dataflow
 from ridethrough.worker.relay import Relay
 
@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 # Waking a process costs far more than the message, so heartbeats are most of a large fleet's CPU time.
 HEARTBEAT_INTERVAL = 0.125
 IDLE_HEARTBEAT_INTERVAL = 0.5  # for a worker without operators
+# A placer often fails with a domain, and then every worker's attempts to reconnect compete with the failover.
+PLACER_BACKOFF_PER_WORKER = 400e-6
 # A worker is overloaded if timer delays took this share of several consecutive periods.
 OVERLOAD_DELAY_SHARE = 0.4
 OVERLOAD_PERIOD = 1.0
@@ -77,7 +79,7 @@ class WorkerCore:
                 if len(message.readings) >= messages.MIN_ACKNOWLEDGED_BYTES:
                     link.send(messages.BatchAcknowledgement(message.window))
             case messages.Ping():
-                link.send(messages.Pong())
+                link.send(messages.Pong(accepts_compression=True))
             case messages.Pong():
                 self._dataflow.links.record_pong(link)
             case messages.ReportAcknowledgement():
@@ -148,6 +150,8 @@ class WorkerCore:
         is_relay = slot is not None and slot in epoch.relay_slots
         self._relay.set_report_interval(epoch.report_interval if is_relay else math.inf, now.monotonic)
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
+        jitter = 1 - self._identity.incarnation % 256 / 1024
+        self._placer_links.min_backoff = jitter * min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
         self._dataflow.activate_epoch(record, slot, now)
         if self._next_heartbeat_time is not None and not self.is_idle:
             self._next_heartbeat_time = min(self._next_heartbeat_time, now.monotonic + HEARTBEAT_INTERVAL)

@@ -8,6 +8,8 @@ import logging
 import math
 from collections import deque
 
+from msgspec.structs import replace
+
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.layout import Layout, OperatorSpec
 from ridethrough.model.pipeline import ANOMALY_KIND
@@ -32,6 +34,12 @@ logger = logging.getLogger(__name__)
 MAX_DRAINING_EPOCHS = 2
 # A draining epoch is the fallback, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
+
+
+def _remove_means(partial: Partial) -> Partial:
+    """Return `partial` without its source means, which are nearly all of its bytes."""
+    summary = partial.summary
+    return replace(partial, summary=replace(summary, source_means=b"")) if summary.source_means else partial
 
 
 class Dataflow:
@@ -71,13 +79,11 @@ class Dataflow:
         self.links.remove_disconnected()
         for address in sorted(self._list_addresses(current)):
             self.links.add_address(address, now.monotonic)
-        for target_slot, checkpoint in self._baselines.list_transfers(record):
-            if target_slot != slot:
-                self._send_checkpoint(record.epoch.get_address(target_slot), checkpoint, now)
+        self._baselines.schedule_transfers(record, self._incarnation, now.monotonic)
         for assignment in current:
             assignment.activation_time = now.monotonic
             for schema_digest, window in list(self._readings):
-                is_awaited = now.wall < assignment.layout.get_release_time(window)
+                is_awaited = assignment.layout.is_window_awaited(window, now.wall)
                 if schema_digest == assignment.layout.schema_digest and assignment.leaf_groups.members and is_awaited:
                     self._open_computation(assignment, window, now)
         for message in self._backlog.take_messages():
@@ -120,7 +126,9 @@ class Dataflow:
 
     def advance(self, now: Instant) -> float:
         """Send the partials that are due and return the time of the next call."""
-        next_time = self.links.advance(now.monotonic)
+        for address, checkpoint in self._baselines.collect_transfers(now.monotonic):
+            self._send_checkpoint(address, checkpoint, now)
+        next_time = min(self.links.advance(now.monotonic), self._baselines.next_transfer_time)
         if not (self._pending or self._unlearned):
             return next_time
         due = [computation for computation, emit_time in self._pending.items() if emit_time <= now.monotonic]
@@ -146,7 +154,7 @@ class Dataflow:
             layout = assignment.layout
             # Leaves that have nothing by half the deadline say so, which separates silent sources from cut-off ones.
             window = layout.find_first_open_window(now.wall + layout.deadline_ms / 2000) - 1
-            is_awaited = now.wall < layout.get_release_time(window) or (assignment, window) in self._computations
+            is_awaited = layout.is_window_awaited(window, now.wall) or (assignment, window) in self._computations
             if window > assignment.last_timed_out_window and is_awaited:
                 assignment.last_timed_out_window = window
                 if computation := self._open_computation(assignment, window, now):
@@ -194,12 +202,12 @@ class Dataflow:
         header = (self._incarnation, assignment.epoch, assignment.epoch_digest, assignment.pipeline, computation.window)
         by_address: dict[str, list[Partial]] = {}
         for operator, partial in emitted:
-            for address in operator.consumer_addresses:
-                by_address.setdefault(address, []).append(partial)
+            for address, uses_source_means in operator.consumer_addresses.items():
+                by_address.setdefault(address, []).append(partial if uses_source_means else _remove_means(partial))
             if operator.output_name is not None and partial.summary.covered:
                 for link, subscription in self._subscribers.items():
                     if (subscription.pipeline, subscription.output) == (assignment.pipeline, operator.output_name):
-                        link.send(Partials(*header, [partial]))
+                        link.send(Partials(*header, [_remove_means(partial)]))
         for address, partials in by_address.items():
             self.links.send_monitored(address, Partials(*header, partials), now.monotonic)
 

@@ -18,6 +18,9 @@ class LeafGroups:
     layout: Layout
     members: tuple[tuple[int, ...], ...]  # the leaves of each group
 
+    def __hash__(self) -> int:
+        return hash(self.members[:1])  # a worker holds few distinct values, and hashes one for every batch
+
     @cached_property
     def _table(self) -> tuple[IntArray, IntArray]:
         """The leaves in ascending order, followed by a sentinel, and the group of each."""

@@ -1,0 +1,84 @@
+import asyncio
+import math
+import random
+
+import pytest
+import zstandard
+from pyroaring import BitMap
+
+from ridethrough.model.config import Role, ServerConfig, hash_token
+from ridethrough.model.encoding import ENCODER
+from ridethrough.model.summary import Summary
+from ridethrough.transport.compression import DeltaCodec
+from ridethrough.transport.framing import MAX_FRAME_BYTES
+from ridethrough.transport.messages import Compressed, Partial, Partials, Ping, Pong, Stage
+from ridethrough.transport.node import ProtocolError
+from ridethrough.transport.tcp import TcpLink, TcpNetwork
+
+MEAN_BYTES = 16_000
+
+
+def make_partials(epoch, seed, byte_count=MEAN_BYTES):
+    summary = Summary(BitMap([1]), BitMap(), source_means=random.Random(seed).randbytes(byte_count))
+    return Partials(1, epoch, b"digest", "grid", seed, [Partial(0, 1, Stage.COMPLETE, summary)])
+
+
+class MessageRecorder:
+    def __init__(self, accepts_compression=False):
+        self.messages, self.pong = asyncio.Queue(), Pong(accepts_compression)
+
+    def handle_message(self, link, message, now):
+        link.send(self.pong) if message == Ping() else self.messages.put_nowait(message)
+
+    def handle_close(self, link, now):
+        pass
+
+    def advance(self, now):
+        return math.inf
+
+
+@pytest.mark.parametrize(("accepts_compression", "expected_copy_count"), [(True, 2), (False, 4)])
+async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(accepts_compression, expected_copy_count):
+    received_sizes = []
+
+    class CountingLink(TcpLink):
+        def data_received(self, data):
+            received_sizes.append(len(data))
+            super().data_received(data)
+
+    digests = {Role.WORKER: (hash_token("token"),)}
+    config = ServerConfig(placers=(), token="token", allow_plaintext=True, listen="127.0.0.1:0", token_digests=digests)
+    server, client = TcpNetwork(config, CountingLink), TcpNetwork(config)
+    port = await server.listen(config.listen)
+    server.start(MessageRecorder(accepts_compression))
+    client.start(MessageRecorder())
+    link = client.connect(f"127.0.0.1:{port}")
+    messages = [
+        make_partials(1, 1),
+        make_partials(1, 9, 16),
+        make_partials(2, 1),
+        make_partials(2, 2),
+        make_partials(1, 2),
+    ]
+    async with asyncio.timeout(30):
+        link.send(Ping())
+        await client.node.messages.get()
+        for message in messages:
+            link.send(message)
+        assert [await server.node.messages.get() for _ in messages] == messages
+    assert sum(received_sizes) // MEAN_BYTES == expected_copy_count
+    client.stop()
+    server.stop()
+
+
+def test_a_message_larger_than_the_retained_base_is_expanded_whole():
+    sender, receiver = DeltaCodec(), DeltaCodec()
+    for message in (make_partials(1, 1, 3 << 20), make_partials(2, 1, 3 << 20)):
+        assert receiver.expand_message(sender.compress_message(message)) == ENCODER.encode(message)
+
+
+def test_malformed_and_oversized_payloads_are_refused():
+    with pytest.raises(ProtocolError, match="malformed"):
+        DeltaCodec().expand_message(Compressed(b"not a zstd frame"))
+    with pytest.raises(ProtocolError, match=f"declares {MAX_FRAME_BYTES + 1} bytes"):
+        DeltaCodec().expand_message(Compressed(zstandard.compress(bytes(MAX_FRAME_BYTES + 1))))
