@@ -242,7 +242,10 @@ class FaultInjector:
                 [replace(first, machines=max(first.machines - 1, 1))],
             )
         )
-        self._administrator.apply_inventory(replace(inventory, clusters=(*changed, *others)))
+        clusters = (*changed, *others)
+        if clusters == inventory.clusters:  # the draws changed nothing
+            clusters = clusters[::-1]
+        self._administrator.apply_inventory(replace(inventory, clusters=clusters))
         yield duration
         self._administrator.apply_inventory(inventory)
 

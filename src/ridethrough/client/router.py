@@ -97,6 +97,11 @@ class Router:
         epoch = view.record.epoch
         slots = np.unique(np.concatenate(self._find_slots(sources, view)))
         addresses = {epoch.get_address(slot) for slot in slots.tolist() if slot != UNASSIGNED}
+        operators = self._leaves[sources] + view.deployment.operator_offset
+        spares = [] if epoch.fallback_slots is None else np.unique(epoch.fallback_slots[operators]).tolist()
+        self.links.set_spare_addresses(
+            {epoch.get_address(slot) for slot in spares if slot != UNASSIGNED}, now.monotonic
+        )
         self.links.set_addresses(addresses, now.monotonic)
         self._forget_receivers([address for address in self._incarnations if address not in addresses])
 

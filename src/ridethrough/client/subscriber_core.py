@@ -89,6 +89,8 @@ class SubscriberCore:
         elif (slot := epoch.operator_slots.item(view.deployment.operator_offset + operator)) != UNASSIGNED:
             publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
             self._publishers[view.record.digest] = publisher
+            fallback_slot = epoch.apply_fallback().item(view.deployment.operator_offset + operator)
+            self._links.set_spare_addresses({epoch.get_address(fallback_slot)}, now.monotonic)
         for message in self._backlog.take_messages():
             self._accept_partials(message, now)
 

@@ -55,6 +55,8 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     checkpoint_slots: dict[int, int] = {}  # classifier to the slot that keeps a copy of its baseline
     lower_bound: float | None = None  # on the expected loss, if a full solve produced this epoch
     solve_seconds: float = 0.0
+    # Where each operator moves if the main output's domain is lost, or UNASSIGNED. Its links are opened in advance.
+    fallback_slots: IndexArray | None = None
 
     def get_address(self, slot: int) -> str:
         width = len(self.addresses) // len(self.incarnations)
@@ -82,6 +84,11 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
 
     def get_cluster_slots(self, cluster: int) -> slice:
         return slice(int(self.slot_offsets[cluster]), int(self.slot_offsets[cluster + 1]))
+
+    def apply_fallback(self) -> IndexArray:
+        """Return `operator_slots` with the moves of `fallback_slots`."""
+        fallback = self.operator_slots if self.fallback_slots is None else self.fallback_slots
+        return np.where(fallback == UNASSIGNED, self.operator_slots, fallback)
 
     def list_relay_addresses(self, cluster_name: str) -> tuple[str, ...]:
         if cluster_name not in self.cluster_names:

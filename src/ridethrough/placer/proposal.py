@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IndexArray, IntArray
@@ -56,22 +57,42 @@ class State:
         losses = compute_pipeline_losses(self.specification.problem, self.clusters)
         return dict(zip(self.specification.pipelines, losses, strict=True))
 
-    def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
-        """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
-        _compute_ranks(self.specification, self)  # the layouts cache them
+    @cached_property
+    def domains(self) -> list[list[int]]:
+        """The clusters of each failure domain, the most loaded first."""
         domains: dict[str, list[int]] = {}
         for index, cluster in enumerate(self.specification.inventory.clusters):
             for name in cluster.domains:
                 domains.setdefault(name, []).append(index)
-        ranked = sorted(domains.values(), key=lambda clusters: -self.cluster_loads[clusters].sum())
-        for clusters in ranked[:PREPARED_REPAIR_COUNT]:
+        return sorted(domains.values(), key=lambda clusters: -self.cluster_loads[clusters].sum())
+
+    @cached_property
+    def main_domain(self) -> list[int]:
+        """The clusters of the most loaded domain that holds the main output, if there is one."""
+        operator = self.specification.main_output
+        cluster = UNASSIGNED if operator is None else self.clusters.item(operator)
+        return next((clusters for clusters in self.domains if cluster in clusters), [])
+
+    def list_members(self, clusters: list[int]) -> frozenset[int]:
+        members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
+        return frozenset(np.concatenate(members).tolist()) - {0}
+
+    def select_repair_start(self, capacities: IntArray) -> IndexArray:
+        """Return the slots from which the repair for `capacities` starts: the fallback once its domain is lost."""
+        is_lost = self.epoch.fallback_slots is not None and not capacities[self.main_domain].any()
+        return self.epoch.apply_fallback() if is_lost else self.epoch.operator_slots
+
+    def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
+        """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
+        _compute_ranks(self.specification, self)  # the layouts cache them
+        for clusters in self.domains[:PREPARED_REPAIR_COUNT]:
             if is_current() and self.cluster_loads[clusters].any():
                 capacities = self.epoch.capacities.copy()
                 capacities[clusters] = 0
-                repair = planner.repair(self.specification.problem, self.clusters, capacities)
+                start = self.epoch.find_clusters(self.select_repair_start(capacities))
+                repair = planner.repair(self.specification.problem, start, capacities)
                 self.prepared_repairs[capacities.tobytes()] = repair
-                members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
-                self.prepared_failures.add(frozenset(np.concatenate(members).tolist()) - {0})
+                self.prepared_failures.add(self.list_members(clusters))
 
 
 class Proposal:
@@ -92,6 +113,9 @@ class Proposal:
         unassigned = np.full(len(self._problem.demands), UNASSIGNED)
         self._operator_mapping = specification.map_operators(base.specification) if base else unassigned
         self._slots = self._translate_slots(previous.operator_slots) if previous else unassigned
+        self._start_slots = self._slots
+        if base is not None and change.failed:
+            self._start_slots = self._translate_slots(base.select_repair_start(fleet.capacities))
         self._standby_slots = unassigned
         if previous is not None and previous.standby_slots is not None:
             self._standby_slots = self._translate_slots(previous.standby_slots)
@@ -118,7 +142,8 @@ class Proposal:
             prepared = self._base.prepared_repairs.get(capacities.tobytes())
             if prepared is not None:
                 return prepared
-        return planner.repair(self._problem, self.previous_clusters, capacities, standbys)
+        start = translate_indices(self._start_slots, self._fleet.slot_clusters)
+        return planner.repair(self._problem, start, capacities, standbys)
 
     def adapt_placement(self, clusters: IntArray) -> IntArray | None:
         """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
@@ -178,8 +203,11 @@ class Proposal:
             checkpoint_slots=self._choose_checkpoint_slots(clusters),
             lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
             solve_seconds=solution.solve_seconds if solution else 0.0,
+            fallback_slots=self._inherit_fallback(clusters),
         )
         record = decode_record(ENCODER.encode(epoch), specification.blobs, base.record if base else None)
+        if (fallback_slots := self._plan_fallback(State(record, specification))) is not None:
+            record = decode_record(ENCODER.encode(replace(epoch, fallback_slots=fallback_slots)), {}, record)
         verify_epoch(record, specification)
         state = State(record, specification)
         is_moved = (clusters != self.previous_clusters) & (np.minimum(clusters, self.previous_clusters) != UNASSIGNED)
@@ -197,12 +225,34 @@ class Proposal:
             shed_count=state.shed_count,
         )
 
+    def _plan_fallback(self, state: State) -> IndexArray | None:
+        """Return `Epoch.fallback_slots`. A membership change has no time for it, and standbys have their own links."""
+        settings = self._settings
+        is_enabled = settings.fallback_links and settings.repair and not settings.standby_budget
+        if not is_enabled or self._change.failed or self._change.joined or not state.main_domain:
+            return None
+        failure = Proposal(
+            state, state.specification, MembershipChange(state.list_members(state.main_domain)), settings
+        )
+        slots, _ = failure._assign_slots(failure.repair_placement())
+        return np.where(slots == state.epoch.operator_slots, UNASSIGNED, slots).astype(np.int32)
+
+    def _inherit_fallback(self, clusters: IntArray) -> IndexArray | None:
+        """Return the usable part of the previous fallback after a membership change, unless the main output moves."""
+        base, operator = self._base, self._specification.main_output
+        if base is None or base.epoch.fallback_slots is None or not (self._change.failed or self._change.joined):
+            return None
+        if operator is None or clusters[operator] not in base.main_domain:
+            return None
+        slots = base.epoch.fallback_slots
+        return np.where(self._fleet.schedulable[slots], slots, np.int32(UNASSIGNED))
+
     def _translate_slots(self, previous_slots: IndexArray) -> IntArray:
         return translate_indices(translate_indices(self._operator_mapping, previous_slots), self._fleet.slot_mapping)
 
     def _assign_slots(self, clusters: IntArray) -> tuple[IntArray, IntArray | None]:
         demands, budget = self._problem.demands, self._settings.standby_budget
-        preferred = np.where(clusters == self._standbys, self._standby_slots, self._slots)
+        preferred = np.where(clusters == self._standbys, self._standby_slots, self._start_slots)
         ranks = _compute_ranks(self._specification, self._base)
         if not budget:
             return self._fleet.assign_slots(clusters, demands, preferred, ranks), None

@@ -4,12 +4,13 @@ import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
-from ridethrough.transport.messages import Message, Ping
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Message, Ping
 from ridethrough.transport.node import Link, Network
 
 MIN_BACKOFF = 0.02
 MAX_BACKOFF = 1.0
 UNCONFIRMED_BACKOFF_FACTOR = 16  # a peer that refuses a reconnection has crashed, and the next epoch replaces it
+SPARE_LINK_INTERVAL = 0.02  # between the handshakes of links that nothing needs yet
 PING_INTERVAL = 1.5
 PING_TIMEOUT = 1.5
 
@@ -41,6 +42,9 @@ class LinkPool:
         self._addresses: dict[Link, str] = {}
         self._reconnect_times: dict[str, float] = {}
         self._ping_deadlines: dict[str, float] = {}
+        self._spare_addresses: Collection[str] = ()
+        self._unopened_spares: list[str] = []
+        self._next_spare_time = math.inf
 
     def get_address(self, link: Link) -> str | None:
         return self._addresses.get(link)
@@ -54,18 +58,19 @@ class LinkPool:
             self._open_link(address, now)
 
     def retain_addresses(self, addresses: Collection[str]) -> None:
-        for address in [address for address in self._peers if address not in addresses]:
-            link = self._peers.pop(address).link
-            self._reconnect_times.pop(address, None)
-            self._ping_deadlines.pop(address, None)
-            if link is not None:
-                del self._addresses[link]
-                link.close()
+        """Close every link that is neither to one of `addresses` nor a spare."""
+        self._remove_addresses(
+            [key for key in self._peers if key not in addresses and key not in self._spare_addresses]
+        )
 
     def remove_disconnected(self) -> None:
         """Forget the addresses that are waiting to reconnect, so that `add_address` connects at once."""
-        if self._reconnect_times:
-            self.retain_addresses(self._peers.keys() - self._reconnect_times.keys())
+        self._remove_addresses(list(self._reconnect_times))
+
+    def set_spare_addresses(self, addresses: Collection[str], now: float) -> None:
+        """Connect to `addresses` one by one, starting after the activation period."""
+        self._spare_addresses, self._unopened_spares = addresses, sorted(set(addresses) - self._peers.keys())
+        self._next_spare_time = now + ACTIVATION_PERIOD if self._unopened_spares else math.inf
 
     def set_addresses(self, addresses: Collection[str], now: float) -> None:
         self.retain_addresses(addresses)
@@ -122,12 +127,24 @@ class LinkPool:
 
     def advance(self, now: float) -> float:
         """Reopen the links whose backoff has elapsed and return the time of the next attempt."""
+        if now >= self._next_spare_time:
+            self.add_address(self._unopened_spares.pop(), now)
+            self._next_spare_time = now + SPARE_LINK_INTERVAL if self._unopened_spares else math.inf
         if not self._reconnect_times:
-            return math.inf
+            return self._next_spare_time
         for address in [address for address, time in self._reconnect_times.items() if now >= time]:
             del self._reconnect_times[address]
             self._open_link(address, now)
-        return min(self._reconnect_times.values(), default=math.inf)
+        return min([self._next_spare_time, *self._reconnect_times.values()])
+
+    def _remove_addresses(self, addresses: list[str]) -> None:
+        for address in addresses:
+            link = self._peers.pop(address).link
+            self._reconnect_times.pop(address, None)
+            self._ping_deadlines.pop(address, None)
+            if link is not None:
+                del self._addresses[link]
+                link.close()
 
     def _open_link(self, address: str, now: float) -> None:
         peer = self._peers[address]

@@ -112,6 +112,18 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
     return assignment
 
 
+def list_fallback_addresses(record: EpochRecord, slot: int | None) -> set[str]:
+    """Return the workers to which the one in `slot` would send under the epoch's fallback."""
+    epoch, targets = record.epoch, set()
+    if slot is not None and epoch.fallback_slots is not None:
+        all_slots = epoch.apply_fallback()
+        for deployment in epoch.deployments:
+            layout, slots = record.layouts[deployment.layout_digest], all_slots[deployment.operators]
+            edges = _list_edges(layout.consumer_offsets, layout.consumer_operators, (slots == slot).nonzero()[0], slots)
+            targets |= {other for _, _, other in edges if other != slot}
+    return set(map(epoch.get_address, targets))
+
+
 def _list_edges(
     offsets: IndexArray, neighbors: IndexArray, operators: IntArray, slots: IndexArray
 ) -> list[tuple[int, int, int]]:

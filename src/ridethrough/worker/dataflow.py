@@ -24,6 +24,7 @@ from ridethrough.worker.assignment import (
     check_capacity,
     compute_capacity_share,
     limit_draining,
+    list_fallback_addresses,
 )
 from ridethrough.worker.baselines import BaselineStore
 from ridethrough.worker.computation import Computation
@@ -34,6 +35,8 @@ logger = logging.getLogger(__name__)
 MAX_DRAINING_EPOCHS = 2
 # A draining epoch is the fallback, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
+SPARE_LINK_SPREAD = 1.5  # seconds
+LINK_CLEANUP_DELAY = 4.5  # after an epoch; its checkpoints have been transferred by then
 
 
 def _remove_means(partial: Partial) -> Partial:
@@ -48,6 +51,8 @@ class Dataflow:
         self._incarnation = incarnation
         self._epoch = 0
         self._capacity_share = 0.0
+        self._link_cleanup_time = math.inf
+        self._receivers: set[str] = set()  # the addresses of recent checkpoint transfers
         self._layouts: dict[bytes, Layout] = {}  # by schema digest
         self._assignments: dict[tuple[bytes, str], Assignment] = {}  # by epoch digest and pipeline, oldest first
         self._readings: dict[tuple[bytes, int], WindowReadings] = {}  # by schema digest and window
@@ -79,6 +84,10 @@ class Dataflow:
         self.links.remove_disconnected()
         for address in sorted(self._list_addresses(current)):
             self.links.add_address(address, now.monotonic)
+        # Workers start at different times, because a thousand of them may connect to the same cluster.
+        spare_time = now.monotonic + self._incarnation % 1000 / 1000 * SPARE_LINK_SPREAD
+        self.links.set_spare_addresses(list_fallback_addresses(record, slot), spare_time)
+        self._link_cleanup_time = now.monotonic + LINK_CLEANUP_DELAY
         self._baselines.schedule_transfers(record, self._incarnation, now.monotonic)
         for assignment in current:
             assignment.activation_time = now.monotonic
@@ -127,6 +136,7 @@ class Dataflow:
     def advance(self, now: Instant) -> float:
         """Send the partials that are due and return the time of the next call."""
         for address, checkpoint in self._baselines.collect_transfers(now.monotonic):
+            self._receivers.add(address)
             self._send_checkpoint(address, checkpoint, now)
         next_time = min(self.links.advance(now.monotonic), self._baselines.next_transfer_time)
         if not (self._pending or self._unlearned):
@@ -162,7 +172,10 @@ class Dataflow:
                     self._queue_learning(computation, is_due=False)
             if layout.find_first_open_window(now.wall) > assignment.last_window:
                 del self._assignments[assignment_key]
-                self.links.retain_addresses(self._list_addresses(list(self._assignments.values())))
+                self.links.retain_addresses(self._list_addresses(list(self._assignments.values())) | self._receivers)
+        if now.monotonic >= self._link_cleanup_time:
+            self._link_cleanup_time, self._receivers = math.inf, set()
+            self.links.retain_addresses(self._list_addresses(list(self._assignments.values())))
 
     @property
     def is_idle(self) -> bool:

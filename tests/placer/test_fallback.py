@@ -1,0 +1,72 @@
+import numpy as np
+import pytest
+
+from ridethrough.client.router import Router
+from ridethrough.placer.membership import MembershipChange
+from ridethrough.transport.node import Instant
+from ridethrough.worker.dataflow import Dataflow
+from tests.epochs import RecordingNetwork, apply_change, make_state, make_view
+from tests.placer.test_proposal import make_workload
+
+
+def fail_main_domain(state, **settings):
+    return apply_change(state, MembershipChange(state.list_members(state.main_domain)), **settings)
+
+
+def count_failover_connections(state, successor):
+    """Return how many links the surviving workers and a producer of every source open for `successor`."""
+    counts = []
+    for slot in np.flatnonzero(successor.epoch.incarnations).tolist():
+        network = RecordingNetwork()
+        dataflow = Dataflow(slot + 1, network)
+        dataflow.activate_epoch(state.record, slot, Instant(0, 0))
+        for time in range(100):
+            dataflow.advance(Instant(time, time))
+            dataflow.expire_windows(Instant(time, time))
+        network.links.clear()
+        dataflow.activate_epoch(successor.record, slot, Instant(100, 100))
+        checkpoint_addresses = map(successor.epoch.get_address, successor.epoch.checkpoint_slots.values())
+        counts.append(len(network.links.keys() - checkpoint_addresses))
+    view, network = make_view(state), RecordingNetwork()
+    router, sources = Router(network), np.arange(view.layout.source_count)
+    router.set_view(view, sources, 0)
+    router.update_links(sources, view, Instant(0, 0))
+    for time in range(100):
+        router.links.advance(time)
+    network.links.clear()
+    router.update_links(sources, make_view(successor), Instant(100, 100))
+    return sum(counts), len(network.links)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_the_loss_of_the_main_domain_opens_no_link(seed, is_prepared):
+    state = make_state(*make_workload(seed, utilization=0.6))
+    state.prepare_repairs(lambda: is_prepared)
+    assert count_failover_connections(state, fail_main_domain(state)) == (0, 0)
+
+
+def test_without_fallback_links_it_opens_links_of_workers_and_producers():
+    state = make_state(*make_workload(0, utilization=0.6), fallback_links=False)
+    assert all(count_failover_connections(state, fail_main_domain(state, fallback_links=False)))
+
+
+def test_a_fallback_outlives_the_failure_of_its_worker_but_not_of_the_main_domain():
+    state = make_state(*make_workload(0, utilization=0.6))
+    slot = state.epoch.fallback_slots.item(state.specification.main_output)
+    successor = apply_change(state, MembershipChange([slot + 1]))
+    assert set(successor.epoch.fallback_slots.tolist()) == set(state.epoch.fallback_slots.tolist()) - {slot}
+    repaired = fail_main_domain(successor)
+    assert repaired.epoch.fallback_slots is None and not repaired.shed_count
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_fallback_does_not_increase_shedding(seed):
+    values = []
+    for fallback_links in (False, True):
+        state = fail_main_domain(make_state(*make_workload(seed, utilization=0.97), fallback_links=fallback_links))
+        view = make_view(state)
+        leaves = view.layout.find_leaves(np.arange(view.layout.source_count))
+        values.append(view.catalog.source_values[state.epoch.operator_slots[leaves] >= 0].sum())
+        assert state.shed_count
+    assert values[1] >= 0.998 * values[0]
