@@ -110,13 +110,13 @@ async def play_faults(run: ScenarioRun, timeline: list[TimelineEvent]) -> tuple[
 def summarize_run(report: ScenarioReport, failures: list[str]) -> dict:
     applied_steps = [step for step in report.steps if step.targets and not step.error]
     actions = Counter(str(step.action) for step in applied_steps if step.action in REVERSALS)
-    names = ["window_count", "result_count", "epoch_count", "lost_coverage_seconds", "max_commit_seconds"]
+    names = ["window_count", "result_count", "epoch_count", "lost_coverage_seconds"]
+    names += ["max_commit_seconds", "max_injection_to_commit_seconds"]
     return {
         "failures": failures,
         "fault_count": actions.total(),
         "actions": actions,
         **{name: round(getattr(report, name), 3) for name in names},
-        "max_injection_to_commit_seconds": round(max(fault.commit_seconds or 0 for fault in report.faults), 3),
         "classifiers": msgspec.to_builtins(report.classifiers),
     }
 

@@ -158,6 +158,7 @@ class _HistoryChecker:
         for fault in self._outages.faults:
             time, action, target = fault.record.time, fault.record.action, fault.record.target
             delay, is_repaired = epochs.measure_repair_delay(history, self._outages, fault, self._recording_end)
+            report.max_injection_to_commit_seconds = max(report.max_injection_to_commit_seconds, delay)
             if self._is_timed and delay > epochs.COMMIT_TIMEOUT:
                 message = f"{action} {target}: operators stayed on down workers for {delay:.1f} s with a majority"
                 yield Violation(Promise.FAILOVER, message, time)

@@ -62,6 +62,7 @@ class Report(msgspec.Struct, kw_only=True):
     readings_per_second: float = 0.0
     lost_coverage_seconds: float = 0.0
     max_commit_seconds: float = 0.0  # from detection until a client saw the epoch, while placers had a majority
+    max_injection_to_commit_seconds: float = 0.0  # an unrepaired fault counts until its reversal or the history's end
     result_count: int = 0  # of all outputs
     fault_count: int = 0
     complete_share: float = 0.0  # of the windows: on time and with everything offered
