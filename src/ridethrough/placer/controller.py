@@ -89,7 +89,7 @@ class Controller:
         proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self._settings))
         solution = await self._runtime.compute(partial(proposal.rebalance_placement, stop))
         if solution is not None and not stop[0]:
-            await self._commit_state(base, partial(proposal.build_state, solution))
+            await self._commit_placement(base, proposal, solution)
 
     async def apply_request(
         self, request: ChangeRequest, dry_run: bool = False, is_retry: bool = False
@@ -120,26 +120,32 @@ class Controller:
             if dry_run:
                 preview, _ = await self._runtime.compute(partial(proposal.build_state, placement, base.epoch.number, 0))
                 return await self._runtime.compute(partial(build_report, base, preview, False))
-            if state := await self._commit_state(base, partial(proposal.build_state, placement)):
+            if state := await self._commit_placement(base, proposal, placement):
                 return await self._runtime.compute(partial(build_report, base, state, True))
         raise RidethroughError(f"other epochs superseded the change {MAX_COMMIT_ATTEMPTS} times; try again")
 
     async def _commit_repair(self, base: State | None, specification: Specification, change: MembershipChange) -> None:
-        def build_repair(number: int, _: float) -> tuple[State, HistoryEntry]:
+        def build_repair(number: int) -> tuple[State, HistoryEntry]:
             proposal = Proposal(base, specification, change, self._settings)
             placement = proposal.repair_placement()
             return proposal.build_state(placement, number, self._runtime.read_clock().wall)
 
-        await self._commit_state(base, build_repair)  # one call: each return to a busy event loop takes milliseconds
+        # A prepared repair blocks the event loop for milliseconds. In a thread, it would wait far longer for that loop.
+        is_prepared = base is not None and frozenset(change.failed) in base.prepared_failures
+        await self._commit_state(base, build_repair, is_inline=is_prepared and not self._settings.standby_budget)
+
+    async def _commit_placement(self, base: State, proposal: Proposal, placement: IntArray | Solution) -> State | None:
+        wall_time = self._runtime.read_clock().wall
+        return await self._commit_state(base, partial(proposal.build_state, placement, wall_time=wall_time))
 
     async def _commit_state(
-        self, base: State | None, build_state: Callable[[int, float], tuple[State, HistoryEntry]]
+        self, base: State | None, build_state: Callable[[int], tuple[State, HistoryEntry]], is_inline: bool = False
     ) -> State | None:
         """Return the committed state, or None if another epoch superseded `base`."""
         if self.state is not base:
             return None
         number = max(base.epoch.number if base else 0, self.highest_seen_epoch) + 1
-        state, entry = await self._runtime.compute(partial(build_state, number, self._runtime.read_clock().wall))
+        state, entry = build_state(number) if is_inline else await self._runtime.compute(partial(build_state, number))
         if not await self.log.commit_epoch(base, state, entry):
             await self.load_head()
             return None
