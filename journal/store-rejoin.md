@@ -52,17 +52,14 @@ see the conflict, so that the member never catches up and becomes a learner afte
 
 | Measure | Without it, in `test_resume.py` |
 |---|---|
-| A cold start raises the term by a random amount up to 2^32 | Both histories use the same term and index. The member served the lost key in 2 of 3 cases. |
+| A cold start raises the term to a value that no other history uses | Both histories use the same term and index. The member served the lost key in 2 of 3 cases. |
 | The commit index is raised to the database's applied index, because etcd does not sync the former | Raft overwrites the entry and the database keeps its effect: 1 of 3 cases |
 
 A member that was only paused passes through no start. With a commit index ahead of the new leader's log, it served its
 own history indefinitely, in the previous release too. Now each voter compares its applied term with one peer's every
 second. If it has a leader, is in an earlier term and commits nothing for 3 s, it restarts and meets the checks above.
-Until then the leader counts its commit index as an acknowledgement. A running member from before a *restore* may have the
-later term and is not detected, which is why a restore begins by stopping every placer.
-
-A random identifier of the history, stored as a key, was the alternative. Existing directories lack it, backups would
-copy it, and every member that missed a cold start would have become a learner.
+Until then the leader counts its commit index as an acknowledgement. [store-histories.md](store-histories.md) covers
+restores, and such logs in a cold start.
 
 ## With a live quorum and any other disk: a new identity
 
@@ -150,6 +147,25 @@ a member just before its partners ran, and each new attempt waited for the absen
 timeout now begins once a quorum is live, or after 6 s. A selection that can never form a quorum therefore lasts 9 s
 instead of 3 s. The other causes remain: 3.5 to 8 s of process start-up there, and `cold_start_timeout_ms`.
 
+## One wait for absent members
+
+In campaign seed 9, operators stayed on down workers for 13.7 s. A restarted member waited 3 s beside two starting partners,
+which reached their start timeout 0.2 s before it started, and then waited 3 s themselves.
+
+| Option | Verdict |
+|---|---|
+| Report how long each member has been absent | Two lagging members could use up the wait alone, and a rolled-back member that boots first would start with them |
+| Skip the wait whenever a partner is starting | The member with the greatest log may just have crashed, and nobody has waited for it |
+| **A starting member reports the greatest log of its comparison.** A plan with such a log needs no wait. | Chosen |
+| **A waiting member reports how long a start has been possible.** Its peers continue that wait. | Chosen. The wait used to begin with any majority, even of empty disks. |
+| Extend the start timeout when a partner appears | Not needed: a stopped member takes over its partner's wait too. A crash loop could prolong a selection that forms no quorum. |
+
+The rejected options were not built. A member probes each peer once, for at most 1 s, before it treats any as absent.
+
+Seed 9 now passes, in 5.0 and 5.8 s from the injection in two runs. Seeds 5, 7 and 11 took 5.3, 4.8 and 7.9 s, against 8.7,
+9.6 and 8.6 s before. The new seeds 21 to 25 took at most 7.5 s. These are single runs, three at a time on eight cores, and
+the two changes were not measured separately.
+
 ## Known costs
 
 - A learner counts as faulty until it is promoted. If the quorum is lost in between, it stays faulty until an absent member
@@ -163,12 +179,5 @@ instead of 3 s. The other causes remain: 3.5 to 8 s of process start-up there, a
 - The supervisor depends on the formats of etcd's log and, for one value, of its database. Tests compare both with etcd.
 - A slow member that has extended its election timeout may keep the leadership and slow every commit. That is our reading of
   one failure of `test_slow_member_that_requests_leadership_does_not_block_commits` on two saturated cores.
-- A cold start cannot tell an abandoned history from the current one, because a second bootstrap derives the same cluster ID
-  and the abandoned log may have the higher term. With two such disks among five, an acknowledged write of the new history was
-  lost; with a shorter old log the store stayed unavailable. The previous release has this defect too, and random terms do not
-  help. It is open. A random cluster ID would fix the restore case, but the founders would have to agree on it.
-- A restarted member waits `cold_start_timeout_ms` even if its peers already have, and a partner can still reach its start
-  timeout just before that. Campaign seed 9, with four overlapping restarts, took 13.6 s from the injection. It is open;
-  reports could carry the time already waited.
 - Only the log has checksums. A flipped bit in the database file goes unnoticed in a cold start.
 - The tests kill processes; they do not drop unsynced writes.
