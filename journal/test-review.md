@@ -102,7 +102,8 @@ the process's start-up (1.5 to 8 s here), which the checker counts, and then `co
 stops a member just before its partner starts. 9ae6d38 only postpones that: in seed 9, two members stopped at 16.2 s and the
 third started at 16.4 s. A separate run of seeds 2, 7 and 9 at that commit also failed in seed 9 alone (13.6 s).
 
-The campaign's `max_injection_to_commit_seconds` omits faults that were reversed before a repair. It printed 11.0 and 9.6 s.
+The campaign's `max_injection_to_commit_seconds` omitted faults that were reversed before a repair. It printed 11.0 and 9.6 s.
+It is now the checker's own figure: the second row's saved histories give 13.7 s, and seeds 8 to 10 and 12 change.
 
 ### Resuming an etcd member (3cc82c8): sound within one history
 
@@ -130,3 +131,38 @@ three had extended their timeouts, which restarts them on 250 ms disks. It then 
 now has 30 s. A second model's review found the original wrong, because a restart may cost time, and proposed retrying the read
 until a deadline. It rejected a first attempt, waiting for three voters, because a member that has yet to restart is a voter too.
 The writes' timeout and the durability assertion are unchanged. A 5 s read during those restarts is no longer required.
+
+## Third review
+
+By a model that wrote neither the system nor these changes. A mutant is a defect inserted into a copy of the source.
+
+| Changed test | Was the original wrong? | Mutant | Caught? |
+|---|---|---|---|
+| Rejoin over Unix sockets | Yes: an intact disk no longer rejoins | The learner gets a wrong URL | Yes |
+| Two members rejoin together | Likewise | Promotion before removal, so six voters | Yes |
+| A member missed every change of identity | Likewise | A cold start excludes a lagging log | Yes |
+| A member dies as a learner | Likewise | Another member's learner is never removed | **No.** Member 4 is intact, so it resumes and waits for no learner. With an empty disk it is caught. |
+| Rolling restart | Yes: intact disks keep their identity | No member resumes | Yes |
+| | | A copied disk resumes | **No**, it ends with a new identity anyway. A test that changes the leader before the restart catches it. |
+| Every sidecar port answers 401 | Yes: there are three ports now | The compiler checks no token | Yes |
+| A placer has four processes | Yes: the compiler may be running | A sidecar's restart leaks a process | **No.** Now the exact set of processes is required. |
+| No status from a restored epoch | Yes: the placers supersede the workers' epoch | Either half of `is_catching_up` is removed | Yes |
+| | | The handler lacks its guard; followers never answer | **No**, neither. Now the test calls the handler, and requires the exact epoch from every placer. |
+| Simulated `change_inventory` | Yes: seed 2 drew an unchanged inventory, so it had 3 epochs and no fault | | Stricter. The seeds and assertions are the same, and seed 2 now has 5 epochs and loses nothing. |
+| Only a small checkpoint is transferred again | Its method was split in two | Every checkpoint is repeated; none is; transfers are 1 s late | Yes, the last by the added tests |
+
+### The whole suite on two cores
+
+`taskset -c 20-21 scripts/test` in a fresh clone of 64fc93b passed all 1,324 tests at the first attempt, in 38 minutes.
+
+A restricted `PATH` cannot show a missing library. So the scripts also ran without root in a minimal Debian 12 from `debootstrap`,
+with only Python, its `venv` module and CA certificates added. The demo passed, and four tests failed, for three reasons:
+
+| Failure | Fix |
+|---|---|
+| Playwright's Node.js needs `libatomic` | It is unpacked into `.tools` |
+| Chromium aborts without a font | A fontconfig file names the unpacked fonts |
+| `systemd-analyze` cannot create `/run/systemd` | The user scope, if that directory is absent. It still refuses a wrong key, value or executable. |
+
+With these fixes and an empty `.tools`, all 1,329 tests passed there on two cores, in 35 minutes. conda-forge's `prometheus` has no
+`promtool`, so that fallback could not work and was removed.
