@@ -111,6 +111,18 @@ async def test_rolling_restart_replaces_the_identities_of_damaged_disks_only(clu
     assert kept_names - {"placer-3"} == {"placer-0", "placer-4"}  # test_resume.py covers the rolled-back disk.
 
 
+async def test_copied_disk_gets_a_new_identity_from_a_leader_that_never_saw_its_log(cluster):
+    """A leader that remembers the member's log position makes its etcd exit, which would hide a wrong resume."""
+    previous_ids = {member.id for member in await cluster.list_members()}
+    await cluster.move_leadership(0)
+    cluster.save_disk(2)
+    await cluster.crash(2)
+    cluster.replace_disk(2, "copied")
+    await cluster.move_leadership(1)
+    await cluster.restart(2)
+    assert [member.name for member in await cluster.list_members() if member.id not in previous_ids] == ["placer-2"]
+
+
 async def test_member_rejoins_over_unix_sockets(tmp_path):
     async with EtcdCluster(tmp_path, 3) as cluster:
         for index, member in enumerate(cluster.members):
@@ -197,6 +209,7 @@ async def test_member_that_dies_as_a_learner_does_not_block_the_others(cluster):
     async with Writer(cluster.open_store()):
         await cluster.crash(3, 4)
         cluster.replace_disk(3, "empty")
+        cluster.replace_disk(4, "empty")  # An intact member would resume, and not wait for the learner.
         cluster.start(3)
         await cluster.wait_for_state("learner", 3)
         await cluster.crash(3)
