@@ -33,7 +33,7 @@ def test_each_placer_starts_with_another_relay():
         queue = distribution.UpdateQueue(feed, lambda relay, links=links: links.setdefault(relay, RecordingLink()))
         queue.enqueue_epoch(state.epoch, election)
         first_relays += [relay for relay, link in links.items() if link.messages]
-    assert first_relays == [1, 5, 9]
+    assert first_relays == [1, 3, 5]
 
 
 def test_a_peer_is_updated_first_and_no_watcher_skips_an_epoch():

@@ -29,7 +29,7 @@ from ridethrough.transport.pool import LinkPool
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL = 0.0125
-URGENT_TICK_INTERVAL = 0.002  # from the suspicion of a failure until its commit starts
+URGENT_TICK_INTERVAL = 0.002  # while a failure is decided, and while its repair is distributed
 MAX_OBSERVED_STEP = 0.02
 MAX_OBSERVED_TICK = 0.05  # a busy placer has unread reports, which must not expire
 STALL_THRESHOLD = 0.25
@@ -210,7 +210,8 @@ class PlacerCore:
                 self._quarantine.suspend_link_reports(observed.monotonic)
             self._run_tick(observed)
             is_deciding = self.election.has_majority and self._task_times.get("commit") != math.inf
-            is_urgent = is_deciding and (self.detector.suspects or self.detector.get_votes().failed)
+            has_failures = self.detector.suspects or self.detector.get_votes().failed
+            is_urgent = (is_deciding and has_failures) or self._updates.is_urgent
             self._last_tick_time = now.monotonic
             delay = max(
                 0 if is_urgent else self.detector.next_report_deadline - observed.monotonic, URGENT_TICK_INTERVAL

@@ -27,6 +27,7 @@ DELAY_PER_VOTE = 25e-6
 PROBE_RETRY_INTERVAL = 2.5
 SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the round trip
 MISSED_REPORT_FACTOR = 1.6
+MAX_REPORT_EXTENSION = 0.1  # of the report timeout, just after an epoch
 
 
 @dataclass(slots=True)
@@ -142,8 +143,9 @@ class FailureDetector:
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
         if abs(report.wall_time - now.wall) <= MAX_CLOCK_OFFSET:
             self._report_deadlines.pop(link, None)
-            factor = 2 if self._timeout.is_activating(now.monotonic) else 1  # probes would add to the workers' load
-            self._report_deadlines[link] = now.monotonic + factor * self._report_timeout
+            is_activating = self._timeout.is_activating(now.monotonic)  # probes would add to the workers' load
+            extension = min(self._report_timeout, MAX_REPORT_EXTENSION) if is_activating else 0
+            self._report_deadlines[link] = now.monotonic + self._report_timeout + extension
             if report.incarnations != self._reports.get(link):
                 self._replace_report(link, report.incarnations, now)
             if report.incarnations and (relay := self._workers_by_link.get(link)):

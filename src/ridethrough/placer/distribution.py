@@ -20,9 +20,15 @@ class UpdateQueue:
         self._feed = feed
         self._get_link = get_link  # of a worker's incarnation
         self._budget = UPDATE_BYTES_PER_TICK
+        self._urgent_count = 0
         self._receivers: deque[tuple[Link | int, float]] = (
             deque()
         )  # a watcher or a relay's incarnation, and `max_bytes`
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether this placer's own share of a repair is still queued."""
+        return self._urgent_count > 0
 
     def enqueue_epoch(self, epoch: Epoch, election: Election) -> None:
         """Peers come first. Each placer then starts at its own share of the receivers, so their bandwidths add up."""
@@ -34,14 +40,14 @@ class UpdateQueue:
             (list(self._feed.watchers), math.inf),
             (relays[is_first].tolist(), math.inf if election.is_leader else EAGER_UPDATE_BYTES),
         ]
-        start = election.rank / (len(election.peers) + 1)
-        positioned = [
-            ((index / len(receivers) - start) % 1, (receiver, max_bytes))
-            for receivers, max_bytes in groups
-            for index, receiver in enumerate(receivers)
-        ]
+        share_count = len(election.peers) + 1
         self._receivers = deque((link, math.inf) for link in peers)
-        self._receivers.extend(entry for _, entry in sorted(positioned, key=lambda item: item[0]))
+        for offset in range(share_count):
+            for receivers, max_bytes in groups:
+                share = receivers[(election.rank + offset) % share_count :: share_count]
+                self._receivers.extend((receiver, max_bytes) for receiver in share)
+            if not offset:
+                self._urgent_count = 0 if epoch.detected_ms is None else len(self._receivers)
         self._receivers.extend((relay, EAGER_UPDATE_BYTES) for relay in relays[~is_first].tolist())
         self._send_queued()
 
@@ -57,6 +63,7 @@ class UpdateQueue:
     def _send_queued(self) -> None:
         while self._receivers and self._budget > 0:
             receiver, max_bytes = self._receivers.popleft()
+            self._urgent_count -= 1
             link = self._get_link(receiver) if isinstance(receiver, int) else receiver
             if link is not None and (isinstance(receiver, int) or link in self._feed.watchers):
                 self.send_update(link, 0, max_bytes)
