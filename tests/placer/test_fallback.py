@@ -5,7 +5,7 @@ from ridethrough.client.router import Router
 from ridethrough.placer.membership import MembershipChange
 from ridethrough.transport.node import Instant
 from ridethrough.worker.dataflow import Dataflow
-from tests.epochs import RecordingNetwork, apply_change, make_state, make_view
+from tests.epochs import RecordingNetwork, apply_change, list_identities, make_state, make_view
 from tests.placer.test_proposal import make_workload
 
 
@@ -58,6 +58,14 @@ def test_a_fallback_outlives_the_failure_of_its_worker_but_not_of_the_main_domai
     assert set(successor.epoch.fallback_slots.tolist()) == set(state.epoch.fallback_slots.tolist()) - {slot}
     repaired = fail_main_domain(successor)
     assert repaired.epoch.fallback_slots is None and not repaired.shed_count
+
+
+def test_the_return_of_a_domain_plans_the_next_fallback():
+    pipeline, inventory = make_workload(0, utilization=0.6)
+    state = apply_change(
+        fail_main_domain(make_state(pipeline, inventory)), MembershipChange((), list_identities(inventory))
+    )
+    assert count_failover_connections(state, fail_main_domain(state)) == (0, 0)
 
 
 @pytest.mark.parametrize("seed", range(3))

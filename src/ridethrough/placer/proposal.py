@@ -24,6 +24,7 @@ from ridethrough.solver.objective import compute_pipeline_losses
 
 MAX_NAMES_IN_CAUSE = 12
 PREPARED_REPAIR_COUNT = 8
+MAX_OPERATORS_FOR_JOIN_FALLBACK = 5000  # a repair waits for a running join, and this many take about 30 ms to plan
 
 
 @dataclass(frozen=True, eq=False)
@@ -226,10 +227,11 @@ class Proposal:
         )
 
     def _plan_fallback(self, state: State) -> IndexArray | None:
-        """Return `Epoch.fallback_slots`. A membership change has no time for it, and standbys have their own links."""
+        """Return `Epoch.fallback_slots`. A repair has no time for it, and standbys have their own links."""
         settings = self._settings
         is_enabled = settings.fallback_links and settings.repair and not settings.standby_budget
-        if not is_enabled or self._change.failed or self._change.joined or not state.main_domain:
+        is_urgent = self._change.failed or (self._change.joined and len(self._slots) > MAX_OPERATORS_FOR_JOIN_FALLBACK)
+        if not is_enabled or is_urgent or not state.main_domain:
             return None
         failure = Proposal(
             state, state.specification, MembershipChange(state.list_members(state.main_domain)), settings
