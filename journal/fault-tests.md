@@ -108,3 +108,23 @@ From 762 s of the schedule, with placer 4 paused:
 No result was wrong and no write was lost. The checker is right, because no fault had damaged placer 0's disk. The two earlier
 runs of this seed did not hit that interval. A member with an intact disk now keeps its identity
 ([store-rejoin.md](store-rejoin.md)), and `tests/store/test_resume.py` injects the second fault at each step of the restart.
+
+## Audit of 64fc93b to ba2e370
+
+The simulator found no violation in 12,000 schedules (seeds from 700000). Directed comparisons of the two commits found these:
+
+| Case | 64fc93b | ba2e370 |
+|---|---|---|
+| `cold_start_timeout_ms` of one hour; one member is still starting, one is rolled back, one is absent | Waits | Loses an acknowledged write |
+| `chmod -R` of three founders that have never connected | Starts | Does not start: three cluster IDs |
+| One of three founders has never joined, and another disk is lost | Recovers | Does not start; founds an empty store if that disk is bootstrapped |
+| A failure after `workers_per_cluster` has changed | The proposal raises `ValueError` | The same; no repair until an admin change |
+| Two drains that move a classifier with a baseline above 1 MiB | No `warming_up` | 1 and 2 windows of it |
+| 20 frames of 8 MiB on one link in one loop iteration | 20 arrive | 1 arrives, and the link closes |
+
+These checks found no defect:
+
+- 24 bootstraps with random crashes, and term clocks from 1970 to 2255, kept all 2,007 acknowledged writes.
+- 7,669 epochs of random failures, joins, drains, inventories and pipelines respected capacity and `allowed`.
+- Classifier scores of 6,000 windows were identical in both commits, also with each other's checkpoints.
+- A rolling upgrade with TLS at 1.2 million readings/s, with clients of both commits, lost no window.
