@@ -27,7 +27,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     is_running: bool = False
     # For how long only the wait for absent members has prevented a cold start.
     waited_ms: int = 0
-    # The most recent log in the comparison that selected this starting member.
+    # The most recent log in the comparison that selected this starting member, if its wait had timed out.
     compared_position: Position | None = None
 
     @property
@@ -41,6 +41,7 @@ class ColdStartPlan(msgspec.Struct, frozen=True):
     cluster_id: int  # 0 if the founders include a member of an earlier release
     latest_position: Position  # of the logs that count
     conflicting_indices: set[int]  # the members with a log of another history
+    has_timed_out: bool  # whether absent members were no longer waited for
 
 
 def compute_quorum(member_count: int) -> int:
@@ -68,7 +69,7 @@ def plan_cold_start(
         stopped = [report for report in group if not report.is_running]
         excluded = [DiskReport(report.index, None, False) for report in reports if report not in group]
         voter_indices = select_voters(stopped + excluded, len(group) - len(stopped), member_count, has_timed_out)
-    return ColdStartPlan(voter_indices, local_history.cluster_id, latest_position, conflicting_indices)
+    return ColdStartPlan(voter_indices, local_history.cluster_id, latest_position, conflicting_indices, has_timed_out)
 
 
 def select_voters(
@@ -106,7 +107,10 @@ def select_voters(
 
 def _assign_cluster_id(reports: Collection[DiskReport], member_count: int) -> list[DiskReport]:
     """Give the stopped founders one of their random cluster IDs, if the founders are a quorum."""
-    founders = [report for report in reports if report.is_founder]
+    logs = [report for report in reports if report.position is not None]
+    # Copies count too if no member has a leader's entry, because a new cluster then replaces no data.
+    is_store_empty = len(reports) == member_count and all(_get_position(log)[0] == BOOTSTRAP_TERM for log in logs)
+    founders = [log for log in logs if log.is_founder or is_store_empty]
     if len(founders) < compute_quorum(member_count):
         return list(reports)
     # A member of an earlier release cannot change its ID, nor can a member whose etcd runs.
@@ -115,7 +119,7 @@ def _assign_cluster_id(reports: Collection[DiskReport], member_count: int) -> li
     )
     return [
         replace(report, history=replace(report.history, cluster_id=cluster_id))
-        if report.is_founder and not report.is_starting
+        if report in founders and not report.is_starting
         else report
         for report in reports
     ]
