@@ -233,6 +233,22 @@ def test_graceful_stop_is_not_recorded_as_a_failure():
     run_script(stop_worker)
 
 
+def test_added_workers_join_once_workers_per_cluster_is_raised():
+    def change_worker_count(cluster):
+        (node,) = (host.process.node for host in cluster.placers)
+        for worker_count in (1, 2):
+            node.controller._settings = replace(node.config.settings, workers_per_cluster=worker_count)
+            node.config = replace(node.config, settings=node.controller._settings)
+            if worker_count == 1:
+                cluster.administrator.apply_inventory(
+                    replace(cluster.inventory, clusters=cluster.inventory.clusters[::-1])
+                )
+            cluster.scheduler.run_for(4.0)
+            assert (cluster.monitor.head.incarnations > 0).tolist() == [True] * 3 * worker_count
+
+    run_script(change_worker_count, placer_count=1, cluster_sizes=(2, 2, 2))
+
+
 def test_worker_outside_the_inventory_is_logged_once():
     def remove_cluster(cluster):
         cluster.administrator.apply_inventory(replace(cluster.inventory, clusters=cluster.inventory.clusters[:-1]))

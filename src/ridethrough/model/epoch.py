@@ -17,6 +17,7 @@ from ridethrough.model.layout import Layout
 
 FORMAT_VERSION = 1
 UNASSIGNED = -1
+FAILURE_CAUSE = "failure"
 
 
 class Deployment(msgspec.Struct, frozen=True):

@@ -344,6 +344,8 @@ class PlacerCore:
         def is_admissible(identity: messages.Register) -> bool:
             slots = slot_ranges.get(identity.cluster, range(0))
             holder = epoch.incarnations.item(slots[identity.index]) if 0 <= identity.index < len(slots) else None
+            if slots and len(slots) <= identity.index < (self.config.settings.workers_per_cluster or 0):
+                holder = 0  # the setting has been raised, and the next epoch adds the slot
             if holder not in (0, identity.incarnation) and identity not in self._refused_identities:
                 self._refused_identities.add(identity)
                 reason = "it is not in the inventory" if holder is None else "another process has its cluster and index"

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
+from ridethrough.model.epoch import FAILURE_CAUSE
 from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
 
@@ -33,7 +34,7 @@ _Machine = tuple[str, int]  # cluster name and index
 class MembershipChange:
     failed: Collection[int] = ()
     joined: Collection[Register] = ()
-    cause: str = "failure"
+    cause: str = FAILURE_CAUSE
     detected_ms: int | None = None
 
 

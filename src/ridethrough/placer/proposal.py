@@ -246,8 +246,8 @@ class Proposal:
             return None
         if operator is None or clusters[operator] not in base.main_domain:
             return None
-        slots = base.epoch.fallback_slots
-        return np.where(self._fleet.schedulable[slots], slots, np.int32(UNASSIGNED))
+        slots = self._translate_slots(base.epoch.fallback_slots)  # `workers_per_cluster` may have changed
+        return np.where(self._fleet.schedulable[slots], slots, UNASSIGNED).astype(np.int32)
 
     def _translate_slots(self, previous_slots: IndexArray) -> IntArray:
         return translate_indices(translate_indices(self._operator_mapping, previous_slots), self._fleet.slot_mapping)
@@ -288,7 +288,8 @@ class Proposal:
         change, fleet = self._change, self._fleet
         if self._base is None or not (change.failed or change.joined):
             return change.cause
-        previous = self._base.epoch.incarnations
+        previous, is_kept = np.zeros_like(fleet.incarnations), fleet.slot_mapping != UNASSIGNED
+        previous[fleet.slot_mapping[is_kept]] = self._base.epoch.incarnations[is_kept]
         is_changed = previous != fleet.incarnations
         has_unchanged = np.logical_or.reduceat(~is_changed & (previous > 0), fleet.slot_offsets[:-1])
         slots = is_changed.nonzero()[0]
