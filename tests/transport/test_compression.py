@@ -37,6 +37,20 @@ class MessageRecorder:
         return math.inf
 
 
+async def connect_networks(accepts_compression, link_type=TcpLink):
+    """Return a server, a client and its link, once a ping has been answered."""
+    digests = {Role.WORKER: (hash_token("token"),)}
+    config = ServerConfig(placers=(), token="token", allow_plaintext=True, listen="127.0.0.1:0", token_digests=digests)
+    server, client = TcpNetwork(config, link_type), TcpNetwork(config)
+    port = await server.listen(config.listen)
+    server.start(MessageRecorder(accepts_compression))
+    client.start(MessageRecorder())
+    link = client.connect(f"127.0.0.1:{port}")
+    link.send(Ping())
+    await asyncio.wait_for(client.node.messages.get(), 30)
+    return server, client, link
+
+
 @pytest.mark.parametrize(("accepts_compression", "expected_copy_count"), [(True, 2), (False, 4)])
 async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(accepts_compression, expected_copy_count):
     received_sizes = []
@@ -46,13 +60,7 @@ async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(ac
             received_sizes.append(len(data))
             super().data_received(data)
 
-    digests = {Role.WORKER: (hash_token("token"),)}
-    config = ServerConfig(placers=(), token="token", allow_plaintext=True, listen="127.0.0.1:0", token_digests=digests)
-    server, client = TcpNetwork(config, CountingLink), TcpNetwork(config)
-    port = await server.listen(config.listen)
-    server.start(MessageRecorder(accepts_compression))
-    client.start(MessageRecorder())
-    link = client.connect(f"127.0.0.1:{port}")
+    server, client, link = await connect_networks(accepts_compression, CountingLink)
     messages = [
         make_partials(1, 1),
         make_partials(1, 9, 16),
@@ -61,8 +69,6 @@ async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(ac
         make_partials(1, 2),
     ]
     async with asyncio.timeout(30):
-        link.send(Ping())
-        await client.node.messages.get()
         for message in messages:
             link.send(message)
         assert [await server.node.messages.get() for _ in messages] == messages

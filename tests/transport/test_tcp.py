@@ -7,7 +7,9 @@ import pytest
 from ridethrough.deployment.credentials import Authority, ensure_credentials
 from ridethrough.model.config import ClientConfig, TlsConfig
 from ridethrough.transport import tcp
+from ridethrough.transport.messages import Checkpoint
 from ridethrough.transport.tls import create_server_context
+from tests.transport.test_compression import connect_networks
 
 HOST = "127.0.0.1"
 
@@ -68,3 +70,14 @@ async def test_certificate_of_another_host_closes_the_link(network, listener):
         network.connect(f"{HOST}:{listener.getsockname()[1]}")
         await network.node.closed.wait()
     assert streams.empty()
+
+
+async def test_a_burst_above_the_queue_limit_reaches_a_peer_that_reads():
+    server, client, link = await connect_networks(accepts_compression=False)
+    state = bytes(tcp.MAX_QUEUED_BYTES // 16)
+    for window in range(20):
+        link.send(Checkpoint(b"digest", "classifier", 1, window, 1, 1.0, state))
+    async with asyncio.timeout(60):
+        assert [(await server.node.messages.get()).window for _ in range(20)] == list(range(20))
+    client.stop()
+    server.stop()

@@ -2,12 +2,21 @@
 
 import array
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.model.arrays import (
+    BoolArray,
+    FloatArray,
+    IndexArray,
+    IntArray,
+    compute_offsets,
+    find_run_starts,
+    take_ranges,
+)
 from ridethrough.model.layout import Layout
 from ridethrough.model.summary import Annotation, Moments, Summary
 
@@ -45,13 +54,14 @@ def summarize_leaves(
     summaries = []
     if not counts.all():
         is_complete = counts[:, 0] > 0
-        summaries += _annotate_leaves(sources[~is_complete], leaves[~is_complete], Annotation.INCOMPLETE, layout)
+        starts = find_run_starts(leaves)
+        incomplete = _annotate_runs(sources, ~is_complete, starts, Annotation.INCOMPLETE * layout.source_count)
+        runs = zip(leaves[starts].tolist(), incomplete, strict=True)
+        summaries = [(leaf, Summary(EMPTY_BITMAP, entries)) for leaf, entries in runs if entries]
         sources, counts, below_rate = sources[is_complete], counts[is_complete], below_rate[is_complete]
         leaves = leaves[is_complete]
     if not len(sources):
         return summaries
-    if below_rate.any():
-        summaries += _annotate_leaves(sources[below_rate], leaves[below_rate], Annotation.BELOW_RATE, layout)
 
     leaf_starts = find_run_starts(leaves)
     with np.errstate(over="ignore", invalid="ignore"):
@@ -60,21 +70,22 @@ def summarize_leaves(
     bounds = [*leaf_starts.tolist(), len(sources)]
     mean_rows = np.empty((len(sources), 1 + counts.shape[1]))
     mean_rows[:, 0], mean_rows[:, 1:] = sources, source_means
-    for leaf, start, stop, rows in zip(leaves[leaf_starts].tolist(), bounds, bounds[1:], moments, strict=False):
-        means = mean_rows[start:stop].tobytes() if layout.needs_source_means[leaf] else b""
-        summaries.append((leaf, Summary(BitMap(source_array[start:stop]), EMPTY_BITMAP, rows, means)))
+    run_leaves = leaves[leaf_starts]
+    annotations = _annotate_runs(sources, below_rate, leaf_starts, Annotation.BELOW_RATE * layout.source_count)
+    columns = (run_leaves.tolist(), layout.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
+    for leaf, needs_means, start, stop, entries, rows in zip(*columns, annotations, moments, strict=False):
+        means = mean_rows[start:stop].tobytes() if needs_means else b""
+        summaries.append((leaf, Summary(BitMap(source_array[start:stop]), entries, rows, means)))
     return summaries
 
 
-def _annotate_leaves(
-    sources: IndexArray, leaves: IndexArray, annotation: Annotation, layout: Layout
-) -> list[tuple[int, Summary]]:
-    starts = find_run_starts(leaves).tolist()
-    entries = (sources + annotation * layout.source_count).tolist()
-    return [
-        (int(leaves[start]), Summary(EMPTY_BITMAP, BitMap(entries[start:stop])))
-        for start, stop in zip(starts, [*starts[1:], len(entries)], strict=True)
-    ]
+def _annotate_runs(sources: IndexArray, is_marked: BoolArray, run_starts: IntArray, offset: int) -> list[BitMap]:
+    """Return the marked sources of each run, each plus `offset`."""
+    rows = is_marked.nonzero()[0]
+    if not len(rows):
+        return [EMPTY_BITMAP] * len(run_starts)
+    entries, bounds = convert_sources(sources[rows] + offset), [*rows.searchsorted(run_starts).tolist(), len(rows)]
+    return [BitMap(entries[start:stop]) if start < stop else EMPTY_BITMAP for start, stop in pairwise(bounds)]
 
 
 def _reduce_readings(
@@ -130,6 +141,9 @@ def select_disjoint(summaries: Sequence[Summary]) -> list[Summary]:
 
 def merge_summaries(summaries: Sequence[Summary], keep_source_means: bool) -> Summary:
     """Merge summaries. One that overlaps another is left out whole, so that no reading is counted twice."""
+    if len(summaries) == 1:
+        (only,) = summaries
+        return Summary(only.covered, only.annotations, only.moments, only.source_means if keep_source_means else b"")
     bitmaps = [summary.covered for summary in summaries]
     covered = BitMap.union(*bitmaps)
     if len(covered) != sum(map(len, bitmaps)):

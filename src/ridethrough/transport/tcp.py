@@ -104,12 +104,14 @@ class TcpLink(asyncio.Protocol):
 
     def send(self, message: Message) -> None:
         if not self.is_closed:
-            framing.append_frame(
-                self._output, self._codec.compress_message(message) if self._is_compressing else message
-            )
+            encoded = self._codec.compress_message(message) if self._is_compressing else message
+            framing.append_frame(self._output, encoded)
             self.network.schedule_flush(self)
-            if len(self._output) >= EARLY_FLUSH_BYTES:
-                self.flush()
+            if len(self._output) >= EARLY_FLUSH_BYTES and self.transport is not None:
+                # The peer has had no time to read this iteration's output, so that must stay below MAX_QUEUED_BYTES.
+                queued_bytes = self.transport.get_write_buffer_size() + len(self._output)
+                if queued_bytes <= framing.MAX_FRAME_BYTES:
+                    self.flush()
 
     def close(self) -> None:
         self.is_closed = True

@@ -2,7 +2,7 @@
 
 import math
 
-from ridethrough.model.epoch import UNASSIGNED, EpochRecord
+from ridethrough.model.epoch import FAILURE_CAUSE, UNASSIGNED, EpochRecord
 from ridethrough.model.layout import Layout
 from ridethrough.operators.anomaly import Classifier
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Checkpoint
@@ -11,10 +11,10 @@ CHECKPOINT_RETENTION = 30.0  # seconds after its window's deadline; an older bas
 # A larger baseline is copied less often: megabytes per window delay the partials and pings on the same link.
 CHECKPOINT_BYTES_PER_WINDOW = 1 << 20
 MAX_CHECKPOINT_INTERVAL_MS = 10_000
-# Classifiers tend to move to the root's cluster together. Their large baselines are transferred one after another, and
-# after a failure only once the replay is over, so that they do not fill that cluster's uplink.
+# Classifiers tend to move to the root's cluster together. After a failure, their large baselines are transferred once
+# the replay is over, and one after another, so that they do not fill that cluster's uplink.
 LARGE_TRANSFER_SPACING = 0.25
-MAX_TRANSFER_RANKS = 8
+TRANSFER_PHASE_COUNT = 3
 
 _Key = tuple[bytes, str]  # schema digest and operator name
 
@@ -71,7 +71,7 @@ class BaselineStore:
         epoch, previous, self._transfers = record.epoch, self._transfers, {}
         for deployment in epoch.deployments if self._checkpoints else ():
             layout = record.layouts[deployment.layout_digest]
-            for rank, (index, spec) in enumerate(layout.specs.items()):
+            for index, spec in layout.specs.items():
                 key = (layout.schema_digest, spec.name)
                 checkpoint = self._checkpoints.get(key)
                 slot = epoch.operator_slots.item(deployment.operator_offset + index)
@@ -81,10 +81,11 @@ class BaselineStore:
                 if receiver in (incarnation, checkpoint.incarnation, self._receivers.get(key)):
                     continue
                 if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
-                    is_failover = epoch.find_slot(checkpoint.incarnation) is None
-                    if not is_failover and checkpoint.incarnation != incarnation:
-                        continue
-                    due_time += is_failover * ACTIVATION_PERIOD + rank % MAX_TRANSFER_RANKS * LARGE_TRANSFER_SPACING
+                    if epoch.find_slot(checkpoint.incarnation) is not None:
+                        if checkpoint.incarnation != incarnation:
+                            continue
+                    elif epoch.cause.startswith(FAILURE_CAUSE):
+                        due_time += ACTIVATION_PERIOD + index % TRANSFER_PHASE_COUNT * LARGE_TRANSFER_SPACING
                 if key in previous:  # further epochs must not postpone it
                     due_time = min(due_time, previous[key][0])
                 self._transfers[key] = (due_time, receiver, epoch.get_address(slot))
