@@ -94,9 +94,30 @@ so the testbed's crash is unchanged.
 
 Hot, the reduction takes 0.25 ms per MB; in a running worker, with cold caches, 1.5 to 2 ms.
 
+## Third round
+
+The changes for 12,000 workers (separate-machines.md) were also timed at 10 workers, alternating on an idle machine, seeds 81 to 83.
+
+| Recovery (s) | Before | After |
+|---|---|---|
+| Crash | 0.087, 0.090, 0.091 | 0.083, 0.091, 0.084 |
+| Pause | 0.105, 0.108, 0.102 | 0.089, 0.085, 0.101 |
+| Crash with the leader | 0.156, 0.161, 0.170 | 0.129, 0.214, 0.143 |
+| Pause with the leader | 0.220, 0.182, 0.191 | 0.172, 0.186, 0.180 |
+
+Attaching below-rate annotations without a merge, and skipping the merge of one input, changed a worker's CPU time by 5% or
+less, which is within the noise.
+
 ## Open
 
-Half of Flink's recovery at 10 workers is about 70 ms, of which 50 pass before the window ends. A crash is committed by then,
-so only the 27 ms latency remains: 8 in the producer and the rest in four or five hops. Sending readings before the seal would
-remove part of it, but a source-window would no longer be accepted whole. A pause adds 15 to 40 ms until a report is missed,
-20 to 35 for the probe and 20 to commit, so it would also need reports every few milliseconds.
+Half of Flink's recovery at 10 workers is about 70 ms, of which 50 pass before the window ends. A crash and a pause are both
+committed by about then. What remains is the 25 ms fault-free latency, and about 10 ms on workers and links that start cold.
+
+| Stage | ms | Limit | What would remove it |
+|---|---|---|---|
+| A producer merges, encodes and writes 4 MB | 9 | 2 | Sending readings before the seal. The worker would have to hold them apart until the seal, and a moved leaf still needs all of them |
+| The busiest worker reduces 2.5 MB into 150 to 200 partials | 6 to 9 | 1 | The same |
+| The root's worker receives about 500 partials and runs about 300 merges | 6 to 8 | 1 | Partials as arrays, with one merge per level |
+
+By these estimates neither redesign reaches the target alone. Both change the wire format, and neither helps at 1,200 workers,
+where a worker has three operators. They were not built.

@@ -97,12 +97,57 @@ together with the changes in recovery.md, on other seeds and machines.
 | Median latency there | 361 ms | 455 ms |
 
 So rebalances are solved, and the fault itself is not. After two of six faults, workers of one cluster were evicted for silent
-data links about once per second, for up to 17 s. The cause is not established. The suspect is a congested VM, where each
-eviction moves the same operators to a neighbour and replays them. Next: find that cause, and repair away from a cluster
-with repeated evictions.
+data links about once per second, for up to 17 s. The suspect was a congested VM.
 
 On one machine, 600 workers at 20 million readings/s received 7,400 batches per window, because the solver gives each cluster
 leaves of many producers. With tracing on, latency was 450 to 700 ms, and overload evictions then made it worse.
+
+## The root's host was the bottleneck
+
+A traced run on 246 VMs, with one producer per VM, lost 1.88, 1.00 and 1.00 coverage-seconds. Its latency was 110 to 150 ms
+or 400 to 700 ms, depending on which VM held the root's cluster. On a slow one, every zone was complete after 170 ms and the
+last area after 690 ms, with idle CPUs. That VM received about 20 MB per window, at about 300 Mbit/s:
+
+| Traffic | MB | Change |
+|---|---|---|
+| Source means to the areas, which do not use them | 5.6 | Not sent |
+| Source means to five classifiers | 10.7 | Compressed against the link's previous partial, which also removes the repeats by early partials and by each draining epoch |
+| Bitmaps | 2 | Run-length encoded after each merge |
+| Baselines, once per failover or eviction | 21 | 32-bit integers save a quarter. Sent after the replay, in three phases, by one worker |
+
+The eviction loop did not recur in that run, so its cause is inferred: each eviction sent the baselines again on the same
+congested link, ahead of the pings. No later run had it.
+
+The same trace showed where the control path lost time. `python -m benchmarks.control_plane` reproduces it on one machine,
+with emulated workers. Each gain is from single traces, so read it as ±30%.
+
+| Finding | Change | Gain by itself |
+|---|---|---|
+| 2,400 closed links kept a placer busy for 230 ms, half of it freeing TLS state | Freed a second later | About 100 ms of CPU time in a crash |
+| A placer died with the domain, and 9,600 workers each tried to reconnect six times in 1.2 s | The backoff grows with the fleet | Not measured alone |
+| 11 ms of repair took 70 to 150 ms, as a thread behind a busy event loop | A prepared repair runs on the loop, with no quiet period | Agreement to the start of the commit: 140 to 210 ms → 18 to 55 ms |
+| Every placer sent the epoch to the same receivers first, and only after encoding many | Each starts with its own share, and large frames are written at once | Commit to the median worker: 130 to 240 ms → 85 ms |
+| 8,300 new links took 130 to 160 ms at the median, and up to 770 ms | Fallback links | Below |
+
+| Workload 61, phase 0.95 | LCS: crash, pause, partition | Fault until a client has the epoch (s) | Median latency |
+|---|---|---|---|
+| Before | 1.88, 1.00, 1.00 | 1.38, 0.91, 0.79 | 415 ms |
+| All changes but fallback links, on other VMs | 0.96, 0.70, 1.99 | 0.49, 0.65, 1.57 | 133 ms |
+| With them, on those VMs | 0, 0.001, 1.00 | 0.49, 0.74, 1.34 | 216 ms |
+
+In the last two rows the partition came within 0.4 s of a rebalance. The report timeout was then doubled to 0.64 s; it now grows
+by 0.1 s at most. Without a fallback, no repair was prepared yet, which cost another 0.33 s. The difference in latency between
+those rows is unexplained; the root was on different VMs.
+
+The earlier attempt at spare links failed because it guessed where operators would go, and left out the links between workers.
+A fallback is part of the epoch, and the repair starts from it, so the crash above opened 5 links. Rejected without building:
+a fallback for every domain, which multiplies the links by five; a separate message for it, which earlier clients would
+refuse; and 32-bit means, whose rounding would look like an anomaly on a constant signal.
+
+The published run used another workload (62), without tracing. Its report gives 1.53 s as the longest commit. That is a repair
+25 s before the scenario, which took 0.21 s by the leader's log and reached the recorder while it was starting.
+
+What remains at this size is detection: 0.3 to 0.5 s until a majority agrees, of which up to 0.32 s is the report timeout.
 
 ## At 100 times the size
 
