@@ -20,9 +20,10 @@ from ridethrough.model.status import ChangeReport, HistoryEntry
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.log import EpochLog
 from ridethrough.placer.membership import MembershipChange
-from ridethrough.placer.proposal import Proposal, State
+from ridethrough.placer.proposal import Proposal
 from ridethrough.placer.requests import ChangeRequest, build_report
 from ridethrough.placer.specification import Specification, decode_pipeline, encode_document
+from ridethrough.placer.state import State
 from ridethrough.solver.planner import Solution
 from ridethrough.store.base import Store
 from ridethrough.transport.node import Instant

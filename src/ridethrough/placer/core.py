@@ -17,8 +17,8 @@ from ridethrough.placer.detector import STARTUP_GRACE_PERIOD, FailureDetector
 from ridethrough.placer.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.election import MAX_PEER_TIMEOUT, Election
 from ridethrough.placer.membership import MembershipChange, MembershipPolicy
-from ridethrough.placer.proposal import State
 from ridethrough.placer.quarantine import Quarantine
+from ridethrough.placer.state import State
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
 from ridethrough.store.base import Store
 from ridethrough.transport import messages

@@ -16,8 +16,8 @@ from ridethrough.model.encoding import compress, compute_digest, decompress
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.status import HistoryEntry
-from ridethrough.placer.proposal import State
 from ridethrough.placer.specification import Blob
+from ridethrough.placer.state import State
 from ridethrough.store.base import Store
 
 logger = logging.getLogger(__name__)

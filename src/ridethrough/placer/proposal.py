@@ -1,99 +1,24 @@
 """Computes the next epoch from the current one. Runs outside the event loop."""
 
-from collections.abc import Callable
-from dataclasses import dataclass, field
-from functools import cached_property
-
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IndexArray, IntArray
-from ridethrough.model.encoding import ENCODER, decode_blob
-from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord, decode_record
+from ridethrough.model.encoding import ENCODER
+from ridethrough.model.epoch import UNASSIGNED, Epoch, decode_record
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.layout import Layout
 from ridethrough.model.status import HistoryEntry
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.fleet import build_fleet, translate_indices
 from ridethrough.placer.membership import MembershipChange
 from ridethrough.placer.specification import Specification
+from ridethrough.placer.state import State, compute_ranks
 from ridethrough.placer.verification import verify_epoch
 from ridethrough.solver import planner
-from ridethrough.solver.objective import compute_pipeline_losses
 
 MAX_NAMES_IN_CAUSE = 12
-PREPARED_REPAIR_COUNT = 8
 MAX_OPERATORS_FOR_JOIN_FALLBACK = 5000  # a repair waits for a running join, and this many take about 30 ms to plan
-
-
-@dataclass(frozen=True, eq=False)
-class State:
-    """An epoch with the specification that it names."""
-
-    record: EpochRecord
-    specification: Specification
-    prepared_repairs: dict[bytes, IntArray] = field(default_factory=dict)  # by the bytes of the live capacities
-    prepared_failures: set[frozenset[int]] = field(default_factory=set)  # the incarnations that each of them removes
-
-    @property
-    def epoch(self) -> Epoch:
-        return self.record.epoch
-
-    @cached_property
-    def clusters(self) -> IntArray:
-        return self.epoch.find_clusters(self.epoch.operator_slots)
-
-    @cached_property
-    def shed_count(self) -> int:
-        return int((self.epoch.operator_slots == UNASSIGNED).sum())
-
-    @cached_property
-    def cluster_loads(self) -> IntArray:
-        return self.record.compute_cluster_loads()
-
-    @cached_property
-    def expected_losses(self) -> dict[str, float]:
-        """By pipeline. The first access scores every path, so make it outside the event loop."""
-        losses = compute_pipeline_losses(self.specification.problem, self.clusters)
-        return dict(zip(self.specification.pipelines, losses, strict=True))
-
-    @cached_property
-    def domains(self) -> list[list[int]]:
-        """The clusters of each failure domain, the most loaded first."""
-        domains: dict[str, list[int]] = {}
-        for index, cluster in enumerate(self.specification.inventory.clusters):
-            for name in cluster.domains:
-                domains.setdefault(name, []).append(index)
-        return sorted(domains.values(), key=lambda clusters: -self.cluster_loads[clusters].sum())
-
-    @cached_property
-    def main_domain(self) -> list[int]:
-        """The clusters of the most loaded domain that holds the main output, if there is one."""
-        operator = self.specification.main_output
-        cluster = UNASSIGNED if operator is None else self.clusters.item(operator)
-        return next((clusters for clusters in self.domains if cluster in clusters), [])
-
-    def list_members(self, clusters: list[int]) -> frozenset[int]:
-        members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
-        return frozenset(np.concatenate(members).tolist()) - {0}
-
-    def select_repair_start(self, capacities: IntArray) -> IndexArray:
-        """Return the slots from which the repair for `capacities` starts: the fallback once its domain is lost."""
-        is_lost = self.epoch.fallback_slots is not None and not capacities[self.main_domain].any()
-        return self.epoch.apply_fallback() if is_lost else self.epoch.operator_slots
-
-    def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
-        """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
-        _compute_ranks(self.specification, self)  # the layouts cache them
-        for clusters in self.domains[:PREPARED_REPAIR_COUNT]:
-            if is_current() and self.cluster_loads[clusters].any():
-                capacities = self.epoch.capacities.copy()
-                capacities[clusters] = 0
-                start = self.epoch.find_clusters(self.select_repair_start(capacities))
-                repair = planner.repair(self.specification.problem, start, capacities)
-                self.prepared_repairs[capacities.tobytes()] = repair
-                self.prepared_failures.add(self.list_members(clusters))
 
 
 class Proposal:
@@ -255,7 +180,7 @@ class Proposal:
     def _assign_slots(self, clusters: IntArray) -> tuple[IntArray, IntArray | None]:
         demands, budget = self._problem.demands, self._settings.standby_budget
         preferred = np.where(clusters == self._standbys, self._standby_slots, self._start_slots)
-        ranks = _compute_ranks(self._specification, self._base)
+        ranks = compute_ranks(self._specification, self._base)
         if not budget:
             return self._fleet.assign_slots(clusters, demands, preferred, ranks), None
         if self._change.failed:  # keep the standbys that still fit, and choose new ones off the recovery path
@@ -300,16 +225,6 @@ class Proposal:
             names.append(f"{fleet.cluster_names[cluster]}/{slot - fleet.slot_offsets[cluster]}")
         omitted = f" and {len(names) - MAX_NAMES_IN_CAUSE} more" if len(names) > MAX_NAMES_IN_CAUSE else ""
         return f"{change.cause}: {', '.join(names[:MAX_NAMES_IN_CAUSE])}{omitted}"
-
-
-def _compute_ranks(specification: Specification, base: State | None) -> IntArray:
-    """Return `Layout.subtree_ranks` for the operators of all pipelines."""
-    ranks = [np.zeros(0, dtype=np.int64)]
-    for deployment in specification.deployments:
-        digest = deployment.layout_digest
-        layout = (base.record.layouts.get(digest) if base else None) or decode_blob(specification.blobs[digest], Layout)
-        ranks.append(layout.subtree_ranks + deployment.operator_offset)
-    return np.concatenate(ranks)
 
 
 def _limit_loads(clusters: IntArray, demands: IntArray, capacities: IntArray) -> IntArray:

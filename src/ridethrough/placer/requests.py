@@ -10,8 +10,8 @@ from ridethrough.model.messages import prefix_errors
 from ridethrough.model.status import ChangeReport
 from ridethrough.model.validation import validate_deployment
 from ridethrough.placer.fleet import find_target_slots
-from ridethrough.placer.proposal import State
 from ridethrough.placer.specification import PipelineVersion, Specification, decode_stored_pipeline, encode_document
+from ridethrough.placer.state import State
 
 
 @dataclass(frozen=True)

@@ -9,8 +9,8 @@ from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.status import ClusterState, ClusterStatus, Health, PipelineStatus, PlacerStatus, Status
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.monitor_core import MAX_MONITORED_OUTPUTS
-from ridethrough.placer.proposal import State
 from ridethrough.placer.requests import list_assignments
+from ridethrough.placer.state import State
 from ridethrough.transport.node import Instant
 
 

@@ -33,7 +33,7 @@ from ridethrough.worker.readings import WindowReadings, decode_batch
 logger = logging.getLogger(__name__)
 
 MAX_DRAINING_EPOCHS = 2
-# A draining epoch is the fallback, so it leaves the CPU to the current one for this share of the remaining time.
+# A draining epoch is rarely needed, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
 SPARE_LINK_SPREAD = 1.5  # seconds
 LINK_CLEANUP_DELAY = 4.5  # after an epoch; its checkpoints have been transferred by then

@@ -1,0 +1,96 @@
+"""A placer's current epoch, and what it derives from it in advance of a failure."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from ridethrough.model.arrays import IndexArray, IntArray
+from ridethrough.model.encoding import decode_blob
+from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord
+from ridethrough.model.layout import Layout
+from ridethrough.placer.specification import Specification
+from ridethrough.solver import planner
+from ridethrough.solver.objective import compute_pipeline_losses
+
+PREPARED_REPAIR_COUNT = 8
+
+
+@dataclass(frozen=True, eq=False)
+class State:
+    """An epoch with the specification that it names."""
+
+    record: EpochRecord
+    specification: Specification
+    prepared_repairs: dict[bytes, IntArray] = field(default_factory=dict)  # by the bytes of the live capacities
+    prepared_failures: set[frozenset[int]] = field(default_factory=set)  # the incarnations that each of them removes
+
+    @property
+    def epoch(self) -> Epoch:
+        return self.record.epoch
+
+    @cached_property
+    def clusters(self) -> IntArray:
+        return self.epoch.find_clusters(self.epoch.operator_slots)
+
+    @cached_property
+    def shed_count(self) -> int:
+        return int((self.epoch.operator_slots == UNASSIGNED).sum())
+
+    @cached_property
+    def cluster_loads(self) -> IntArray:
+        return self.record.compute_cluster_loads()
+
+    @cached_property
+    def expected_losses(self) -> dict[str, float]:
+        """By pipeline. The first access scores every path, so make it outside the event loop."""
+        losses = compute_pipeline_losses(self.specification.problem, self.clusters)
+        return dict(zip(self.specification.pipelines, losses, strict=True))
+
+    @cached_property
+    def domains(self) -> list[list[int]]:
+        """The clusters of each failure domain, the most loaded first."""
+        domains: dict[str, list[int]] = {}
+        for index, cluster in enumerate(self.specification.inventory.clusters):
+            for name in cluster.domains:
+                domains.setdefault(name, []).append(index)
+        return sorted(domains.values(), key=lambda clusters: -self.cluster_loads[clusters].sum())
+
+    @cached_property
+    def main_domain(self) -> list[int]:
+        """The clusters of the most loaded domain that holds the main output, if there is one."""
+        operator = self.specification.main_output
+        cluster = UNASSIGNED if operator is None else self.clusters.item(operator)
+        return next((clusters for clusters in self.domains if cluster in clusters), [])
+
+    def list_members(self, clusters: list[int]) -> frozenset[int]:
+        members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
+        return frozenset(np.concatenate(members).tolist()) - {0}
+
+    def select_repair_start(self, capacities: IntArray) -> IndexArray:
+        """Return the slots from which the repair for `capacities` starts: the fallback once its domain is lost."""
+        is_lost = self.epoch.fallback_slots is not None and not capacities[self.main_domain].any()
+        return self.epoch.apply_fallback() if is_lost else self.epoch.operator_slots
+
+    def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
+        """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
+        compute_ranks(self.specification, self)  # the layouts cache them
+        for clusters in self.domains[:PREPARED_REPAIR_COUNT]:
+            if is_current() and self.cluster_loads[clusters].any():
+                capacities = self.epoch.capacities.copy()
+                capacities[clusters] = 0
+                start = self.epoch.find_clusters(self.select_repair_start(capacities))
+                repair = planner.repair(self.specification.problem, start, capacities)
+                self.prepared_repairs[capacities.tobytes()] = repair
+                self.prepared_failures.add(self.list_members(clusters))
+
+
+def compute_ranks(specification: Specification, base: State | None) -> IntArray:
+    """Return `Layout.subtree_ranks` for the operators of all pipelines."""
+    ranks = [np.zeros(0, dtype=np.int64)]
+    for deployment in specification.deployments:
+        digest = deployment.layout_digest
+        layout = (base.record.layouts.get(digest) if base else None) or decode_blob(specification.blobs[digest], Layout)
+        ranks.append(layout.subtree_ranks + deployment.operator_offset)
+    return np.concatenate(ranks)
