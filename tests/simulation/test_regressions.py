@@ -64,6 +64,29 @@ def test_restored_placers_reuse_no_epoch_number(cause):
     run_script(restore_backup)
 
 
+@pytest.mark.parametrize("placer_count", [1, 5])
+def test_a_restarted_worker_does_not_convince_restored_placers_of_their_epoch(placer_count):
+    def restore_backup(cluster):
+        network, scheduler, (worker, *others) = cluster.network, cluster.scheduler, cluster.workers
+        backup = dict(cluster.store.values)
+        cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 1))
+        scheduler.run_for(0.5)
+        for host in (*cluster.placers, worker):
+            network.crash_process(host, loses_power=False)
+        cluster.store.values, cluster.monitor.is_restored = backup, True
+        routes = [*product(cluster.placers, others), *product(others, cluster.placers)]
+        network.block_routes(routes)
+        for host in cluster.placers:
+            network.start_process(host)
+        scheduler.run_for(9.0)
+        network.start_process(worker)
+        scheduler.run_for(0.2)
+        network.unblock_routes(routes)
+        scheduler.run_for(5.0)
+
+    run_script(restore_backup, placer_count=placer_count)
+
+
 def fetch_status_epoch(core):
     """Return the epoch with which the handler of `GET /v1/status` answers, or None if it refuses."""
     api = AdminApi(core, store=None, runtime=AsyncioRuntime(thread_count=1), what_if=None, compiler=None)

@@ -18,6 +18,7 @@ from ridethrough.placer.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.election import MAX_PEER_TIMEOUT, Election
 from ridethrough.placer.membership import MembershipChange, MembershipPolicy
 from ridethrough.placer.quarantine import Quarantine
+from ridethrough.placer.startup import StartupGuard
 from ridethrough.placer.state import State
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
 from ridethrough.store.base import Store
@@ -112,8 +113,7 @@ class PlacerCore:
         self._peer_links = LinkPool(network, self._greet_peer)
         self._is_exposed = False  # another placer should lead if one can
         self._is_beside_main_output = False
-        self._heard_incarnations: set[int | None] = set()  # collected until `controller.has_heard_workers`
-        self._has_heard_any_worker = False
+        self._startup = StartupGuard()
         self._leaving_incarnations: set[int | None] = set()
         self._refused_identities: set[messages.Register] = set()  # already logged
         self._scanned_epoch = 0  # of the latest scan for expired keys
@@ -148,21 +148,18 @@ class PlacerCore:
         match message:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
-                self._report_time, self._has_heard_any_worker = now.monotonic, True
+                self._report_time = now.monotonic
+                self._startup.record_workers(message.incarnations, message.epoch, now.monotonic)
                 # Without a majority, this placer may be cut off together with the relay.
                 if message.needs_acknowledgement and self.election.has_majority:
                     link.send(messages.ReportAcknowledgement())
-                if not self.controller.has_heard_workers:
-                    self._heard_incarnations.update(message.incarnations)
                 if message.epoch != self.feed.number:
                     self._reconcile_epoch(link, message.epoch, True, now)
                 elif now.monotonic < self._epoch_time + PREPARATION_DELAY:  # cancels a queued copy
                     self.feed.send_update(link, message.epoch)
             case messages.ProbeReply():
                 self.detector.record_probe_reply(link, message, now)
-                self._has_heard_any_worker = True
-                if not self.controller.has_heard_workers:
-                    self._heard_incarnations.add(self.detector.get_incarnation(link))
+                self._startup.record_workers([self.detector.get_incarnation(link)], message.epoch, now.monotonic)
                 if message.epoch != self.feed.number:
                     self._reconcile_epoch(link, message.epoch, False, now)
             case messages.PlacerHeartbeat():
@@ -218,6 +215,10 @@ class PlacerCore:
             )
             self._next_tick_time = min(now.monotonic + delay, now.find_next_multiple(TICK_INTERVAL))
         return self._next_tick_time
+
+    @property
+    def _has_heard_any_worker(self) -> bool:
+        return self._startup.permits_repairs
 
     def _register_worker(self, link: Link, identity: messages.Register, now: Instant) -> None:
         """Close the link that `link` replaces: if the registrations arrived out of order, the worker reconnects."""
@@ -316,12 +317,8 @@ class PlacerCore:
         return frozenset(incarnation for incarnation in failed if self.detector.get_link(incarnation) is None)
 
     def _check_heard_workers(self, state: State, now: float) -> None:
-        if not self.controller.has_heard_workers:
-            members = self.detector.members
-            has_heard_all = members <= self._heard_incarnations if members else state.epoch.number == 1
-            if has_heard_all or (self._has_heard_any_worker and now >= STARTUP_GRACE_PERIOD):
-                self.controller.has_heard_workers = True
-                self._heard_incarnations.clear()
+        self._startup.update_permissions(self.detector.members, state.epoch.number, now)
+        self.controller.has_heard_workers = self._startup.permits_changes
         if self.controller.has_heard_workers and state.epoch.number >= self.controller.highest_seen_epoch:
             self.has_caught_up = True
 

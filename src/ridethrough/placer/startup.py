@@ -1,0 +1,41 @@
+"""Decides when a started placer has heard enough workers to trust its store. Performs no I/O and reads no clock.
+
+The store may have been restored or rolled back, and only a worker that kept running holds a later epoch.
+"""
+
+import math
+from collections.abc import Iterable
+
+from ridethrough.placer.detector import MAJORITY_GRACE_PERIOD, STARTUP_GRACE_PERIOD
+
+RECONNECTION_PERIOD = 3.75  # after the first worker; it exceeds a connect timeout plus the longest backoff
+
+
+class StartupGuard:
+    """Times are on the observer clock, which starts at 0."""
+
+    def __init__(self) -> None:
+        self.permits_repairs = False
+        self.permits_changes = False
+        self._incarnations: set[int | None] = set()
+        self._repair_time = self._change_time = math.inf
+
+    def record_workers(self, incarnations: Iterable[int | None], epoch: int, now: float) -> None:
+        """`epoch` is the sender's. A restarted worker has none, which says nothing about the others."""
+        if not self.permits_changes:
+            self._incarnations.update(incarnations)
+            self._change_time = min(self._change_time, max(STARTUP_GRACE_PERIOD, now + RECONNECTION_PERIOD))
+            if epoch:
+                # After a partition, every other worker is already voted failed, and the first one may be behind them.
+                delay = MAJORITY_GRACE_PERIOD if now > MAJORITY_GRACE_PERIOD else 0.0
+                self._repair_time = min(self._repair_time, now + delay)
+            self.permits_repairs = now >= self._repair_time
+
+    def update_permissions(self, members: frozenset[int], epoch: int, now: float) -> None:
+        """`members` are those of the loaded `epoch`."""
+        if not self.permits_changes:
+            has_heard_all = members <= self._incarnations if members else epoch == 1
+            self.permits_changes = has_heard_all or now >= self._change_time
+            self.permits_repairs = self.permits_changes or now >= self._repair_time
+            if self.permits_changes:
+                self._incarnations.clear()
