@@ -75,6 +75,10 @@ class StoreClient:
             results.append(operation())
             store.report_step(f"{name}_applied", self._host)
 
+        def apply_late(values):
+            if store.values is values:  # a restore replaces the processes that held the request
+                apply_operation()
+
         store, scheduler, results = self._store, self._store.network.scheduler, []
         generator, deadline = scheduler.random, scheduler.time + CALL_TIMEOUT
         while not store.is_available(self._host):
@@ -89,7 +93,10 @@ class StoreClient:
             outcome = generator.choice(("lost", "applied", "applied late"))
             if outcome != "lost":
                 late_delay = timeout + generator.expovariate(3)
-                scheduler.call_later(delay if outcome == "applied" else late_delay, apply_operation)
+                if outcome == "applied":
+                    scheduler.call_later(delay, apply_operation)
+                else:
+                    scheduler.call_later(late_delay, apply_late, store.values)
             await sleep(timeout)
             raise StoreUnavailableError("the store did not answer")
         scheduler.call_later(delay, apply_operation)
