@@ -35,8 +35,9 @@ the cascade sooner than the test written for it would have.
 
 ## Known misses
 
-- At 9ae6d38, campaign seed 9 exceeds the limit: 13.6 s from the injection, over four overlapping placer restarts.
-  [store-rejoin.md](store-rejoin.md) has the cause. The soak was not repeated at that commit.
+- At 942e0a8, `soak --seed 3` exits 1: an etcd member's memory exceeds the growth limit. See [below](#the-soaks-etcd-memory).
+- The checker counts a placer behind a one-way or heartbeats-only partition towards the majority, so it can report a late repair
+  when none was possible. A soak at three times the fault rate did, and also exceeded 14 of the workers' resource limits.
 - The time from a restart of all placers to a repair includes the start of their processes. With a second cluster and a
   simulation on the same 4 cores, `crash_without_placers` took 13.0 s from the restart, of which 1.0 s followed the
   detection. Alone on those cores it took 5.0 s.
@@ -122,9 +123,76 @@ The simulator found no violation in 12,000 schedules (seeds from 700000). Direct
 | Two drains that move a classifier with a baseline above 1 MiB | No `warming_up` | 1 and 2 windows of it |
 | 20 frames of 8 MiB on one link in one loop iteration | 20 arrive | 1 arrives, and the link closes |
 
+By 942e0a8 these were fixed, except the founder that has never joined, which is a documented limit.
+
 These checks found no defect:
 
 - 24 bootstraps with random crashes, and term clocks from 1970 to 2255, kept all 2,007 acknowledged writes.
 - 7,669 epochs of random failures, joins, drains, inventories and pipelines respected capacity and `allowed`.
 - Classifier scores of 6,000 windows were identical in both commits, also with each other's checkpoints.
 - A rolling upgrade with TLS at 1.2 million readings/s, with clients of both commits, lost no window.
+
+## Promise check of 942e0a8
+
+One run of each, by a model that did not write the system. The last two columns are the longest times to a commit.
+
+| Run | Faults | Results | Outcome | From detection | From injection |
+|---|---|---|---|---|---|
+| `fault_campaign --runs 12 --jobs 3`, 12 cores | 650 | 7,190 | No violation | 5.1 s | 7.8 s |
+| `soak --seed 3`, 6 cores | 150 | 10,902 | No violation; **one resource limit exceeded** | 0.5 s | 1.0 s |
+| `simulate`, stopped after 70,000 schedules | 250,911 | 597,375 | **3 schedules failed** ([simulation.md](simulation.md)) | | |
+| 1,200 workers on 68 VMs | 46 | 3,876 | No violation | 5.1 s | 6.2 s |
+
+Campaign seed 9 took 13.6 s from the injection at 9ae6d38, and 4.5 s now. b2d52bb fixed its cause
+([store-rejoin.md](store-rejoin.md)); this run did not measure that commit by itself.
+
+### The VM run
+
+600 windows at 2,037,000 readings/s, with round trips of 20 to 60 ms, had 142 epochs and a median latency of 129 ms. They lost
+7.84 coverage-seconds. 45 faults were drawn at random, one at a time, 3 to 7 s apart. The draw had no outbound partition, so
+one was added at the end. The checker cannot see faults from outside, so the times from injection compare the injector's log
+with the first epoch at the subscriber that lacks the whole domain.
+
+| Fault | Count | LCS | From injection |
+|---|---|---|---|
+| One domain: 9 pauses, 9 power losses, 5 partitions, 3 one-way partitions | 26 | 0 | At most 0.9 s |
+| One domain, 3.1, 4.5 and 5.4 s after all placers restarted | 3 | 1.11, 0.05 and 0 | 6.2, 3.0 and 0.9 s |
+| Partition of two domains, which sheds about 340 operators | 5 | 0.41 to 0.44 | At most 1.3 s |
+| Partition of two domains with the root, 3.8 s after a third placer restarted | 1 | 4.55 | 5.7 s |
+| 3 power losses of all placers, 3 periods of slow disks on all placers, 3 full placer disks, 2 clock steps | 11 | 0 | |
+
+The zeros are weaker evidence than their count suggests. No single-domain fault hit the root, and 14 of the 29 hit a domain
+that had no operators yet after its previous fault. A full disk lasted 8 s, and etcd preallocates its log.
+
+### The soak's etcd memory
+
+One member's resident memory peaked at 63.6, 67.9 and 79.8 MB in the three thirds, against a limit of 78.7 MB. The mean of the four
+members was 66.0, 72.8 and 80.8 MB. Every other quantity met its limit. The limit is unchanged, and the run counts as failed.
+
+The first guess, the 5,000 log entries that etcd retains, explains only part. With the soak's epochs as payloads and no faults, a
+member gains 1 MB per 100 commits, where the soak gained 7. It then holds 89 to 93 MB at 6,000 commits, and 93 to 99 MB at 12,000.
+
+Heap profiles under faults attribute about 33 MB to fixed-size channels and buffers of the peer transport, some of which a
+reconnection allocates again. The heap is at first larger than the resident memory, so the rest of the growth is probably the first
+use of those pages. Over 491 faults, a member's sampled heap grew from 42 to 49 MB, and held 6 MB of log entries at the end. Its
+goroutine count did not grow. No leak was found, but no run under faults reached the plateau: this one ended at 2,100 entries.
+
+## Promise check of c484219
+
+c484219 has the source of fe997b0. The default soak and the VM run were not repeated.
+
+| Run | Faults | Results | Outcome | From detection | From injection |
+|---|---|---|---|---|---|
+| `simulate`, 100,000 schedules | 358,188 | 855,511 | No violation | | |
+| `fault_campaign --runs 12 --jobs 3`, 12 cores | 648 | 7,248 | No violation | 3.5 s | 7.8 s |
+| `soak --seed 3 --minutes 33 --mean-interval 4` | 491 | 12,330 | No wrong result; **one late repair reported, 14 resource limits exceeded** | 4.4 s | 11.3 s |
+
+That soak ran to profile etcd, and shared its 12 cores with the simulation for 25 minutes. etcd met its limit, with mean peaks of
+77.3, 79.8 and 85.2 MB.
+
+- **The late repair is a false report.** At 143 s, placer 0 had crashed, placer 2 was partitioned, and placer 4's heartbeats were
+  cut. The three reachable placers reported no majority. `find_side` considers only complete partitions, so the checker assumed one.
+- **Twelve workers exceeded the descriptor limit, and two the memory limit.** The mean peaks were 68, 70 and 85 descriptors, and the
+  highest 121, 125 and 128. The probable cause is at 1,725 s: with the inbound traffic of three placers dropped, one of them committed
+  an epoch without any worker. Clients stayed on the previous epoch, and 18 s later the workers rejoined in steps, nine at first.
+  The soak does not keep its samples, so this cause is unconfirmed.

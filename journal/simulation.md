@@ -64,6 +64,15 @@ a fork which real processes showed (test-review.md). A gap is now accepted only 
 epoch. In a quarter of the restores with stopped placers, they reach no worker for 9 s; without their wait for a worker,
 a reused number is reported. 410 restores passed, 77 of them without workers.
 
+At 942e0a8, three of the first 70,000 schedules committed a reused or lower epoch number after a restore:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 19748, 44253 | The first worker that the leader heard had just restarted and held no epoch. That satisfied the wait for a worker, so the leader committed a repair of the restored epoch while other workers held a later one. | fe997b0: after a worker without an epoch, the placer waits up to 3.75 s for the others. Sharing the highest number among placers would not suffice: seed 44253 has one placer. |
+| 61185 | A defect of the store's model. A swap that timed out at 1.5 s was applied at 3.2 s, after its placer was killed and the store was restored. | c484219: a late request does not cross a restore ([test-review.md](test-review.md)) |
+
+At c484219, seeds 0 to 99,999 pass, with 4,089 restores, 722 of them without workers.
+
 ## Known gaps
 
 Measured with 12 s faults, 1 s windows and 12 seeds each:

@@ -166,3 +166,10 @@ with only Python, its `venv` module and CA certificates added. The demo passed, 
 
 With these fixes and an empty `.tools`, all 1,329 tests passed there on two cores, in 35 minutes. conda-forge's `prometheus` has no
 `promtool`, so that fallback could not work and was removed.
+
+## A late swap across a simulated restore
+
+The simulated store could apply a timed-out request after a restore, to the restored data (seed 61185). A real restore starts new
+etcd processes, which the request of a stopped placer cannot reach. A model that wrote neither the system nor the simulator found
+the original wrong and proposed the replacement in c484219: only a late request that crosses a restore is dropped, and no random
+draw changes. The simulator therefore does not model a rolled-back disk that holds an uncommitted entry.
