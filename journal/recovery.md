@@ -110,7 +110,7 @@ less, which is within the noise.
 
 ## Open
 
-Half of Flink's recovery at 10 workers is about 70 ms, of which 50 pass before the window ends. A crash and a pause are both
+Half of Flink's recovery at 10 workers is 60 to 75 ms, of which 50 pass before the window ends. A crash and a pause are both
 committed by about then. What remains is the 25 ms fault-free latency, and about 10 ms on workers and links that start cold.
 
 | Stage | ms | Limit | What would remove it |

@@ -147,6 +147,9 @@ refuse; and 32-bit means, whose rounding would look like an anomaly on a constan
 The published run used another workload (62), without tracing. Its report gives 1.53 s as the longest commit. That is a repair
 25 s before the scenario, which took 0.21 s by the leader's log and reached the recorder while it was starting.
 
+On 68 VMs, recovery went from 0.45 to 0.56 s to 0.40 to 0.55 s, on other machines and another workload, so no gain is shown there.
+The earlier run also had LCS 0 in nine real partitions and power losses of the root's initial domain.
+
 What remains at this size is detection: 0.3 to 0.5 s until a majority agrees, of which up to 0.32 s is the report timeout.
 
 ## At 100 times the size
