@@ -108,6 +108,10 @@ The changes for 12,000 workers (separate-machines.md) were also timed at 10 work
 Attaching below-rate annotations without a merge, and skipping the merge of one input, changed a worker's CPU time by 5% or
 less, which is within the noise.
 
+Two poor figures were checked for a regression by alternating with the previous commit, on contended hosts. At 51 million
+readings/s on one core, 9, 12 and 11 of 12 windows were on time, against 10, 9 and 12 before. With heavy CPU steal, the median
+latency at 1,200 workers was 243 and 241 ms, against 262 and 209 ms. Neither shows one.
+
 ## Open
 
 Half of Flink's recovery at 10 workers is 60 to 75 ms, of which 50 pass before the window ends. A crash and a pause are both
