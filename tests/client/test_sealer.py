@@ -33,7 +33,8 @@ class Sealer(WindowSealer):
         """Return the sorted values by (window offset, source, metric)."""
         taken = {}
         for sealed in self.collect_sealed(np.arange(SOURCE_COUNT)[::-1].copy()):
-            segments = iter(np.split(sealed.readings[:, 0], sealed.counts.cumsum()[:-1]))
+            readings = sealed.take_readings(np.arange(len(sealed.sources)))
+            segments = iter(np.split(readings[:, 0], sealed.counts.cumsum()[:-1]))
             for source in sealed.sources.tolist():
                 for metric in range(sealed.counts.shape[1]):
                     if values := sorted(next(segments)):
@@ -109,6 +110,8 @@ def test_each_accepted_reading_is_sealed_exactly_once(seed):
         refused = sealer.send_readings(sources, offsets, values, metric).refused
         for index in set(range(size)) - set(refused.tolist()):
             expected[offsets[index] // 1000, sources[index], metric].append(values[index])
+        if seed >= 2 and time_ms % 1000 == 100 * seed:
+            sealer.split_prefix(START + time_ms // 1000, rng.permutation(SOURCE_COUNT))
         sealed = sealer.take_sealed()
         assert not sealed.keys() & actual.keys()
         actual |= sealed

@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from ridethrough.model.result import build_statistics
-from ridethrough.operators.aggregate import SourceWindows, merge_summaries, summarize_leaves
+from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
+from ridethrough.operators.moments import SourceWindows, reduce_sources
 from tests.pipelines import make_layout
 
 
@@ -10,7 +11,7 @@ def summarize_sources(layout, sources, counts, values):
     windows = SourceWindows(
         np.array(sources), np.array(counts), np.zeros(len(sources), bool), np.array(values)[:, None]
     )
-    return merge_summaries([summary for _, summary in summarize_leaves(windows, layout)], False)
+    return merge_summaries([summary for _, summary in summarize_leaves(reduce_sources(windows), layout)], False)
 
 
 @pytest.mark.parametrize("metrics", [("value",), ("power", "frequency", "voltage")])

@@ -1,8 +1,9 @@
 import numpy as np
 import pytest
 
-from ridethrough.operators.aggregate import SourceWindows, summarize_leaves
+from ridethrough.operators.aggregate import summarize_leaves
 from ridethrough.operators.anomaly import RELEARN_WINDOWS, Classifier
+from ridethrough.operators.moments import SourceWindows, reduce_sources
 from tests.pipelines import make_layout
 
 LEAF_COUNT = 20
@@ -27,7 +28,7 @@ class Grid:
         values = (self.rng.normal(self.levels, self.noise) + offsets[:, None]).ravel()
         sources = np.flatnonzero(self.rng.random(len(values)) < coverage)
         windows = SourceWindows(sources, np.ones((len(sources), 1), int), sources < 0, values[sources, None])
-        inputs = dict(summarize_leaves(windows, self.layout))
+        inputs = dict(summarize_leaves(reduce_sources(windows), self.layout))
         summary = self.classifier.classify_window(self.spec, inputs, False)
         self.classifier.learn_window(self.spec, inputs, self.window)
         self.window += 1

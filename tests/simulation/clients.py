@@ -24,6 +24,8 @@ class ProducerApplication(ProducerCore):
         super().__init__(cluster.placer_addresses, pipeline_name, network, allowed_lateness_ms=0)
         self._monitor, self._scheduler, self._process = cluster.monitor, cluster.scheduler, process
         self._share = share_index, share_count
+        if cluster.schedule.prefix_phase is not None:
+            self._prefix_phase, self._router.min_prefix_readings = cluster.schedule.prefix_phase, 1
         self._name = f"{process.host.name}#{next(cluster.scheduler.sequence)}"
         self._period_ns = cluster.schedule.window_ms * 1_000_000 // READINGS_PER_WINDOW
         self._schedule_sample(int(self._scheduler.wall_time * 1e9) // self._period_ns + 1)

@@ -59,6 +59,7 @@ class Schedule:
     encodes_all_messages: bool = False
     restores_backup: bool = False  # after the recovery from `faults`
     idle_duration: float = 0.0  # fault-free seconds at the end, in which the cluster must be stable
+    prefix_phase: float | None = None  # at which producers send every prefix, however small
 
 
 def draw_schedule(seed, is_long=False):
@@ -94,4 +95,5 @@ def draw_schedule(seed, is_long=False):
         encodes_all_messages=generator.random() < 0.03,
         restores_backup=generator.random() < 0.04,
         idle_duration=choose_weighted({0.0: 99, 8.0: 1}),
+        prefix_phase=choose_weighted({None: 2, 0.3: 2, 0.92: 1}),
     )

@@ -36,7 +36,9 @@ _NO_RUNS = Runs(NO_INDICES, NO_INDICES, NO_INDICES, np.zeros((0, 1)))
 
 
 def _concatenate_runs(chunks: list[Runs]) -> Runs:
-    return chunks[0] if len(chunks) == 1 else Runs(*map(np.concatenate, zip(*chunks, strict=True)))
+    if len(chunks) > 1:
+        return Runs(*map(np.concatenate, zip(*chunks, strict=True)))
+    return chunks[0] if chunks else _NO_RUNS
 
 
 def sort_stably(keys: IntArray, key_limit: int) -> IntArray:
@@ -47,17 +49,24 @@ def sort_stably(keys: IntArray, key_limit: int) -> IntArray:
     return order
 
 
+def interleave_readings(first: FloatArray, second: FloatArray, starts: IntArray, lengths: IntArray) -> FloatArray:
+    """Return the rows of both: those of `second` in the given ranges of the output, and those of `first` between."""
+    if not len(second):
+        return first
+    readings = np.empty((len(first) + len(second), first.shape[1]))
+    second_rows = expand_ranges(starts, lengths)
+    is_first = np.ones(len(readings), dtype=np.bool_)
+    is_first[second_rows] = False
+    for column, first_column, second_column in zip(readings.T, first.T, second.T, strict=True):
+        column[is_first], column[second_rows] = first_column, second_column
+    return readings
+
+
 def _merge_runs(first: Runs, second: Runs, order: IntArray) -> Runs:
     """Return the runs of both in `order`, which must keep the sequence of each. It is fastest if `second` is small."""
     sources, metrics, lengths = (np.concatenate(pair)[order] for pair in zip(first[:3], second[:3], strict=True))
-    offsets = compute_offsets(lengths)
-    second_rows = expand_ranges(offsets[:-1][order >= len(first.sources)], second.lengths)
-    is_first = np.ones(offsets[-1], dtype=np.bool_)
-    is_first[second_rows] = False
-    readings = np.empty((offsets[-1], second.readings.shape[1]))
-    for column, first_column, second_column in zip(readings.T, first.readings.T, second.readings.T, strict=True):
-        column[is_first], column[second_rows] = first_column, second_column
-    return Runs(sources, metrics, lengths, readings)
+    starts = compute_offsets(lengths)[:-1][order >= len(first.sources)]
+    return Runs(sources, metrics, lengths, interleave_readings(first.readings, second.readings, starts, second.lengths))
 
 
 class WindowBuffer:
@@ -89,13 +98,13 @@ class WindowBuffer:
             order = sort_stably(keys, len(ranks) * metric_count)
             return runs.take_runs(order), keys[order]
 
-        runs, keys = sort_runs(self._sorted)
-        if self._chunks:
+        runs, keys = sort_runs(self._sorted if len(self._sorted.sources) else _concatenate_runs(self._chunks))
+        if self._chunks and len(self._sorted.sources):
             added, added_keys = sort_runs(_concatenate_runs(self._chunks))
             keys = np.append(keys, added_keys)
             order = keys.argsort(kind="stable")  # linear, because it merges two sorted sequences
-            runs = _merge_runs(runs, added, order) if len(runs.sources) else added
-            starts = find_run_starts(keys[order])
+            runs, keys = _merge_runs(runs, added, order), keys[order]
+        if len(starts := find_run_starts(keys)) < len(keys):
             lengths = np.diff(compute_offsets(runs.lengths)[starts], append=len(runs.readings))
             runs = Runs(runs.sources[starts], runs.metrics[starts], lengths, runs.readings)
         self._sorted, self._chunks, self._merged_count = runs, [], 0

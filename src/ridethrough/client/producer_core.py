@@ -16,7 +16,7 @@ DEFAULT_ALLOWED_LATENESS_MS = 100
 DEFAULT_MAX_LEAD_MS = 5000
 SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their batches
 MAINTENANCE_INTERVAL = 0.2
-SORT_PHASE = 0.92  # of a window, at which its readings so far are sorted; that takes 2% of it at 500,000 readings/s
+PREFIX_PHASE = 0.92  # of a window, at which its prefix is split off; that takes 2% of it at 500,000 readings/s
 
 
 class ProducerCore:
@@ -38,13 +38,14 @@ class ProducerCore:
         self.source_indices: dict[str, int] = {}
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
         self._router = Router(network)
+        self._prefix_phase = PREFIX_PHASE
         self._pipeline_indices = np.zeros(0, dtype=np.int64)
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
         self._next_seal_time = self._next_maintenance_time = self._next_sort_time = -math.inf
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, Pong):
-            self._router.links.record_pong(link)
+            self._router.record_pong(link, message)
             return
         if isinstance(message, BatchAcknowledgement):
             address = self._router.links.get_address(link) or ""
@@ -56,7 +57,7 @@ class ProducerCore:
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self.follower.handle_close(link, now)
-        self._router.links.handle_close(link, now.monotonic)
+        self._router.handle_close(link, now.monotonic)
 
     def advance(self, now: Instant) -> float:
         next_time = self.follower.advance(now)
@@ -73,9 +74,11 @@ class ProducerCore:
             self._run_maintenance(self.view, now)
         if now.monotonic >= self._next_sort_time:
             window_seconds = self.view.layout.window_ms / 1000
-            self._next_sort_time = now.find_next_multiple(window_seconds, SORT_PHASE * window_seconds)
+            self._next_sort_time = now.find_next_multiple(window_seconds, self._prefix_phase * window_seconds)
             self._router.update_ranks(self.view)
-            self.sealer.sort_window(int(now.wall / window_seconds), self._router.ranks)
+            if prefix := self.sealer.split_prefix(int(now.wall / window_seconds), self._router.ranks):
+                self._router.add_prefix(prefix)
+                self._router.send_windows(self.view, now)
         seal_time = self._next_seal_time if self.sealer.has_sealed_windows else math.inf
         return min(next_time, seal_time, self._next_maintenance_time, self._next_sort_time)
 

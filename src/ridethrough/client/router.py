@@ -1,27 +1,33 @@
-"""Sends sealed source-windows to their leaves' workers, and replays them until their deadline. Performs no I/O."""
+"""Sends sealed source-windows to their leaves' workers, and replays them until their deadline. Performs no I/O.
 
+A worker that gets many readings receives each window's prefix in advance, and only the suffix once it is sealed.
+"""
+
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from ridethrough.client.admission import AdmissionControl
+from ridethrough.client.batches import BatchEncoder
 from ridethrough.client.buffer import sort_stably
-from ridethrough.client.sealer import SealedWindow
-from ridethrough.model.arrays import IndexArray, IntArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.client.segments import Prefix, SealedWindow
+from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.result import PipelineView
-from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch
+from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch, Ping, Pong
 from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import LinkPool
 
-TARGET_BATCH_READINGS = 1_000_000
+MIN_PREFIX_READINGS = 8000  # for one worker; below it, a second message costs more than the readings in it
 MAX_SOURCE_WINDOW_READINGS = 2_000_000  # a larger source-window would not fit a frame and counts as incomplete
 
 
 @dataclass(slots=True)
 class _Retained:
-    sealed: SealedWindow
-    offsets: IntArray  # of each source's readings
+    content: SealedWindow | Prefix
+    sources: IntArray
+    is_valid: BoolArray  # whether the readings of each source may be sent
     receivers: IntArray  # the incarnation that has each source, or 0; one row for leaves and one for their standbys
 
 
@@ -30,11 +36,13 @@ class Router:
 
     def __init__(self, network: Network) -> None:
         self.links = LinkPool(network, self._handle_open, confirms_reconnections=True)
+        self.min_prefix_readings = MIN_PREFIX_READINGS
         self.admission = AdmissionControl()
         self.ranks = np.zeros(0, dtype=np.int64)  # orders sources by destination, so that batches need no second copy
         self._retained: list[_Retained] = []
         self._unsent: list[_Retained] = []
         self._incarnations: dict[str, int] = {}  # by address, of the workers that were sent to
+        self._prefix_addresses: set[str] = set()  # whose current link accepts prefixes
         self._view: PipelineView | None = None
         self._pipeline_indices = self._leaves = self.ranks
         self._ranked_slots: IndexArray | None = None  # the assignment for which `ranks` was computed
@@ -52,7 +60,7 @@ class Router:
         self._unsent = [
             retained
             for retained in self._retained
-            if view.layout.is_window_awaited(retained.sealed.window, wall_time)  # a later replay would only use CPU
+            if view.layout.is_window_awaited(retained.content.window, wall_time)  # a later replay would only use CPU
         ]
 
     def update_ranks(self, view: PipelineView) -> None:
@@ -63,34 +71,38 @@ class Router:
             self.ranks[sort_stably(leaf_ranks[self._leaves], len(slots))] = np.arange(len(self.ranks))
 
     def discard_windows(self, first_open_window: float) -> None:
-        self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
-        self._unsent = [retained for retained in self._unsent if retained.sealed.window >= first_open_window]
+        self._retained = [retained for retained in self._retained if retained.content.window >= first_open_window]
+        self._unsent = [retained for retained in self._unsent if retained.content.window >= first_open_window]
+
+    def record_pong(self, link: Link, pong: Pong) -> None:
+        self.links.record_pong(link)
+        if pong.accepts_prefixes and (address := self.links.get_address(link)):
+            self._prefix_addresses.add(address)
+
+    def handle_close(self, link: Link, now: float) -> None:
+        self._prefix_addresses.discard(self.links.handle_close(link, now) or "")
+
+    def add_prefix(self, prefix: Prefix) -> None:
+        """Queue `prefix` for `send_windows`, unless a leaf of a user-defined kind needs whole source-windows."""
+        if prefix.segment.readings.shape[1] == 1:
+            self._retain_content(prefix, prefix.segment.sources, prefix.lengths <= MAX_SOURCE_WINDOW_READINGS)
 
     def add_window(self, sealed: SealedWindow, view: PipelineView) -> int:
         """Queue `sealed` for `send_windows`. Return the number of its sources that are incomplete."""
-        lengths = sealed.counts.sum(axis=1)
         required = view.catalog.required_counts[self._pipeline_indices[sealed.sources]]
-        is_complete = (sealed.counts.min(axis=1) >= required) & (lengths <= MAX_SOURCE_WINDOW_READINGS)
-        if not is_complete.all():
-            readings = sealed.readings[is_complete.repeat(lengths)]
-            sealed = sealed._replace(counts=sealed.counts * is_complete[:, None], readings=readings)
-        receivers = np.zeros((2, len(lengths)), dtype=np.int64)
-        retained = _Retained(sealed, compute_offsets(lengths * is_complete), receivers)
-        self._retained.append(retained)
-        self._unsent.append(retained)
-        return len(lengths) - int(is_complete.sum())
+        counts = sealed.counts
+        is_complete = (counts.min(axis=1) >= required) & (counts.sum(axis=1) <= MAX_SOURCE_WINDOW_READINGS)
+        self._retain_content(sealed, sealed.sources, is_complete)
+        return len(counts) - int(np.count_nonzero(is_complete))
 
     def send_windows(self, view: PipelineView, now: Instant) -> None:
         """Send each queued source to the workers that this epoch names and that do not have it yet."""
         unsent, self._unsent = self._unsent, []
-        epoch = view.record.epoch
         for retained in unsent:
-            if view.layout.is_window_open(retained.sealed.window, now.wall):
-                all_slots = self._find_slots(retained.sealed.sources, view)
-                for slots, receivers in zip(all_slots, retained.receivers, strict=False):
-                    rows = ((slots != UNASSIGNED) & (epoch.incarnations[slots] != receivers)).nonzero()[0]
-                    if len(rows):
-                        self._send_rows(retained, rows, slots[rows], receivers, view, now)
+            if view.layout.is_window_open(retained.content.window, now.wall):
+                for replica, slots in enumerate(self._find_slots(retained.sources, view)):
+                    for slot, batch in self._create_batches(retained, replica, slots, view):
+                        self._send_batch(slot, batch, view, now.monotonic)
 
     def update_links(self, sources: IntArray, view: PipelineView, now: Instant) -> None:
         """Keep links to exactly the workers of `sources`, so that a window never waits for a connection."""
@@ -104,6 +116,7 @@ class Router:
         )
         self.links.set_addresses(addresses, now.monotonic)
         self._forget_receivers([address for address in self._incarnations if address not in addresses])
+        self._prefix_addresses.intersection_update(map(self.links.get_address, self.links.list_links()))
 
     def _find_slots(self, sources: IntArray, view: PipelineView) -> list[IntArray]:
         epoch = view.record.epoch
@@ -112,63 +125,74 @@ class Router:
         assignments = [slots for slots in (epoch.operator_slots, epoch.standby_slots) if slots is not None]
         return [np.where(is_known, slots[operators], np.int64(UNASSIGNED)) for slots in assignments]
 
-    def _send_rows(
-        self,
-        retained: _Retained,
-        rows: IntArray,
-        slots: IntArray,
-        receivers: IntArray,
-        view: PipelineView,
-        now: Instant,
-    ) -> None:
-        window, sources, counts, readings = retained.sealed
-        offsets, row_bytes = retained.offsets, 8 * readings.shape[1]
-        if self.admission.budgets or len(rows) < len(sources) or (slots[1:] < slots[:-1]).any():
-            order = slots.argsort(kind="stable")
-            rows, slots = rows[order], slots[order]
-            lengths = offsets[rows + 1] - offsets[rows]
-            sources, counts = sources[rows], counts[rows]
-            for address in self.admission.budgets:
-                limited = np.isin(slots, view.record.epoch.find_address_slots(address)).nonzero()[0]
-                values = view.catalog.source_values[self._pipeline_indices[sources[limited]]]
-                refused = limited[~self.admission.select_sources(address, window, lengths[limited] * row_bytes, values)]
-                lengths[refused] = counts[refused] = 0  # the result reports them as incomplete
-            readings = take_ranges(readings, offsets[rows], lengths)
-            offsets = compute_offsets(lengths)
-        indices = self._pipeline_indices[sources]
-        below_rate = (counts.min(axis=1) < view.catalog.declared_counts[indices]).tobytes()
-        index_bytes, count_bytes = indices.astype("<i4").tobytes(), counts.astype("<i4").tobytes()
-        reading_bytes = readings.reshape(-1).view(np.uint8).data
-        count_width = 4 * counts.shape[1]
-        # Both terms are non-decreasing, so a batch ends at a new destination or at the size target.
-        bounds = np.append(find_run_starts(slots + offsets[:-1] // TARGET_BATCH_READINGS), len(slots))
-        row_bounds, byte_bounds = bounds.tolist(), (offsets[bounds] * row_bytes).tolist()
+    def _retain_content(self, content: SealedWindow | Prefix, sources: IntArray, is_valid: BoolArray) -> None:
+        retained = _Retained(content, sources, is_valid, np.zeros((2, len(sources)), dtype=np.int64))
+        self._retained.append(retained)
+        self._unsent.append(retained)
+
+    def _create_batches(
+        self, retained: _Retained, replica: int, slots: IntArray, view: PipelineView
+    ) -> Iterator[tuple[int, Batch]]:
+        """Yield the batches that the workers in `slots` lack, and record them as the receivers in row `replica`."""
+        content, incarnations = retained.content, view.record.epoch.incarnations[slots]
+        is_unsent = (slots != UNASSIGNED) & (incarnations != retained.receivers[replica])
+        encoder = BatchEncoder(view, self._pipeline_indices[retained.sources], slots)
+        if isinstance(content, Prefix):
+            is_unsent &= retained.is_valid & content.is_unsealed
+            is_unsent &= self._select_prefix_slots(slots[is_unsent], content.lengths[is_unsent], view)[slots]
+            yield from encoder.encode_prefixes(content, is_unsent)
+        else:
+            has_prefix = self._find_prefix_receivers(content, replica) == incarnations
+            has_prefix &= is_unsent & retained.is_valid
+            yield from encoder.encode_suffixes(content, has_prefix)
+            is_whole = is_unsent & ~has_prefix
+            is_admitted = self._admit_sources(content, is_whole & retained.is_valid, slots, view)
+            yield from encoder.encode_windows(content, is_whole, is_admitted)
+        np.copyto(retained.receivers[replica], incarnations, where=is_unsent)
+
+    def _select_prefix_slots(self, slots: IntArray, lengths: IntArray, view: PipelineView) -> BoolArray:
+        """Mark the workers that get a prefix. One with a budget does not, because admission selects sealed sources."""
         epoch = view.record.epoch
-        receivers[rows] = epoch.incarnations[slots]
-        for index, slot in enumerate(slots[bounds[:-1]].tolist()):
-            start, stop = row_bounds[index], row_bounds[index + 1]
-            batch = Batch(
-                view.layout.schema_digest,
-                window,
-                index_bytes[4 * start : 4 * stop],
-                count_bytes[count_width * start : count_width * stop],
-                below_rate[start:stop],
-                reading_bytes[byte_bounds[index] : byte_bounds[index + 1]],
-            )
+        is_selected: BoolArray = np.bincount(slots, lengths, len(epoch.incarnations)) >= self.min_prefix_readings
+        for slot in is_selected.nonzero()[0].tolist():
             address = epoch.get_address(slot)
-            self.links.add_address(address, now.monotonic)
-            self._incarnations[address] = epoch.incarnations.item(slot)
-            self.links.send_monitored(address, batch, now.monotonic)
-            if len(batch.readings) >= MIN_ACKNOWLEDGED_BYTES:
-                self.admission.record_batch(
-                    address, window, len(batch.readings), view.layout.deadline_ms, now.monotonic
-                )
+            is_selected[slot] = address in self._prefix_addresses and address not in self.admission.budgets
+        return is_selected
+
+    def _find_prefix_receivers(self, sealed: SealedWindow, replica: int) -> IntArray:
+        for retained in self._retained:
+            if retained.content is sealed.prefix:
+                return np.append(retained.receivers[replica], 0)[sealed.prefix_rows]
+        return np.zeros(len(sealed.sources), dtype=np.int64)
+
+    def _admit_sources(
+        self, sealed: SealedWindow, is_admitted: BoolArray, slots: IntArray, view: PipelineView
+    ) -> BoolArray:
+        """Return `is_admitted`, cleared for the sources that exceed their worker's budget."""
+        row_bytes = 8 * view.layout.column_count
+        for address in self.admission.budgets:
+            rows = (is_admitted & np.isin(slots, view.record.epoch.find_address_slots(address))).nonzero()[0]
+            values = view.catalog.source_values[self._pipeline_indices[sealed.sources[rows]]]
+            sizes = sealed.counts[rows].sum(axis=1) * row_bytes
+            is_admitted[rows] = self.admission.select_sources(address, sealed.window, sizes, values)
+        return is_admitted
+
+    def _send_batch(self, slot: int, batch: Batch, view: PipelineView, now: float) -> None:
+        address = view.record.epoch.get_address(slot)
+        self.links.add_address(address, now)
+        self._incarnations[address] = view.record.epoch.incarnations.item(slot)
+        self.links.send_monitored(address, batch, now)
+        if len(batch.readings) >= MIN_ACKNOWLEDGED_BYTES:
+            self.admission.record_batch(address, batch.window, len(batch.readings), view.layout.deadline_ms, now)
 
     def _handle_open(self, address: str, link: Link) -> None:
         """Replay to a reconnected worker: what was sent before may have been lost."""
+        self._prefix_addresses.discard(address)
         if address in self._incarnations:
             self._forget_receivers([address])
             self._unsent = list(self._retained)
+        else:
+            link.send(Ping())  # a spare link must be known to accept prefixes before its first batch
 
     def _forget_receivers(self, addresses: list[str]) -> None:
         incarnations = [self._incarnations.pop(address) for address in addresses]

@@ -6,11 +6,11 @@ refuses readings and discards windows that are past their deadline; it never sea
 """
 
 from dataclasses import dataclass
-from typing import NamedTuple
 
 import numpy as np
 
 from ridethrough.client.buffer import WindowBuffer, sort_stably
+from ridethrough.client.segments import Prefix, SealedWindow, build_segment, join_segments
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IntArray, find_run_starts
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Layout
@@ -44,13 +44,6 @@ class ProducerCounters:
     incomplete_source_windows: int = 0
 
 
-class SealedWindow(NamedTuple):
-    window: int
-    sources: IntArray
-    counts: IntArray  # source by metric
-    readings: FloatArray  # reading by column, ordered by source, then metric
-
-
 class WindowSealer:
     def __init__(
         self,
@@ -67,6 +60,7 @@ class WindowSealer:
         self._counters = counters
         self._is_removed: BoolArray | None = None
         self._buffers: dict[int, WindowBuffer] = {}
+        self._prefixes: dict[int, Prefix] = {}  # of windows in `_buffers`
         self._first_observed = NO_INDICES  # Unix nanoseconds, by source
         self._event_times = np.zeros((len(layout.metrics), 0), dtype=np.int64)
         self._sealed_until = NO_INDICES  # the start of each source's first open window
@@ -95,7 +89,7 @@ class WindowSealer:
         self, sources: IntArray, timestamps: IntArray, values: FloatArray, metric: int, wall_time: float
     ) -> SendReport:
         """Accept the valid readings. Lateness is judged against the state before this call."""
-        buffered_count = sum(buffer.reading_count for buffer in self._buffers.values())
+        buffered_count = sum(map(self._count_unsealed, self._buffers))
         if buffered_count + len(sources) > MAX_BUFFERED_READINGS:
             raise RidethroughError(
                 f"{buffered_count} unsealed readings plus {len(sources)} exceed the limit of {MAX_BUFFERED_READINGS}"
@@ -141,43 +135,59 @@ class WindowSealer:
         self._first_observed[sources] = np.minimum(self._first_observed[sources], timestamp_ns)
         self._seal_until(sources, np.full(len(sources), timestamp_ns))
 
-    def sort_window(self, window: int, ranks: IntArray) -> None:
-        """Sort the readings of `window` so far, which leaves less work for `collect_sealed`."""
-        if window in self._buffers:
-            self._buffers[window].sort_readings(ranks, len(self._event_times))
+    def split_prefix(self, window: int, ranks: IntArray) -> Prefix | None:
+        """Sort the readings of `window` so far into its prefix. Return None if it has none, or already has a prefix."""
+        if window not in self._buffers or window in self._prefixes:
+            return None
+        metric_count = len(self._event_times)
+        runs = self._buffers[window].remove_sources(np.ones(len(ranks), dtype=np.bool_), ranks, metric_count)
+        segment = build_segment(runs, metric_count)
+        self._prefixes[window] = Prefix(window, segment)
+        return self._prefixes[window]
 
     def collect_sealed(self, ranks: IntArray) -> list[SealedWindow]:
         """Remove and return the newly sealed source-windows, with sources ordered by `ranks`."""
         if self._sealing_range is None:
             return []
         (start, stop), self._sealing_range = self._sealing_range, None
-        metric_count = len(self._event_times)
-        sealed = []
-        for window in sorted(window for window in self._buffers if start <= window < stop):
-            start_ns = window * self._window_ns
-            runs = self._buffers[window].remove_sources(self._sealed_until > start_ns, ranks, metric_count)
-            is_observed = (self._first_observed[runs.sources] <= start_ns) & (start_ns > self._lost_until)
-            if not is_observed.all():
-                self._counters.unsealed += int(runs.lengths[~is_observed].sum())
-                runs = runs.take_runs(is_observed.nonzero()[0])
-            if not self._buffers[window].reading_count:
-                del self._buffers[window]
-            if len(runs.sources):
-                starts = find_run_starts(runs.sources)
-                rows = np.arange(len(starts)).repeat(np.diff(starts, append=len(runs.sources)))
-                counts = np.zeros(len(starts) * metric_count, dtype=np.int64)
-                counts[rows * metric_count + runs.metrics] = runs.lengths
-                sealed.append(
-                    SealedWindow(window, runs.sources[starts], counts.reshape(-1, metric_count), runs.readings)
-                )
-        return sealed
+        windows = sorted(window for window in self._buffers if start <= window < stop)
+        return [sealed for window in windows if len((sealed := self._remove_sealed(window, ranks)).sources)]
 
     def discard_expired(self, wall_time: float) -> None:
         first_open = self.layout.find_first_open_window(wall_time)
         for window in [window for window in self._buffers if window < first_open]:
-            self._counters.unsealed += self._buffers.pop(window).reading_count
+            self._remove_window(window)
             # If the clock steps back, the remainder of a discarded window must not be accepted and sealed as whole.
             np.maximum(self._sealed_until, (window + 1) * self._window_ns, out=self._sealed_until)
+
+    def _count_unsealed(self, window: int) -> int:
+        prefix = self._prefixes.get(window)
+        return self._buffers[window].reading_count + (prefix.unsealed_reading_count if prefix else 0)
+
+    def _remove_window(self, window: int) -> None:
+        self._counters.unsealed += self._count_unsealed(window)
+        del self._buffers[window]
+        self._prefixes.pop(window, None)
+
+    def _remove_sealed(self, window: int, ranks: IntArray) -> SealedWindow:
+        metric_count, start_ns = len(self._event_times), window * self._window_ns
+
+        def select_observed(sources: IntArray, lengths: IntArray) -> IntArray:
+            is_observed = (self._first_observed[sources] <= start_ns) & (start_ns > self._lost_until)
+            self._counters.unsealed += int(lengths[~is_observed].sum())
+            return is_observed.nonzero()[0]
+
+        is_sealed = self._sealed_until > start_ns
+        runs = self._buffers[window].remove_sources(is_sealed, ranks, metric_count)
+        observed = select_observed(runs.sources, runs.lengths)
+        suffix = build_segment(runs if len(observed) == len(runs.sources) else runs.take_runs(observed), metric_count)
+        sealed = SealedWindow(window, suffix.counts, suffix)
+        if prefix := self._prefixes.get(window):
+            rows, lengths = prefix.remove_sources(is_sealed)
+            sealed = join_segments(prefix, rows[select_observed(prefix.segment.sources[rows], lengths)], suffix, ranks)
+        if not self._count_unsealed(window):
+            self._remove_window(window)
+        return sealed
 
     def _check_readings(
         self, sources: IntArray, timestamps: IntArray, values: FloatArray, wall_time: float

@@ -29,9 +29,11 @@ def expand_ranges(starts: IntArray, lengths: IntArray) -> IntArray:
 
 
 def take_ranges(rows: FloatArray, starts: IntArray, lengths: IntArray) -> FloatArray:
-    """Return the concatenation of `rows[start : start + length]` for each pair."""
+    """Return the concatenation of `rows[start : start + length]` for each pair. It may be a view of `rows`."""
     offsets = compute_offsets(lengths)
     firsts = find_run_starts(starts - offsets[:-1])  # adjacent ranges become one
+    if len(firsts) == 1:
+        return rows[starts[0] : starts[0] + offsets[-1]]
     if not 0 < MIN_SLICE_LENGTH * len(firsts) <= offsets[-1]:
         return rows.take(expand_ranges(starts, lengths), axis=0)
     bounds = zip(starts[firsts].tolist(), np.diff(offsets[firsts], append=offsets[-1]).tolist(), strict=True)

@@ -62,6 +62,13 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
         return consumers
 
     @cached_property
+    def fusible_consumers(self) -> IndexArray:
+        """The only consumer of each operator if both are aggregates and the operator is not an output, or -1."""
+        is_fusible = (np.diff(self.consumer_offsets) == 1) & ~np.isin(self.first_consumers, list(self.specs))
+        is_fusible[[*self.specs, *self.outputs.values()]] = False
+        return np.where(is_fusible, self.first_consumers, np.int32(-1))
+
+    @cached_property
     def subtree_ranks(self) -> IntArray:
         """Each operator's position in a post-order of the forest of `first_consumers`, so subtrees are consecutive."""
         parents = self.first_consumers.tolist()

@@ -1,9 +1,8 @@
-"""The `aggregate` kind: statistics of raw readings, and their merge over disjoint inputs."""
+"""The `aggregate` kind: the summaries of leaves, and their merge over disjoint inputs."""
 
 import array
 from collections.abc import Sequence
 from itertools import pairwise
-from typing import NamedTuple
 
 import numpy as np
 from pyroaring import BitMap
@@ -13,28 +12,13 @@ from ridethrough.model.arrays import (
     FloatArray,
     IndexArray,
     IntArray,
-    compute_offsets,
     find_run_starts,
-    take_ranges,
 )
 from ridethrough.model.layout import Layout
 from ridethrough.model.summary import Annotation, Moments, Summary
+from ridethrough.operators.moments import COUNT, MAXIMUM, MINIMUM, SUM, SourceMoments
 
 EMPTY_BITMAP = BitMap()  # shared; the bitmaps of a summary are never modified
-
-
-class SourceWindows(NamedTuple):
-    """The raw readings of several sources for one window."""
-
-    sources: IndexArray
-    counts: IndexArray  # source by metric; a row of zeros marks an incomplete source
-    below_rate: BoolArray
-    readings: FloatArray  # reading by column, ordered by source, then metric
-
-    def select_sources(self, mask: BoolArray) -> "SourceWindows":
-        lengths = self.counts.sum(axis=1)
-        readings = take_ranges(self.readings, compute_offsets(lengths)[:-1][mask], lengths[mask])
-        return SourceWindows(self.sources[mask], self.counts[mask], self.below_rate[mask], readings)
 
 
 def convert_sources(sources: IndexArray) -> "array.array[int]":
@@ -43,37 +27,36 @@ def convert_sources(sources: IndexArray) -> "array.array[int]":
 
 
 def summarize_leaves(
-    windows: SourceWindows, layout: Layout, leaves: IndexArray | None = None
+    moments: SourceMoments, layout: Layout, leaves: IndexArray | None = None
 ) -> list[tuple[int, Summary]]:
-    """Reduce the readings of all leaves in one vectorized pass. A leaf may appear several times in the output.
+    """Return a summary for each run of sources that feed the same leaf, and another for its incomplete sources.
 
     `leaves` is the leaf under which each source is summarized; by default the one that it feeds.
     """
-    sources, counts, below_rate, readings = windows
-    leaves = layout.find_leaves(sources) if leaves is None else leaves
+    leaves = layout.find_leaves(moments.sources) if leaves is None else leaves
     summaries = []
-    if not counts.all():
-        is_complete = counts[:, 0] > 0
+    if not moments.table[COUNT].all():
+        is_complete = moments.table[COUNT].all(axis=1)
         starts = find_run_starts(leaves)
-        incomplete = _annotate_runs(sources, ~is_complete, starts, Annotation.INCOMPLETE * layout.source_count)
+        incomplete = _annotate_runs(moments.sources, ~is_complete, starts, Annotation.INCOMPLETE * layout.source_count)
         runs = zip(leaves[starts].tolist(), incomplete, strict=True)
         summaries = [(leaf, Summary(EMPTY_BITMAP, entries)) for leaf, entries in runs if entries]
-        sources, counts, below_rate = sources[is_complete], counts[is_complete], below_rate[is_complete]
-        leaves = leaves[is_complete]
+        moments, leaves = moments.take_sources(is_complete.nonzero()[0]), leaves[is_complete]
+    sources, below_rate, table = moments
     if not len(sources):
         return summaries
 
     leaf_starts = find_run_starts(leaves)
-    with np.errstate(over="ignore", invalid="ignore"):
-        moments, source_means = _reduce_readings(readings[:, 0], counts, leaf_starts)
-    source_array = convert_sources(sources)
     bounds = [*leaf_starts.tolist(), len(sources)]
-    mean_rows = np.empty((len(sources), 1 + counts.shape[1]))
+    source_means = table[SUM] / table[COUNT]
+    leaf_moments = _merge_runs(table, source_means, np.array(bounds))
+    source_array = convert_sources(sources)
+    mean_rows = np.empty((len(sources), 1 + source_means.shape[1]))
     mean_rows[:, 0], mean_rows[:, 1:] = sources, source_means
     run_leaves = leaves[leaf_starts]
     annotations = _annotate_runs(sources, below_rate, leaf_starts, Annotation.BELOW_RATE * layout.source_count)
     columns = (run_leaves.tolist(), layout.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
-    for leaf, needs_means, start, stop, entries, rows in zip(*columns, annotations, moments, strict=False):
+    for leaf, needs_means, start, stop, entries, rows in zip(*columns, annotations, leaf_moments, strict=False):
         means = mean_rows[start:stop].tobytes() if needs_means else b""
         summaries.append((leaf, Summary(BitMap(source_array[start:stop]), entries, rows, means)))
     return summaries
@@ -88,45 +71,22 @@ def _annotate_runs(sources: IndexArray, is_marked: BoolArray, run_starts: IntArr
     return [BitMap(entries[start:stop]) if start < stop else EMPTY_BITMAP for start, stop in pairwise(bounds)]
 
 
-def _reduce_readings(
-    values: FloatArray, counts: IndexArray, leaf_starts: IndexArray
-) -> tuple[list[tuple[Moments, ...]], FloatArray]:
-    """Return the moments of each leaf and the means of each source."""
-    segment_counts = counts.ravel()
-    segment_starts = segment_counts.cumsum() - segment_counts
-
-    def reduce_by_source(function: np.ufunc, column: FloatArray) -> FloatArray:
-        return function.reduceat(column, segment_starts).reshape(counts.shape)
-
-    def reduce_by_leaf(function: np.ufunc, column: FloatArray) -> FloatArray:
-        if counts.shape[1] == 1:  # a leaf's readings are then contiguous, and long segments reduce faster
-            return function.reduceat(column, segment_starts[leaf_starts])[:, None]
-        return function.reduceat(reduce_by_source(function, column), leaf_starts)
-
-    source_sums = reduce_by_source(np.add, values)
-    source_means = source_sums / counts
-    leaf_counts = np.add.reduceat(counts, leaf_starts)
-    leaf_sums = np.add.reduceat(source_sums, leaf_starts)
-    # A second pass over the deviations: the sum of squares would cancel for a metric such as 50.000 +/- 0.001 Hz.
-    leaf_means = leaf_sums / leaf_counts
-    if counts.shape[1] == 1:
-        deviations = leaf_means.repeat(leaf_counts.ravel())
-    else:
-        deviations = leaf_means.repeat(np.diff(leaf_starts, append=len(counts)), axis=0).repeat(segment_counts)
-    deviations -= values
-    deviations *= deviations
+@np.errstate(over="ignore", invalid="ignore")
+def _merge_runs(table: FloatArray, source_means: FloatArray, bounds: IntArray) -> list[tuple[Moments, ...]]:
+    """Return the moments of each run of sources between two consecutive `bounds`."""
+    starts = bounds[:-1]
+    counts, sums, squares = np.add.reduceat(table[:MINIMUM], starts, axis=1)
+    deviations = (sums / counts).repeat(bounds[1:] - starts, axis=0) - source_means
     columns = (
-        leaf_counts,
-        leaf_sums,
-        reduce_by_leaf(np.minimum, values),
-        reduce_by_leaf(np.maximum, values),
-        reduce_by_leaf(np.add, deviations),
-        np.add.reduceat(source_means, leaf_starts),
+        counts.astype(np.int64),
+        sums,
+        np.minimum.reduceat(table[MINIMUM], starts),
+        np.maximum.reduceat(table[MAXIMUM], starts),
+        squares + np.add.reduceat(table[COUNT] * deviations * deviations, starts),
+        np.add.reduceat(source_means, starts),
     )
-    by_metric = [
-        zip(*(column[:, metric].tolist() for column in columns), strict=True) for metric in range(counts.shape[1])
-    ]
-    return list(zip(*by_metric, strict=True)), source_means
+    by_metric = zip(*[column.T.tolist() for column in columns], strict=True)
+    return list(zip(*[zip(*statistics, strict=True) for statistics in by_metric], strict=True))
 
 
 def select_disjoint(summaries: Sequence[Summary]) -> list[Summary]:

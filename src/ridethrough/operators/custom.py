@@ -15,7 +15,7 @@ from ridethrough.model.layout import Layout, OperatorSpec
 from ridethrough.model.pipeline import OPERATOR_ENTRY_POINT_GROUP
 from ridethrough.model.result import Statistics, build_statistics
 from ridethrough.model.summary import Summary
-from ridethrough.operators.aggregate import SourceWindows
+from ridethrough.operators.moments import SourceWindows
 
 MAX_PAYLOAD_BYTES = 1 << 20
 

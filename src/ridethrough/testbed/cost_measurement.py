@@ -19,6 +19,7 @@ from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, Operator, O
 from ridethrough.model.summary import Summary
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
 from ridethrough.operators.anomaly import Classifier
+from ridethrough.operators.moments import reduce_sources
 from ridethrough.transport.messages import Batch
 from ridethrough.transport.process import retain_freed_memory
 from ridethrough.worker.readings import decode_batch
@@ -75,7 +76,7 @@ def make_leaf_task(source_count: int, readings_per_source: int) -> WindowTask:
     frame = ENCODER.encode(_make_batch(layout, readings_per_source))
 
     def process_window() -> None:
-        ENCODER.encode(summarize_leaves(decode_batch(_BATCH_DECODER.decode(frame), layout), layout))
+        ENCODER.encode(summarize_leaves(reduce_sources(decode_batch(_BATCH_DECODER.decode(frame), layout)), layout))
 
     return process_window
 
@@ -149,5 +150,5 @@ def _make_batch(layout: Layout, readings_per_source: int) -> Batch:
 
 
 def _make_summary_frames(layout: Layout) -> list[bytes]:
-    summaries = summarize_leaves(decode_batch(_make_batch(layout, 1), layout), layout)
+    summaries = summarize_leaves(reduce_sources(decode_batch(_make_batch(layout, 1), layout)), layout)
     return [ENCODER.encode(summary) for _, summary in summaries]

@@ -37,6 +37,7 @@ class Ping(Message, frozen=True):
 
 class Pong(Message, frozen=True):
     accepts_compression: bool = False  # the receiver of the ping can read `Compressed`
+    accepts_prefixes: bool = False  # it can read `PrefixBatch` and `SuffixBatch`
 
 
 class Compressed(Message, frozen=True):
@@ -156,6 +157,18 @@ class Batch(Message, frozen=True):
     readings: memoryview  # float64 rows of `Layout.column_count`, ordered by source, then metric
 
 
+class PrefixBatch(Batch, frozen=True):
+    """The first readings of source-windows that are not yet sealed. They are in no result without their suffix."""
+
+    prefix_id: int
+
+
+class SuffixBatch(Batch, frozen=True):
+    """The remaining readings, possibly none, of sealed source-windows whose prefix was sent under `prefix_id`."""
+
+    prefix_id: int
+
+
 class BatchAcknowledgement(Message, frozen=True):
     """A worker has processed a batch of at least MIN_ACKNOWLEDGED_BYTES of readings."""
 
@@ -175,7 +188,7 @@ class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int
     stage: Stage
     summary: Summary
-    operator_count: int = 1  # above 1 for a leaf group, which reports under the index of its first leaf
+    operator_count: int = 1  # above 1 for a fused group, which reports under the index of one of these operators
 
 
 class Partials(Message, frozen=True):
@@ -211,7 +224,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *(Register, Leave, Heartbeat, RelayReport, ProbeReply, SilentLink, Overloaded),
         *(Watch, EpochUpdate, Partials, Compressed, Checkpoint, Ping),
     ),
-    Role.PRODUCER: (Watch, CatalogRequest, Batch, SilentLink, Ping),
+    Role.PRODUCER: (Watch, CatalogRequest, Batch, PrefixBatch, SuffixBatch, SilentLink, Ping),
     Role.READER: (Watch, CatalogRequest, Subscribe, Ping),
 }
 SERVER_MESSAGES: tuple[type[Message], ...] = (

@@ -8,15 +8,16 @@ import numpy as np
 from ridethrough.model.arrays import IndexArray, IntArray, expand_ranges
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
 from ridethrough.model.layout import Layout, OperatorSpec
-from ridethrough.worker.leaf_groups import LeafGroups, group_leaves
+from ridethrough.worker.fusion import Fusion, LeafGroups
 
 
 @dataclass(slots=True)
 class LocalOperator:
-    """One operator, or one leaf group."""
+    """One operator, or one fused group."""
 
     demands: dict[int, int]  # by the index of each member
-    level: int
+    level: int  # the highest among the members
+    outlet_count: int  # of the members whose output leaves the group
     source_count: int  # 0 unless it is a leaf
     spec: OperatorSpec | None  # None for an aggregate
     needs_source_means: bool
@@ -79,15 +80,16 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
     get_address = cache(epoch.get_address)
     indices = (slots == slot).nonzero()[0]
     is_leaf = layout.leaf_sizes[indices] > 0
-    groups, inner_indices = group_leaves(layout, indices[is_leaf]), indices[~is_leaf]
-    assignment = Assignment(epoch.number, record.digest, deployment.name, layout, {}, groups, {})
+    fusion, inner_indices = Fusion(layout, slots), indices[~is_leaf]
+    leaf_groups, inner_groups = fusion.group_leaves(indices[is_leaf]), fusion.group_inner_operators(inner_indices)
+    assignment = Assignment(epoch.number, record.digest, deployment.name, layout, {}, leaf_groups, {})
     operators = assignment.operators
-    for members in (*groups.members, *zip(inner_indices.tolist())):
-        index = members[0]
+    for index, members in (leaf_groups.members | inner_groups).items():
         checkpoint_slot = epoch.checkpoint_slots.get(deployment.operator_offset + index)
         operators[index] = LocalOperator(
             demands={member: layout.demands.item(member) for member in members},
-            level=layout.levels.item(index),
+            level=max(map(layout.levels.item, members)),
+            outlet_count=len(members),
             source_count=sum(map(layout.leaf_sizes.item, members)),
             spec=layout.specs.get(index),
             needs_source_means=layout.needs_source_means.item(index),
@@ -97,15 +99,20 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
             output_name=output_names.get(index),
             checkpoint_address=None if checkpoint_slot is None else get_address(checkpoint_slot),
         )
-    if len(inner_indices):
-        for index, child, other in _list_edges(layout.input_offsets, layout.input_operators, inner_indices, slots):
-            operators[index].input_incarnations[child] = epoch.incarnations.item(other)
-            assignment.consumers_by_input.setdefault(child, []).append(index)
+    groups = {member: index for index, members in inner_groups.items() for member in members}
+    if groups:
+        for member, child, other in _list_edges(layout.input_offsets, layout.input_operators, inner_indices, slots):
+            index = groups[member]
+            if groups.get(child) == index:
+                operators[index].outlet_count -= 1
+            else:
+                operators[index].input_incarnations[child] = epoch.incarnations.item(other)
+                assignment.consumers_by_input.setdefault(child, []).append(index)
     if operators:
         senders = np.array(list(operators))
         for index, consumer, other in _list_edges(layout.consumer_offsets, layout.consumer_operators, senders, slots):
             if other == slot:
-                operators[index].local_consumers.append(consumer)
+                operators[index].local_consumers.append(groups[consumer])
             else:
                 addresses, address = operators[index].consumer_addresses, get_address(other)
                 addresses[address] = addresses.get(address) or layout.uses_source_means(consumer)
@@ -138,7 +145,8 @@ def _list_edges(
 def limit_draining(current: list[Assignment], draining: list[Assignment], capacity: float) -> None:
     """Remove operators from `draining`, oldest epoch first, until the worker's load is within `capacity`.
 
-    An operator that runs in several epochs counts once, and the last one admitted may exceed `capacity`.
+    An operator that runs in several epochs counts once, and the last one admitted may exceed `capacity`. A group of
+    inner operators is a single merge, so it runs if any member is admitted.
     """
     running: dict[str, dict[int, int]] = {assignment.pipeline: {} for assignment in (*current, *draining)}
     for assignment in current:
@@ -148,9 +156,13 @@ def limit_draining(current: list[Assignment], draining: list[Assignment], capaci
     for assignment in reversed(draining):
         demands = running[assignment.pipeline]
         for index, operator in list(assignment.operators.items()):
-            added = [demand for member, demand in operator.demands.items() if member not in demands]
-            if added and load + sum(added) - max(added) > capacity:
+            for member, demand in operator.demands.items():
+                if member not in demands and load <= capacity:
+                    demands[member] = demand
+                    load += demand
+            operator.demands = {member: demand for member, demand in operator.demands.items() if member in demands}
+            if not operator.demands:
                 del assignment.operators[index]
-            elif added:
-                demands |= operator.demands
-                load += sum(added)
+        leaves = {index: list(item.demands) for index, item in assignment.operators.items() if item.source_count}
+        if leaves != assignment.leaf_groups.members:
+            assignment.leaf_groups = LeafGroups(assignment.layout, leaves)

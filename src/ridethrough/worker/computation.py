@@ -53,13 +53,13 @@ class Computation:
         readings.layouts.add(assignment.layout)
 
     def mark_silent_leaves(self) -> None:
-        layout, operators = self.assignment.layout, self.assignment.operators
-        groups = [leaves for leaves in self.assignment.leaf_groups.members if not self.is_complete(leaves[0])]
+        layout, members = self.assignment.layout, self.assignment.leaf_groups.members
+        groups = {index: leaves for index, leaves in members.items() if not self.is_complete(index)}
         reported = self._readings.list_reported_leaves(layout) if groups else set()
-        for leaves in groups:
+        for index, leaves in groups.items():
             entries = [Annotation.SILENT_LEAF * layout.source_count + leaf for leaf in leaves if leaf not in reported]
-            if entries and leaves[0] in operators:
-                self._mark_changed(leaves[0]).silent_leaves = BitMap(entries)
+            if entries:
+                self._mark_changed(index).silent_leaves = BitMap(entries)
 
     def is_complete(self, index: int) -> bool:
         return index in self._states and self._states[index].stage == Stage.COMPLETE
@@ -104,7 +104,7 @@ class Computation:
             state.stage, state.emit_time = stage, math.inf
             state.sequence += 1
             summary = self._evaluate_operator(index, operator, state)
-            partial = Partial(index, state.sequence, stage, summary, len(operator.demands))
+            partial = Partial(index, state.sequence, stage, summary, operator.outlet_count)
             emitted.append((operator, partial))
             for consumer in operator.local_consumers:
                 if consumer in operators:

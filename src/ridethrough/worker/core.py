@@ -79,7 +79,7 @@ class WorkerCore:
                 if len(message.readings) >= messages.MIN_ACKNOWLEDGED_BYTES:
                     link.send(messages.BatchAcknowledgement(message.window))
             case messages.Ping():
-                link.send(messages.Pong(accepts_compression=True))
+                link.send(messages.Pong(accepts_compression=True, accepts_prefixes=True))
             case messages.Pong():
                 self._dataflow.links.record_pong(link)
             case messages.ReportAcknowledgement():

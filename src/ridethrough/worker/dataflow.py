@@ -1,7 +1,7 @@
 """A worker's data plane: routes batches and partials into computations, and their output onward. Performs no I/O.
 
 An epoch change is make-before-break. Windows that are open drain in the previous epoch, while the new epoch recomputes
-every window that subscribers still wait for from the raw readings.
+every window that subscribers still wait for from the sealed source-windows.
 """
 
 import logging
@@ -14,7 +14,7 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.layout import Layout, OperatorSpec
 from ridethrough.model.pipeline import ANOMALY_KIND
 from ridethrough.transport.backlog import Backlog
-from ridethrough.transport.messages import Batch, Checkpoint, Partial, Partials, Subscribe
+from ridethrough.transport.messages import Batch, Checkpoint, Partial, Partials, PrefixBatch, Subscribe, SuffixBatch
 from ridethrough.transport.node import Instant, Link, Network, ProtocolError
 from ridethrough.transport.pool import LinkPool
 from ridethrough.worker.assignment import (
@@ -106,7 +106,14 @@ class Dataflow:
         if layout is None:
             self._backlog.add_message(batch, now.monotonic)
         elif layout.is_window_open(batch.window, now.wall):
-            self._get_readings(layout, batch.window).add_sources(decode_batch(batch, layout))
+            readings, windows = self._get_readings(layout, batch.window), decode_batch(batch, layout)
+            if isinstance(batch, PrefixBatch):
+                readings.add_prefix(batch.prefix_id, windows)
+                return
+            if isinstance(batch, SuffixBatch):
+                readings.add_suffix(batch.prefix_id, windows)
+            else:
+                readings.add_sources(windows)
             for assignment in self._assignments.values():
                 if assignment.layout.schema_digest == batch.schema_digest:
                     self._open_computation(assignment, batch.window, now)

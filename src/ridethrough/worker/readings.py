@@ -1,6 +1,6 @@
-"""Sealed source-windows that a worker holds until their deadline.
+"""Sealed source-windows that a worker holds until their deadline, as the moments of each source.
 
-Raw readings belong to no epoch, so a replay may arrive before the epoch that moves their leaf here.
+They belong to no epoch, so a replay may arrive before the epoch that moves their leaf here.
 """
 
 from dataclasses import dataclass, field
@@ -11,10 +11,13 @@ from pyroaring import BitMap
 from ridethrough.model.layout import Layout
 from ridethrough.model.result import convert_bitmap
 from ridethrough.model.summary import Summary
-from ridethrough.operators.aggregate import SourceWindows, convert_sources, merge_summaries, summarize_leaves
-from ridethrough.transport.messages import Batch
+from ridethrough.operators.aggregate import convert_sources, merge_summaries, summarize_leaves
+from ridethrough.operators.moments import SourceMoments, SourceWindows, add_moments, concatenate_moments, reduce_sources
+from ridethrough.transport.messages import Batch, PrefixBatch, SuffixBatch
 from ridethrough.transport.node import ProtocolError
-from ridethrough.worker.leaf_groups import LeafGroups
+from ridethrough.worker.fusion import LeafGroups
+
+MAX_PREFIXES_PER_SOURCE = 256  # on average over the pipeline's sources, in one window
 
 
 def decode_batch(batch: Batch, layout: Layout) -> SourceWindows:
@@ -23,10 +26,16 @@ def decode_batch(batch: Batch, layout: Layout) -> SourceWindows:
         counts = np.frombuffer(batch.counts, dtype="<i4").reshape(len(sources), len(layout.metrics))
         below_rate = np.frombuffer(batch.below_rate, dtype=np.bool_).reshape(len(sources))
         readings = np.frombuffer(bytes(batch.readings), dtype="<f8").reshape(-1, layout.column_count)
+        if isinstance(batch, PrefixBatch | SuffixBatch):
+            has_valid_counts = counts.min() >= 0 and layout.column_count == 1
+        else:
+            has_valid_counts = counts.min() > 0 or (
+                counts.min() == 0 and (counts.all(axis=1) == counts.any(axis=1)).all()
+            )
         is_valid = (
             sources.view("<u4").max() < layout.source_count
             and counts.sum() == len(readings)
-            and (counts.min() > 0 or (counts.min() == 0 and (counts.all(axis=1) == counts.any(axis=1)).all()))
+            and has_valid_counts
             and np.isfinite(readings).all()
         )
     except ValueError:
@@ -48,7 +57,10 @@ class WindowReadings:
     def __init__(self, layout: Layout) -> None:
         self.layouts = {layout}  # their deadlines may differ
         self._received = BitMap()
-        self._batches: list[SourceWindows] = []
+        self._batches: list[SourceMoments] = []
+        self._raw_batches: list[SourceWindows] = []  # only if a leaf is of a user-defined kind
+        self._prefixes: dict[int, list[SourceMoments]] = {}  # by identifier
+        self._free_prefix_rows = MAX_PREFIXES_PER_SOURCE * layout.source_count
         self._reductions: dict[LeafGroups, _Reduction] = {}  # epochs with equal groups share one
 
     def is_open(self, window: int, wall_time: float) -> bool:
@@ -59,35 +71,66 @@ class WindowReadings:
         return len(self._batches)
 
     def add_sources(self, windows: SourceWindows) -> None:
-        sources = BitMap(convert_sources(windows.sources))
-        if len(sources) != len(windows.sources):
-            raise ProtocolError("a batch lists a source twice")
-        if sources.intersect(self._received):
-            if sources.issubset(self._received):
-                return
-            windows = windows.select_sources(np.isin(windows.sources, convert_bitmap(sources - self._received)))
-        self._received |= sources
-        self._batches.append(windows)
+        if new_windows := self._register_sources(windows):
+            self._batches.append(reduce_sources(new_windows))
+            if windows.readings.shape[1] > 1:
+                self._raw_batches.append(new_windows)
+
+    def add_prefix(self, prefix_id: int, windows: SourceWindows) -> None:
+        self._free_prefix_rows -= len(windows.sources)
+        if self._free_prefix_rows < 0:
+            raise ProtocolError(f"a window has more than {MAX_PREFIXES_PER_SOURCE} prefixes for each source")
+        self._prefixes.setdefault(prefix_id, []).append(reduce_sources(windows))
+
+    def add_suffix(self, prefix_id: int, windows: SourceWindows) -> None:
+        """Add the sources whose prefix is here. The others stay uncovered, as after the loss of a whole batch."""
+        if prefix_id not in self._prefixes:
+            return
+        prefix = concatenate_moments(self._prefixes[prefix_id])
+        self._prefixes[prefix_id] = [prefix]
+        is_aligned = np.array_equal(prefix.sources, windows.sources)
+        new_windows = self._register_sources(windows, None if is_aligned else BitMap(convert_sources(prefix.sources)))
+        if new_windows:
+            if not (is_aligned and new_windows is windows):
+                order = prefix.sources.argsort(kind="stable")
+                prefix = prefix.take_sources(order[prefix.sources[order].searchsorted(new_windows.sources)])
+            self._batches.append(reduce_sources(new_windows))
+            add_moments(self._batches[-1].table, prefix.table)
 
     def summarize_groups(self, groups: LeafGroups) -> dict[int, Summary]:
         """Return the summary of each group that has a source. An unchanged summary stays the same object."""
         reduction = self._reductions.setdefault(groups, _Reduction())
         summaries = reduction.summaries
-        for windows in self._batches[reduction.batch_count :]:
-            source_groups = groups.find_groups(windows.sources)
-            is_local = source_groups >= 0
-            local_windows = windows if is_local.all() else windows.select_sources(is_local)
+        if reduction.batch_count < len(self._batches):
+            moments = concatenate_moments(self._batches[reduction.batch_count :])
+            reduction.batch_count = len(self._batches)
+            source_groups = groups.find_groups(moments.sources)
+            if source_groups[0] < 0 or (source_groups[1:] < source_groups[:-1]).any():
+                rows = source_groups.argsort(kind="stable")[np.count_nonzero(source_groups < 0) :]
+                moments, source_groups = moments.take_sources(rows), source_groups[rows]
             additions: dict[int, list[Summary]] = {}
-            for group, summary in summarize_leaves(local_windows, groups.layout, source_groups[is_local]):
+            for group, summary in summarize_leaves(moments, groups.layout, source_groups):
                 additions.setdefault(group, [summaries[group]] if group in summaries else []).append(summary)
             for group, parts in additions.items():
                 summaries[group] = merge_summaries(parts, keep_source_means=True) if len(parts) > 1 else parts[0]
-        reduction.batch_count = len(self._batches)
         return summaries.copy()
 
     def list_reported_leaves(self, layout: Layout) -> set[int]:
         return set(layout.find_leaves(convert_bitmap(self._received)).tolist())
 
     def list_leaf_readings(self, leaf: int, layout: Layout) -> list[SourceWindows]:
-        selections = ((windows, layout.find_leaves(windows.sources) == leaf) for windows in self._batches)
-        return [windows.select_sources(mask) for windows, mask in selections if mask.any()]
+        selections = ((windows, layout.find_leaves(windows.sources) == leaf) for windows in self._raw_batches)
+        return [windows.take_sources(mask.nonzero()[0]) for windows, mask in selections if mask.any()]
+
+    def _register_sources(self, windows: SourceWindows, eligible: BitMap | None = None) -> SourceWindows | None:
+        """Mark as received, and return, the sources that are new and `eligible`. Return None if there are none."""
+        sources = BitMap(convert_sources(windows.sources))
+        if len(sources) != len(windows.sources):
+            raise ProtocolError("a batch lists a source twice")
+        sources -= self._received
+        if eligible is not None:
+            sources &= eligible
+        self._received |= sources
+        if len(sources) == len(windows.sources):
+            return windows
+        return windows.take_sources(np.isin(windows.sources, convert_bitmap(sources)).nonzero()[0]) if sources else None

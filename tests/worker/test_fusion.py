@@ -40,7 +40,7 @@ def compute_root_partial(view, batches):
 
 
 def test_only_leaves_that_nobody_observes_separately_are_fused(view):
-    assert build_assignment(view.record, view.deployment, 0).leaf_groups.members == ((0, 2, 4), (1,), (3,))
+    assert build_assignment(view.record, view.deployment, 0).leaf_groups.members == {0: [0, 2, 4], 1: [1], 3: [3]}
 
 
 def test_a_group_counts_each_source_once_and_completes_its_consumer(view):
@@ -56,8 +56,8 @@ def test_a_silent_leaf_of_a_group_is_reported_as_silent_and_not_as_cut_off(view)
     assert result.missing_reasons == {"sub-4": "silent", "sub-5": "silent"}
 
 
-@pytest.mark.parametrize(("capacity", "is_kept"), [(20, True), (19, False)])
-def test_a_draining_group_exceeds_the_capacity_by_at_most_one_leaf(view, capacity, is_kept):
+@pytest.mark.parametrize(("capacity", "kept"), [(20, [0, 2, 4]), (19, [0, 2]), (9, [0])])
+def test_a_draining_group_exceeds_the_capacity_by_at_most_one_leaf(view, capacity, kept):
     draining = build_assignment(view.record, view.deployment, 0)
     limit_draining([], [draining], capacity)
-    assert (0 in draining.operators) == is_kept
+    assert draining.leaf_groups.members == {0: kept} and list(draining.operators) == [0]
