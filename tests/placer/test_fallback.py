@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from ridethrough.client.router import Router
-from ridethrough.placer.membership import MembershipChange
+from ridethrough.placer.membership import MembershipChange, MembershipPolicy
+from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport.node import Instant
 from ridethrough.worker.dataflow import Dataflow
 from tests.epochs import RecordingNetwork, apply_change, list_identities, make_state, make_view
@@ -78,3 +79,16 @@ def test_a_fallback_does_not_increase_shedding(seed):
         values.append(view.catalog.source_values[state.epoch.operator_slots[leaves] >= 0].sum())
         assert state.shed_count
     assert values[1] >= 0.998 * values[0]
+
+
+def test_the_failure_of_a_domain_within_a_larger_one_waits_for_the_rest():
+    state = make_state(*make_grid_workload(source_count=200, operator_count=60, cluster_count=10, machines=1))
+    state.prepare_repairs(lambda: True)
+    members, policy = state.list_members(state.main_domain), MembershipPolicy()
+    assert len(state.prepared_repairs) > len(state.prepared_failures) > 0
+    assert set(map(len, state.prepared_failures)) == {2}  # a power domain, which contains two regions
+    policy.update_failures(frozenset([min(members)]), Instant(0, 0))
+    assert policy.select_failures(10, True, 0.008) is None
+    policy.update_failures(members, Instant(0.008, 0))
+    change = policy.select_failures(10, True, 0.008, members in state.prepared_failures)
+    assert (change.failed, change.is_prepared) == (members, True)

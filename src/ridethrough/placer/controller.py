@@ -132,8 +132,7 @@ class Controller:
             return proposal.build_state(placement, number, self._runtime.read_clock().wall)
 
         # A prepared repair blocks the event loop for milliseconds. In a thread, it would wait far longer for that loop.
-        is_prepared = base is not None and frozenset(change.failed) in base.prepared_failures
-        await self._commit_state(base, build_repair, is_inline=is_prepared and not self._settings.standby_budget)
+        await self._commit_state(base, build_repair, is_inline=change.is_prepared and not self._settings.standby_budget)
 
     async def _commit_placement(self, base: State, proposal: Proposal, placement: IntArray | Solution) -> State | None:
         wall_time = self._runtime.read_clock().wall

@@ -8,7 +8,7 @@ from ridethrough.model.epoch import FAILURE_CAUSE
 from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
 
-FAILURE_QUIET_PERIOD = 0.004  # failures that arrive together become one epoch
+FAILURE_QUIET_PERIOD = 0.012  # failures become one epoch although their links close several milliseconds apart
 MAX_FAILURE_DELAY = 0.3  # while a silent cluster is undecided: an epoch for part of a domain has no prepared repair
 FINAL_QUIET_PERIOD = 0.03  # after that delay, for at most as long again
 # Thousands of failures take longer to arrive. An epoch for the first of them would delay the epoch for the rest.
@@ -36,6 +36,7 @@ class MembershipChange:
     joined: Collection[Register] = ()
     cause: str = FAILURE_CAUSE
     detected_ms: int | None = None
+    is_prepared: bool = False  # `failed` is one of `State.prepared_failures`
 
 
 @dataclass(slots=True)
@@ -107,7 +108,7 @@ class MembershipPolicy:
         has_timed_out = overdue >= (0 if now - last.monotonic >= FINAL_QUIET_PERIOD else MAX_FAILURE_DELAY)
         if not (has_timed_out or (is_settled and (is_quiet or is_prepared))):
             return None
-        return MembershipChange(failed=self._failed, detected_ms=int(first.wall * 1000))
+        return MembershipChange(failed=self._failed, detected_ms=int(first.wall * 1000), is_prepared=is_prepared)
 
     def select_joins(
         self, is_admissible: Callable[[Register], bool], is_urgent: bool, now: float

@@ -24,7 +24,8 @@ class State:
     record: EpochRecord
     specification: Specification
     prepared_repairs: dict[bytes, IntArray] = field(default_factory=dict)  # by the bytes of the live capacities
-    prepared_failures: set[frozenset[int]] = field(default_factory=set)  # the incarnations that each of them removes
+    # The incarnations that each of them removes, unless a larger domain contains them and may be failing too.
+    prepared_failures: set[frozenset[int]] = field(default_factory=set)
 
     @property
     def epoch(self) -> Epoch:
@@ -76,14 +77,16 @@ class State:
     def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
         """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
         compute_ranks(self.specification, self)  # the layouts cache them
-        for clusters in self.domains[:PREPARED_REPAIR_COUNT]:
+        domain_members = list(map(self.list_members, self.domains))
+        for clusters, members in zip(self.domains[:PREPARED_REPAIR_COUNT], domain_members, strict=False):
             if is_current() and self.cluster_loads[clusters].any():
                 capacities = self.epoch.capacities.copy()
                 capacities[clusters] = 0
                 start = self.epoch.find_clusters(self.select_repair_start(capacities))
                 repair = planner.repair(self.specification.problem, start, capacities)
                 self.prepared_repairs[capacities.tobytes()] = repair
-                self.prepared_failures.add(self.list_members(clusters))
+                if not any(members < other for other in domain_members):
+                    self.prepared_failures.add(members)
 
 
 def compute_ranks(specification: Specification, base: State | None) -> IntArray:
