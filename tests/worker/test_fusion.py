@@ -3,11 +3,12 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.client.delivery import ResultSelector
-from ridethrough.model.pipeline import Output
-from ridethrough.transport.messages import Batch, Stage, Subscribe
+from ridethrough.model.pipeline import Operator, Output
+from ridethrough.transport.messages import Batch, Partials, Stage, Subscribe
 from ridethrough.transport.node import Instant
 from ridethrough.worker.assignment import build_assignment, limit_draining
 from ridethrough.worker.dataflow import Dataflow
+from tests.dataplane import DataPlane
 from tests.epochs import RecordingLink, RecordingNetwork, make_state, make_view
 from tests.pipelines import make_inventory, make_pipeline
 
@@ -61,3 +62,55 @@ def test_a_draining_group_exceeds_the_capacity_by_at_most_one_leaf(view, capacit
     draining = build_assignment(view.record, view.deployment, 0)
     limit_draining([], [draining], capacity)
     assert draining.leaf_groups.members == {0: kept} and list(draining.operators) == [0]
+
+
+def make_tree(parents, classifier_input=0):
+    """`parents` is the consumer of each operator but the root. Leaves come first, and leaf N has only source N."""
+    pipeline = make_pipeline(min(parents), 1)
+    operators = list(pipeline.operators[:-2])
+    for index in range(len(operators), len(parents) + 1):
+        inputs = tuple(operators[child].name for child, parent in enumerate(parents) if parent == index)
+        operators.append(
+            Operator("root" if index == len(parents) else f"inner-{index}", "aggregate", 10, inputs=inputs)
+        )
+    classifier = replace(pipeline.operators[-1], inputs=(operators[classifier_input].name,))
+    return replace(pipeline, operators=(*operators, classifier))
+
+
+def run_window(pipeline, slots, failed_slot=None):
+    plane = DataPlane(pipeline, 3)
+    plane.workers.pop(f"localhost:{failed_slot}", None)
+    plane.assign_operators(slots)
+    plane.send_readings(range(len(pipeline.sources)), 2.0 ** np.arange(len(pipeline.sources)))
+    plane.set_watermark(1)
+    for step in range(1 if failed_slot is None else 28):
+        plane.run_at(1 + 0.03 * step)
+    return plane
+
+
+def test_operators_that_feed_one_group_send_one_partial():
+    # Each of the leaves 0 to 2 has its own chain of two aggregates, and each level has its own worker.
+    plane = run_window(make_tree([3, 4, 5, 6, 7, 8, 9, 9, 9], 9), [0, 0, 0, 1, 1, 1, 2, 2, 2, 2, 2])
+    partials = [partial for message in plane.list_delivered(Partials) for partial in message.partials]
+    assert [(partial.operator, partial.operator_count) for partial in partials] == [(0, 3), (3, 3)]
+    assert plane.get_root_partial().stage == Stage.COMPLETE
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_failed_worker_cuts_exactly_the_sources_whose_path_crosses_it(seed):
+    rng, leaf_count, parents = np.random.default_rng(seed), 12, {}
+    roots = list(range(leaf_count))
+    while len(roots) > 1:
+        parent, input_count, roots = max(roots) + 1, rng.integers(1, 4), rng.permutation(roots).tolist()
+        parents |= dict.fromkeys(roots[:input_count], parent)
+        roots = [*roots[input_count:], parent]
+    pipeline = make_tree([parents[index] for index in range(len(parents))], rng.integers(len(parents)))
+    slots = [*rng.choice(3, len(parents), p=(0.5, 0.42, 0.08)), 0, 0]
+
+    def is_connected(operator):
+        return slots[operator] != 2 and (operator not in parents or is_connected(parents[operator]))
+
+    partial = run_window(pipeline, slots).get_root_partial()
+    assert (partial.stage, partial.summary.moments[0][1]) == (Stage.COMPLETE, 2**leaf_count - 1)
+    partial = run_window(pipeline, slots, failed_slot=2).get_root_partial()
+    assert (list(partial.summary.covered) if partial else []) == list(filter(is_connected, range(leaf_count)))

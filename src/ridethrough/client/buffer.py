@@ -88,14 +88,14 @@ class WindowBuffer:
             self._chunks[self._merged_count :] = [_concatenate_runs(self._chunks[self._merged_count :])]
             self._merged_count += 1
 
-    def sort_readings(self, ranks: IntArray, metric_count: int) -> None:
-        """Order the readings by source rank, then metric, then arrival."""
+    def sort_readings(self, ranks: IntArray | None, metric_count: int) -> None:
+        """Order the readings by source rank (by default its index), then metric, then arrival."""
 
         def sort_runs(runs: Runs) -> tuple[Runs, IntArray]:
-            keys = ranks[runs.sources] * metric_count + runs.metrics
+            keys = (runs.sources if ranks is None else ranks[runs.sources]) * metric_count + runs.metrics
             if (keys[1:] >= keys[:-1]).all():
                 return runs, keys
-            order = sort_stably(keys, len(ranks) * metric_count)
+            order = sort_stably(keys, int(keys.max()) + 1)
             return runs.take_runs(order), keys[order]
 
         runs, keys = sort_runs(self._sorted if len(self._sorted.sources) else _concatenate_runs(self._chunks))
@@ -109,7 +109,7 @@ class WindowBuffer:
             runs = Runs(runs.sources[starts], runs.metrics[starts], lengths, runs.readings)
         self._sorted, self._chunks, self._merged_count = runs, [], 0
 
-    def remove_sources(self, is_selected: BoolArray, ranks: IntArray, metric_count: int) -> Runs:
+    def remove_sources(self, is_selected: BoolArray, ranks: IntArray | None, metric_count: int) -> Runs:
         """Remove and return the selected sources' readings, sorted, as one run for each source and metric."""
         self.sort_readings(ranks, metric_count)
         removed, self._sorted = self._sorted, _NO_RUNS

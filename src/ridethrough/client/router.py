@@ -85,7 +85,7 @@ class Router:
     def add_prefix(self, prefix: Prefix) -> None:
         """Queue `prefix` for `send_windows`, unless a leaf of a user-defined kind needs whole source-windows."""
         if prefix.segment.readings.shape[1] == 1:
-            self._retain_content(prefix, prefix.segment.sources, prefix.lengths <= MAX_SOURCE_WINDOW_READINGS)
+            self._retain_content(prefix, prefix.segment.sources, prefix.segment.lengths <= MAX_SOURCE_WINDOW_READINGS)
 
     def add_window(self, sealed: SealedWindow, view: PipelineView) -> int:
         """Queue `sealed` for `send_windows`. Return the number of its sources that are incomplete."""
@@ -139,7 +139,7 @@ class Router:
         encoder = BatchEncoder(view, self._pipeline_indices[retained.sources], slots)
         if isinstance(content, Prefix):
             is_unsent &= retained.is_valid & content.is_unsealed
-            is_unsent &= self._select_prefix_slots(slots[is_unsent], content.lengths[is_unsent], view)[slots]
+            is_unsent &= self._select_prefix_slots(slots[is_unsent], content.segment.lengths[is_unsent], view)[slots]
             yield from encoder.encode_prefixes(content, is_unsent)
         else:
             has_prefix = self._find_prefix_receivers(content, replica) == incarnations

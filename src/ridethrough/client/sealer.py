@@ -64,6 +64,7 @@ class WindowSealer:
         self._first_observed = NO_INDICES  # Unix nanoseconds, by source
         self._event_times = np.zeros((len(layout.metrics), 0), dtype=np.int64)
         self._sealed_until = NO_INDICES  # the start of each source's first open window
+        self._max_sealed_until = 0
         self._sealing_range: tuple[int, int] | None = None  # the windows in which some source became sealed
         # The readings that `replaced` accepted are gone, so no window up to its latest one can be sealed as whole.
         self._lost_until: int = max(replaced._event_times.max(), replaced._lost_until) if replaced else -1
@@ -110,8 +111,8 @@ class WindowSealer:
             sources, timestamps, values = sources[order], timestamps[order], values[order]
             starts = find_run_starts(sources)
         run_sources = sources[starts]
-        earliest, latest = np.minimum.reduceat(timestamps, starts), np.maximum.reduceat(timestamps, starts)
-        first_window, last_window = int(earliest.min()) // self._window_ns, int(latest.max()) // self._window_ns
+        earliest, latest = int(timestamps.min()), np.maximum.reduceat(timestamps, starts)
+        first_window, last_window = earliest // self._window_ns, int(latest.max()) // self._window_ns
         if first_window == last_window:
             self._buffer_readings(first_window, sources, timestamps, values, metric)
         else:
@@ -120,7 +121,8 @@ class WindowSealer:
             for rows in np.split(order, find_run_starts(offsets[order])[1:]):
                 window = first_window + int(offsets[rows[0]])
                 self._buffer_readings(window, sources[rows], timestamps[rows], values[rows], metric)
-        np.minimum.at(self._first_observed, run_sources, earliest)
+        if earliest < self._first_observed[run_sources].max():
+            np.minimum.at(self._first_observed, run_sources, np.minimum.reduceat(timestamps, starts))
         np.maximum.at(self._event_times[metric], run_sources, latest)
         self._seal_until(run_sources, self._event_times[:, run_sources].min(axis=0) - self._lateness_ns)
         return report
@@ -146,7 +148,7 @@ class WindowSealer:
         return self._prefixes[window]
 
     def collect_sealed(self, ranks: IntArray) -> list[SealedWindow]:
-        """Remove and return the newly sealed source-windows, with sources ordered by `ranks`."""
+        """Remove and return the newly sealed source-windows, in the order of their prefix or else of `ranks`."""
         if self._sealing_range is None:
             return []
         (start, stop), self._sealing_range = self._sealing_range, None
@@ -159,6 +161,7 @@ class WindowSealer:
             self._remove_window(window)
             # If the clock steps back, the remainder of a discarded window must not be accepted and sealed as whole.
             np.maximum(self._sealed_until, (window + 1) * self._window_ns, out=self._sealed_until)
+            self._max_sealed_until = max(self._max_sealed_until, (window + 1) * self._window_ns)
 
     def _count_unsealed(self, window: int) -> int:
         prefix = self._prefixes.get(window)
@@ -177,14 +180,15 @@ class WindowSealer:
             self._counters.unsealed += int(lengths[~is_observed].sum())
             return is_observed.nonzero()[0]
 
-        is_sealed = self._sealed_until > start_ns
-        runs = self._buffers[window].remove_sources(is_sealed, ranks, metric_count)
+        is_sealed, prefix = self._sealed_until > start_ns, self._prefixes.get(window)
+        runs = self._buffers[window].remove_sources(is_sealed, None if prefix else ranks, metric_count)
         observed = select_observed(runs.sources, runs.lengths)
         suffix = build_segment(runs if len(observed) == len(runs.sources) else runs.take_runs(observed), metric_count)
         sealed = SealedWindow(window, suffix.counts, suffix)
-        if prefix := self._prefixes.get(window):
+        if prefix:
             rows, lengths = prefix.remove_sources(is_sealed)
-            sealed = join_segments(prefix, rows[select_observed(prefix.segment.sources[rows], lengths)], suffix, ranks)
+            rows = rows[select_observed(prefix.segment.sources[rows], lengths)]
+            sealed = join_segments(prefix, rows, suffix, len(is_sealed))
         if not self._count_unsealed(window):
             self._remove_window(window)
         return sealed
@@ -194,8 +198,12 @@ class WindowSealer:
     ) -> tuple[SendReport, BoolArray | None]:
         """Return the report, and the mask of valid readings unless all are valid."""
         earliest = self.layout.find_first_open_window(wall_time) * self._window_ns
+        latest = int(wall_time * 1e9) + self._lead_ns
         is_finite = np.isfinite(values)
-        is_future = timestamps > int(wall_time * 1e9) + self._lead_ns
+        is_current = max(earliest, self._max_sealed_until) <= timestamps.min(initial=latest)
+        if is_current and timestamps.max(initial=0) <= latest and self._is_removed is None and is_finite.all():
+            return SendReport(len(sources), 0, 0, 0, NO_INDICES), None
+        is_future = timestamps > latest
         is_late = (timestamps < earliest) | (timestamps < self._sealed_until.take(sources))
         is_valid = is_finite & ~(is_future | is_late)
         if self._is_removed is not None:
@@ -225,8 +233,9 @@ class WindowSealer:
         has_advanced = boundaries > previous
         if has_advanced.any():
             self._sealed_until[sources] = np.maximum(boundaries, previous)
-            start, stop = self._sealing_range or (_NEVER, 0)
+            last_boundary, (start, stop) = int(boundaries.max()), self._sealing_range or (_NEVER, 0)
+            self._max_sealed_until = max(self._max_sealed_until, last_boundary)
             self._sealing_range = (
                 min(start, int(previous[has_advanced].min()) // self._window_ns),
-                max(stop, int(boundaries.max()) // self._window_ns),
+                max(stop, last_boundary // self._window_ns),
             )

@@ -14,7 +14,6 @@ from ridethrough.model.arrays import (
     BoolArray,
     FloatArray,
     IntArray,
-    compute_offsets,
     find_run_starts,
     take_ranges,
 )
@@ -23,22 +22,23 @@ from ridethrough.model.arrays import (
 class Segment(NamedTuple):
     sources: IntArray
     counts: IntArray  # source by metric
-    offsets: IntArray  # of each source's readings
-    readings: FloatArray  # reading by column, ordered by source, then metric
+    starts: IntArray  # of each source's readings
+    lengths: IntArray
+    readings: FloatArray  # reading by column; those of a source are consecutive and ordered by metric
 
     def take_readings(self, rows: IntArray) -> FloatArray:
-        starts = self.offsets[rows]
-        return take_ranges(self.readings, starts, self.offsets[1:][rows] - starts)
+        return take_ranges(self.readings, self.starts[rows], self.lengths[rows])
 
 
 def build_segment(runs: Runs, metric_count: int) -> Segment:
     """`runs` has at most one run for each source and metric, and those of a source are adjacent."""
+    run_starts = runs.lengths.cumsum() - runs.lengths
     if metric_count == 1:
-        return Segment(runs.sources, runs.lengths[:, None], compute_offsets(runs.lengths), runs.readings)
-    starts = find_run_starts(runs.sources)
-    counts = np.zeros((len(starts), metric_count), dtype=np.int64)
-    counts[np.arange(len(starts)).repeat(np.diff(starts, append=len(runs.sources))), runs.metrics] = runs.lengths
-    return Segment(runs.sources[starts], counts, compute_offsets(counts.sum(axis=1)), runs.readings)
+        return Segment(runs.sources, runs.lengths[:, None], run_starts, runs.lengths, runs.readings)
+    firsts = find_run_starts(runs.sources)
+    counts = np.zeros((len(firsts), metric_count), dtype=np.int64)
+    counts[np.arange(len(firsts)).repeat(np.diff(firsts, append=len(runs.sources))), runs.metrics] = runs.lengths
+    return Segment(runs.sources[firsts], counts, run_starts[firsts], counts.sum(axis=1), runs.readings)
 
 
 class Prefix:
@@ -48,12 +48,11 @@ class Prefix:
         self.identifier = secrets.randbits(63)  # redundant producers split the same source-window at different readings
         self.is_unsealed = np.ones(len(segment.sources), dtype=np.bool_)
         self.unsealed_reading_count = len(segment.readings)
-        self.lengths = np.diff(segment.offsets)
 
     def remove_sources(self, is_selected: BoolArray) -> tuple[IntArray, IntArray]:
         """Mark the selected sources as sealed. Return the rows and reading counts of those that were not yet."""
         rows = (self.is_unsealed & is_selected[self.segment.sources]).nonzero()[0]
-        lengths = self.lengths[rows]
+        lengths = self.segment.lengths[rows]
         self.is_unsealed[rows] = False
         self.unsealed_reading_count -= int(lengths.sum())
         return rows, lengths
@@ -82,18 +81,22 @@ class SealedWindow(NamedTuple):
         return interleave_readings(prefix_readings, suffix_readings, starts, lengths)
 
 
-def join_segments(prefix: Prefix, prefix_rows: IntArray, suffix: Segment, ranks: IntArray) -> SealedWindow:
-    """Return the sources in `prefix_rows` and those of `suffix`, which is ordered by `ranks`."""
-    prefix_sources, prefix_counts = prefix.segment.sources[prefix_rows], prefix.segment.counts.take(prefix_rows, axis=0)
-    if np.array_equal(prefix_sources, suffix.sources):
-        return SealedWindow(prefix.window, prefix_counts + suffix.counts, suffix, prefix, prefix_rows)
-    all_sources = np.append(prefix_sources, suffix.sources)
-    _, firsts, rows = np.unique(ranks[all_sources], return_index=True, return_inverse=True)
-    from_prefix, from_suffix = np.split(rows, [len(prefix_rows)])
-    counts = np.zeros((len(firsts), prefix_counts.shape[1]), dtype=np.int64)
-    counts[from_suffix] = suffix.counts
-    suffix = Segment(all_sources[firsts], counts.copy(), compute_offsets(counts.sum(axis=1)), suffix.readings)
-    counts[from_prefix] += prefix_counts
-    all_prefix_rows = np.full(len(firsts), -1)
-    all_prefix_rows[from_prefix] = prefix_rows
-    return SealedWindow(prefix.window, counts, suffix, prefix, all_prefix_rows)
+def join_segments(prefix: Prefix, prefix_rows: IntArray, suffix: Segment, source_count: int) -> SealedWindow:
+    """Return the sources in `prefix_rows`, followed by those that only `suffix` has."""
+    sources = prefix.segment.sources[prefix_rows]
+    rows_by_source = np.empty(source_count, dtype=np.int64)
+    rows_by_source[suffix.sources], rows_by_source[sources] = -1, np.arange(len(sources))
+    rows = rows_by_source[suffix.sources]
+    added = (rows < 0).nonzero()[0]
+    rows[added] = len(sources) + np.arange(len(added))
+    sources = np.concatenate([sources, suffix.sources[added]])
+
+    def scatter_column(column: IntArray) -> IntArray:
+        scattered = np.zeros((len(sources), *column.shape[1:]), dtype=np.int64)
+        scattered[rows] = column
+        return scattered
+
+    counts, starts, lengths = map(scatter_column, (suffix.counts, suffix.starts, suffix.lengths))
+    suffix = Segment(sources, counts.copy(), starts, lengths, suffix.readings)
+    counts[: len(prefix_rows)] += prefix.segment.counts.take(prefix_rows, axis=0)
+    return SealedWindow(prefix.window, counts, suffix, prefix, np.concatenate([prefix_rows, np.full(len(added), -1)]))

@@ -11,7 +11,7 @@ IndexArray = NDArray[np.signedinteger[Any]]  # 32 bits wide where it is stored o
 FloatArray = NDArray[np.float64]
 
 NO_INDICES = np.zeros(0, dtype=np.int64)
-MIN_SLICE_LENGTH = 64  # below this mean length of a range, an index array is faster than one slice for each
+MIN_SLICE_LENGTH = 256  # below this mean length of a range, an index array is faster than one slice for each
 
 
 def compute_offsets(lengths: ArrayLike) -> IntArray:
@@ -25,7 +25,9 @@ def compute_offsets(lengths: ArrayLike) -> IntArray:
 def expand_ranges(starts: IntArray, lengths: IntArray) -> IntArray:
     """Return the concatenation of `arange(start, start + length)` for each pair."""
     offsets = compute_offsets(lengths)
-    return np.repeat(starts - offsets[:-1], lengths) + np.arange(offsets[-1])
+    indices = np.arange(offsets[-1])
+    indices += np.repeat(starts - offsets[:-1], lengths)
+    return indices
 
 
 def take_ranges(rows: FloatArray, starts: IntArray, lengths: IntArray) -> FloatArray:
@@ -34,9 +36,10 @@ def take_ranges(rows: FloatArray, starts: IntArray, lengths: IntArray) -> FloatA
     firsts = find_run_starts(starts - offsets[:-1])  # adjacent ranges become one
     if len(firsts) == 1:
         return rows[starts[0] : starts[0] + offsets[-1]]
+    lengths = np.diff(offsets[firsts], append=offsets[-1])
     if not 0 < MIN_SLICE_LENGTH * len(firsts) <= offsets[-1]:
-        return rows.take(expand_ranges(starts, lengths), axis=0)
-    bounds = zip(starts[firsts].tolist(), np.diff(offsets[firsts], append=offsets[-1]).tolist(), strict=True)
+        return rows.take(expand_ranges(starts[firsts], lengths), axis=0)
+    bounds = zip(starts[firsts].tolist(), lengths.tolist(), strict=True)
     return np.concatenate([rows[start : start + length] for start, length in bounds])
 
 
