@@ -12,7 +12,7 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
-from ridethrough.store.history import BOOTSTRAP_TERM, LogHistory, Position
+from ridethrough.store.history import LogHistory, Position, is_bootstrap_position
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -33,7 +33,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     @property
     def is_founder(self) -> bool:
         """Whether the member was bootstrapped and has stored no leader's entry, so that its cluster ID may change."""
-        return self.is_sealed and self.position is not None and self.position[0] == BOOTSTRAP_TERM
+        return self.is_sealed and is_bootstrap_position(self.position)
 
 
 class ColdStartPlan(msgspec.Struct, frozen=True):
@@ -109,7 +109,7 @@ def _assign_cluster_id(reports: Collection[DiskReport], member_count: int) -> li
     """Give the stopped founders one of their random cluster IDs, if the founders are a quorum."""
     logs = [report for report in reports if report.position is not None]
     # Copies count too if no member has a leader's entry, because a new cluster then replaces no data.
-    is_store_empty = len(reports) == member_count and all(_get_position(log)[0] == BOOTSTRAP_TERM for log in logs)
+    is_store_empty = len(reports) == member_count and all(is_bootstrap_position(log.position) for log in logs)
     founders = [log for log in logs if log.is_founder or is_store_empty]
     if len(founders) < compute_quorum(member_count):
         return list(reports)

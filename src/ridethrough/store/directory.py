@@ -23,7 +23,7 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.store import wal
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.database import read_applied_index
-from ridethrough.store.history import BOOTSTRAP_TERM, LogHistory, find_position
+from ridethrough.store.history import LogHistory, find_position, is_bootstrap_position
 
 Role = Literal["bootstrap", "learner", "voter"]
 _MAX_OUTPUT_BYTES = 8 << 20
@@ -84,7 +84,7 @@ class MemberDirectory:
     def adopt_cluster_id(self, cluster_id: int) -> None:
         """Move a founder to the cluster `cluster_id`. A log that holds a leader's entry is left unchanged."""
         log = self.read_log()
-        if log is not None and log.position[0] == BOOTSTRAP_TERM and log.cluster_id != cluster_id:
+        if log is not None and is_bootstrap_position(log.position) and log.cluster_id != cluster_id:
             self._create_log(wal.encode_log_with_cluster_id(log, cluster_id))
 
     def write_seal(self, role: Role) -> None:

@@ -42,6 +42,11 @@ class LogHistory(msgspec.Struct, frozen=True):
         )
 
 
+def is_bootstrap_position(position: Position | None) -> bool:
+    """Return whether a log that ends at `position` holds only the entries that add the founding members."""
+    return position is not None and position[0] == BOOTSTRAP_TERM
+
+
 def find_position(term_ranges: Sequence[TermRange], index: int) -> Position | None:
     """Return the position of the entry at `index`, or None if `term_ranges` do not include it."""
     return next(((term, index) for term, first, last in reversed(term_ranges) if first <= index <= last), None)

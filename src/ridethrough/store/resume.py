@@ -18,7 +18,7 @@ from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory
 from ridethrough.store.discovery import commit_barrier, confirm_quorum
 from ridethrough.store.etcd_api import EtcdApi
-from ridethrough.store.history import BOOTSTRAP_TERM
+from ridethrough.store.history import is_bootstrap_position
 from ridethrough.store.maintenance import fetch_status
 from ridethrough.store.membership import list_members
 
@@ -37,7 +37,7 @@ async def prepare_resume(config: EtcdConfig, api: EtcdApi, endpoint: str, direct
         return False
     await commit_barrier(api, endpoint)
     status = await fetch_status(api, endpoint)
-    if log.position[0] == BOOTSTRAP_TERM:  # The other founders chose the cluster ID without this member.
+    if is_bootstrap_position(log.position):  # The other founders chose the cluster ID without this member.
         await asyncio.to_thread(directory.adopt_cluster_id, status.header.cluster_id)
         if (log := await asyncio.to_thread(directory.read_log)) is None:
             return False

@@ -23,7 +23,7 @@ from ridethrough.store.directory import MemberDirectory, mark_bootstrap
 from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum
 from ridethrough.store.election import TransferBackoff, detect_livelock, extend_timeouts
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call, run_with_watchdog
-from ridethrough.store.history import BOOTSTRAP_TERM, LogHistory
+from ridethrough.store.history import LogHistory, is_bootstrap_position
 from ridethrough.store.maintenance import Maintenance, MemberStatus, fetch_status
 from ridethrough.store.membership import INITIAL_LEARNER_TIMEOUT, Membership, transfer_leadership
 from ridethrough.store.process import build_command, run_etcd, wait_for_exit
@@ -136,7 +136,7 @@ class EtcdSupervisor:
         async with asyncio.timeout(exclusion_seconds if exclusion_seconds > 0 else None):
             result = await PeerDiscovery(self._config, self._api, report).wait_for_peers()
         compared_position = None
-        has_bootstrap_log = report.position is not None and report.position[0] == BOOTSTRAP_TERM
+        has_bootstrap_log = is_bootstrap_position(report.position)
         if isinstance(result, ColdStartPlan):
             self._resume_attempt_count = 0
             compared_position = result.latest_position if result.has_timed_out else None
