@@ -1,7 +1,7 @@
 import pytest
 
+from ridethrough.placer.clock import ObserverClock
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.core import ObserverClock
 from ridethrough.placer.detector import FailureDetector
 from ridethrough.transport.messages import ProbeReply, RelayReport
 from ridethrough.transport.node import Instant

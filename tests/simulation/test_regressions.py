@@ -13,6 +13,7 @@ from ridethrough.placer.log import RETAINED_EPOCH_COUNT
 from ridethrough.placer.quarantine import Quarantine
 from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.testbed.history.epochs import COMMIT_TIMEOUT
+from ridethrough.testbed.history.records import ResultReceived
 from tests.epochs import RecordingLink
 from tests.simulation import workload
 from tests.simulation.runner import run_schedule
@@ -339,3 +340,28 @@ def test_restarted_placers_remove_a_dead_worker_within_3_seconds():
         cluster.network.start_process(process.host)
 
     run_script(restart_placers)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(("isolated_count", "is_one_way"), [(3, True), (3, False), (5, True), (5, False)])
+def test_a_placer_majority_that_hears_no_worker_costs_no_coverage(isolated_count, is_one_way, seed):
+    def isolate_placers(cluster):
+        cluster.scheduler.run_for(6.0)
+        monitor, placers = cluster.monitor, cluster.placers[:isolated_count]
+        number, start_index = monitor.head.number, len(monitor.history)
+        others = [host for host in cluster.network.hosts.values() if host not in placers]
+        routes = [*product(others, placers), *(() if is_one_way else product(placers, others))]
+        cluster.network.block_routes(routes)
+        cluster.scheduler.run_for(10.0)
+        for host in others[::-1]:  # as if their reconnection attempts were at different phases
+            cluster.network.unblock_routes([route for route in routes if host in route])
+            cluster.scheduler.run_for(0.3 * (host in cluster.workers))
+        cluster.scheduler.run_for(4.0)
+        epochs = [epoch for epoch in monitor.epochs.values() if epoch.number > number]
+        results = [item for item in monitor.history[start_index:] if isinstance(item, ResultReceived)]
+        assert [(epoch.incarnations > 0).sum() for epoch in epochs] == [0, len(cluster.workers)]
+        assert len(results) >= 16
+        assert all(result.coverage == 1 and not result.skipped_windows for result in results)
+
+    fields = {"cluster_sizes": (3, 2, 1, 1, 1), "utilization": 0.95, "window_ms": 1000, "deadline_ms": 1000}
+    run_script(isolate_placers, seed, placer_count=5, **fields)

@@ -8,9 +8,9 @@ from pyroaring import BitMap
 from ridethrough.client.sealer import WindowSealer
 from ridethrough.operators import aggregate
 from ridethrough.placer import proposal
-from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.log import HEAD_KEY, EpochLog
 from ridethrough.placer.membership import MembershipPolicy
+from ridethrough.placer.startup import StartupGuard
 from ridethrough.solver import planner
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
@@ -75,8 +75,8 @@ def test_treating_an_unknown_outcome_as_committed_loses_an_epoch(monkeypatch, ex
 
 
 def test_restored_placers_that_do_not_wait_for_a_worker_reuse_an_epoch_number(monkeypatch, expect_violation):
-    always_true = property(lambda core: True, lambda core, value: None)
-    monkeypatch.setattr(PlacerCore, "_has_heard_any_worker", always_true, raising=False)
+    always_true = property(lambda guard: True, lambda guard, value: None)
+    monkeypatch.setattr(StartupGuard, "permits_repairs", always_true, raising=False)
     schedules = [Schedule(seed, (), restores_backup=True) for seed in range(MAX_SCHEDULE_COUNT)]
     expect_violation(Promise.EPOCH_DURABILITY, "was committed after epoch", schedules)
 

@@ -6,39 +6,34 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import lru_cache, partial
 
-import msgspec
 import numpy as np
 
-from ridethrough.model.epoch import UNASSIGNED, EpochRecord
-from ridethrough.model.errors import RidethroughError
+from ridethrough.model.epoch import EpochRecord
+from ridethrough.placer.clock import TICK_INTERVAL, ObserverClock
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.controller import Controller, Runtime
 from ridethrough.placer.detector import STARTUP_GRACE_PERIOD, FailureDetector
 from ridethrough.placer.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.election import MAX_PEER_TIMEOUT, Election
+from ridethrough.placer.fleet import count_cluster_slots
+from ridethrough.placer.heartbeats import HEARTBEAT_INTERVAL, HeartbeatSender
 from ridethrough.placer.membership import MembershipChange, MembershipPolicy
 from ridethrough.placer.quarantine import Quarantine
 from ridethrough.placer.startup import StartupGuard
 from ridethrough.placer.state import State
+from ridethrough.placer.tasks import TASK_RETRY_DELAY, TaskRunner
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
 from ridethrough.store.base import Store
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.transport.pool import LinkPool
 
 logger = logging.getLogger(__name__)
 
-TICK_INTERVAL = 0.0125
 URGENT_TICK_INTERVAL = 0.002  # while a failure is decided, and while its repair is distributed
-MAX_OBSERVED_STEP = 0.02
-MAX_OBSERVED_TICK = 0.05  # a busy placer has unread reports, which must not expire
 STALL_THRESHOLD = 0.25
 SLOW_TICK_INTERVAL = 0.05
-HEARTBEAT_INTERVAL = 0.025
-VOTE_REFRESH_INTERVAL = 0.5
 HEAD_POLL_INTERVAL = 1.0  # finds an epoch whose committer failed before distributing it
-TASK_RETRY_DELAY = 0.1
 RESIGNATION_PERIOD = 1.0  # after a failed commit, another placer gets a turn
 DEMOTION_PERIOD = 10.0  # and is preferred for this long, so that two placers that cannot commit do not alternate
 REGISTRATION_TIMEOUT = 2.0  # a placer that a joining worker has not reached by then cannot admit it
@@ -68,24 +63,6 @@ def _intersect_sets(first: frozenset[int], second: frozenset[int]) -> frozenset[
     return first & second
 
 
-class ObserverClock:
-    """A monotonic clock from 0 that omits the time during which this process did not run or did not tick."""
-
-    def __init__(self) -> None:
-        self._time = 0.0
-        self._last_reading = self._limit = math.inf
-
-    def convert_time(self, now: Instant) -> Instant:
-        self._time = min(self._time + min(max(now.monotonic - self._last_reading, 0), MAX_OBSERVED_STEP), self._limit)
-        self._last_reading = now.monotonic
-        return Instant(self._time, now.wall)
-
-    def start_tick(self, now: Instant) -> Instant:
-        converted = self.convert_time(now)
-        self._limit = self._time + MAX_OBSERVED_TICK
-        return converted
-
-
 class PlacerCore:
     """`initialize_store(controller)` is awaited by the leader while the store has no epoch."""
 
@@ -110,7 +87,8 @@ class PlacerCore:
         self._initialize_store = initialize_store
         self._quarantine = Quarantine()
         self._clock = ObserverClock()
-        self._peer_links = LinkPool(network, self._greet_peer)
+        self._tasks = TaskRunner(runtime, self._clock)
+        self._heartbeats = HeartbeatSender(network, self.feed, self.election, self.detector)
         self._is_exposed = False  # another placer should lead if one can
         self._is_beside_main_output = False
         self._startup = StartupGuard()
@@ -118,12 +96,9 @@ class PlacerCore:
         self._refused_identities: set[messages.Register] = set()  # already logged
         self._scanned_epoch = 0  # of the latest scan for expired keys
         self._last_tick_time = self._next_tick_time = self._stall_end_time = -math.inf
-        self._sent_heartbeat: messages.PlacerHeartbeat | None = None
-        self._sent_votes: messages.Votes | None = None
         self._rebalance_stop = np.zeros(1, dtype=np.uint8)
         # The times below are on the observer clock.
-        self._task_times: dict[str, float] = {}  # when each task may start again; infinite while it runs
-        self._next_heartbeat_time = self._vote_time = self._next_slow_tick_time = 0.0
+        self._next_slow_tick_time = self._next_warning_time = self._next_watch_time = 0.0
         self._epoch_time = self._eligible_time = self._caught_up_time = 0.0
         self._demotion_end_time = self._registered_time = self._report_time = 0.0
         self._rebalance_time = math.inf
@@ -140,7 +115,7 @@ class PlacerCore:
         """Whether the loaded epoch is rolled back, or workers that could show this have not had time to connect."""
         if self.has_caught_up or self.controller.state is None:
             return False
-        is_waiting = not self._has_heard_any_worker and self._read_observer_clock().monotonic < STARTUP_GRACE_PERIOD
+        is_waiting = not self._startup.permits_repairs and self._read_observer_clock().monotonic < STARTUP_GRACE_PERIOD
         return is_waiting or self.controller.state.epoch.number < self.controller.highest_seen_epoch
 
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
@@ -187,7 +162,7 @@ class PlacerCore:
                 )
 
     def handle_close(self, link: Link, now: Instant) -> None:
-        self._peer_links.handle_close(link, now.monotonic)
+        self._heartbeats.links.handle_close(link, now.monotonic)
         self.detector.handle_close(link, self._clock.convert_time(now))
         self.election.handle_close(link)
         self.feed.handle_close(link)
@@ -197,16 +172,16 @@ class PlacerCore:
         if now.monotonic >= self._next_tick_time:
             if self._last_tick_time == -math.inf:
                 peers = [item.address for index, item in enumerate(self.config.placers) if index != self.config.index]
-                self._peer_links.set_addresses(peers, now.monotonic)
+                self._heartbeats.links.set_addresses(peers, now.monotonic)
             elif now.monotonic - self._last_tick_time > STALL_THRESHOLD:
                 self._stall_end_time = now.monotonic
-            self._peer_links.advance(now.monotonic)
+            self._heartbeats.links.advance(now.monotonic)
             self._updates.start_tick()
             observed = self._clock.start_tick(now)
             if self._stall_end_time == now.monotonic or not self.election.has_majority:
                 self._quarantine.suspend_link_reports(observed.monotonic)
             self._run_tick(observed)
-            is_deciding = self.election.has_majority and self._task_times.get("commit") != math.inf
+            is_deciding = self.election.has_majority and not self._tasks.is_running("commit")
             has_failures = self.detector.suspects or self.detector.get_votes().failed
             is_urgent = (is_deciding and has_failures) or self._updates.is_urgent
             self._last_tick_time = now.monotonic
@@ -215,10 +190,6 @@ class PlacerCore:
             )
             self._next_tick_time = min(now.monotonic + delay, now.find_next_multiple(TICK_INTERVAL))
         return self._next_tick_time
-
-    @property
-    def _has_heard_any_worker(self) -> bool:
-        return self._startup.permits_repairs
 
     def _register_worker(self, link: Link, identity: messages.Register, now: Instant) -> None:
         """Close the link that `link` replaces: if the registrations arrived out of order, the worker reconnects."""
@@ -236,7 +207,7 @@ class PlacerCore:
         self.detector.advance(now)
         previous_leader = self.election.leader
         peer_timeout = 2 * HEARTBEAT_INTERVAL + self.detector.probe_timeout
-        if math.inf in (self._task_times.get("load"), self._task_times.get("prepare")):
+        if self._tasks.is_running("load") or self._tasks.is_running("prepare"):
             self._busy_time = now.monotonic
         if now.monotonic < self._busy_time + MAX_PEER_TIMEOUT:  # the peers do the same work, which delays heartbeats
             peer_timeout = max(peer_timeout, MAX_PEER_TIMEOUT)
@@ -247,13 +218,15 @@ class PlacerCore:
         self.election.update_leader(now.monotonic, peer_timeout, is_ready, self._is_exposed)
         if self.election.leader != previous_leader:
             logger.info("the leader changed", extra={"leader": self.election.leader})
-        self._send_heartbeat(is_ready, now.monotonic)
+        state, record = self.controller.state, self.feed.record
+        number = state.epoch.number if state else 0
+        heartbeat = self.election.create_heartbeat(number, is_ready, self._is_exposed, self.is_store_leader)
+        self._heartbeats.send_heartbeat(heartbeat, now.monotonic)
 
         agreed = self.election.count_votes(self.detector.get_votes())
         self.membership.update_failures(self._select_removable(agreed, now.monotonic), now)
-        state, record = self.controller.state, self.feed.record
-        if record is not None and (state is None or state.epoch.number < record.epoch.number):
-            self._start_task("load", partial(self.controller.load_record, record), now)
+        if record is not None and number < record.epoch.number:
+            self._tasks.start_task("load", partial(self.controller.load_record, record), now)
         elif self.election.is_leader and (change := self._select_failures(agreed, now.monotonic)):
             if self._leaving_incarnations.issuperset(change.failed):
                 change = replace(change, cause="leave")
@@ -273,14 +246,14 @@ class PlacerCore:
         if state is not None:
             self._check_heard_workers(state, now.monotonic)
             if state.epoch.number != self._scanned_epoch:  # on every placer, because any of them may commit
-                self._start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
+                self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
             if state.epoch.number != self._prepared_epoch and now.monotonic >= self._epoch_time + PREPARATION_DELAY:
-                self._start_task("prepare", partial(self._prepare_repairs, state), now)
+                self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
         if state is None or self.election.is_leader or state.epoch.number < self.controller.highest_seen_epoch:
-            self._start_task("poll", self._poll_store, now, HEAD_POLL_INTERVAL if state else TASK_RETRY_DELAY)
+            self._tasks.start_task("poll", self._poll_store, now, HEAD_POLL_INTERVAL if state else TASK_RETRY_DELAY)
         if state is None or state.epoch.number >= self.controller.highest_seen_epoch:
             self._caught_up_time = now.monotonic
-        if state is None or not self.election.is_leader or self._task_times.get("commit", 0) > now.monotonic:
+        if state is None or not self.election.is_leader or not self._tasks.is_ready("commit", now):
             return
         if now.monotonic > self._caught_up_time:
             if now.monotonic > self._caught_up_time + ADOPTION_TIMEOUT:
@@ -293,13 +266,14 @@ class PlacerCore:
             self._start_commit(change, now)
         elif self._is_exposed and self._has_unexposed_peer():
             self.election.resign()
-        elif now.monotonic >= self._rebalance_time and self._task_times.get("rebalance", 0) <= now.monotonic:
+        elif now.monotonic >= self._rebalance_time and self._tasks.is_ready("rebalance", now):
             self._rebalance_time, self._rebalance_stop = math.inf, np.zeros(1, dtype=np.uint8)
-            self._start_task("rebalance", partial(self.controller.rebalance_operators, self._rebalance_stop), now)
+            work = partial(self.controller.rebalance_operators, self._rebalance_stop)
+            self._tasks.start_task("rebalance", work, now)
 
     def _select_failures(self, agreed: messages.Votes, now: float) -> MembershipChange | None:
         # After a rollback of the store, the workers hold later epochs, from which the next one must descend.
-        if not self._has_heard_any_worker or self.feed.number < self.controller.highest_seen_epoch:
+        if not self._startup.permits_repairs or self.feed.number < self.controller.highest_seen_epoch:
             return None
         is_settled = bool(agreed.failed) and self.detector.is_settled(agreed.failed)
         is_prepared = self.controller.state is not None and agreed.failed in self.controller.state.prepared_failures
@@ -311,8 +285,8 @@ class PlacerCore:
         failed = _intersect_sets(agreed.failed, members)
         if not failed or len(failed) < len(members) or agreed.joined or now > self._report_time + FLEET_SILENCE_TIMEOUT:
             return failed
-        if now >= self._task_times.get("warning", 0):
-            self._task_times["warning"] = now + WARNING_INTERVAL
+        if now >= self._next_warning_time:
+            self._next_warning_time = now + WARNING_INTERVAL
             logger.warning("every worker is voted failed; check the placers' clocks and network")
         return frozenset(incarnation for incarnation in failed if self.detector.get_link(incarnation) is None)
 
@@ -334,15 +308,11 @@ class PlacerCore:
         self._refused_identities.intersection_update(self.membership.list_candidates())
         if not self.membership.list_candidates():
             return None
-        epoch = state.epoch
-        offsets = epoch.slot_offsets.tolist()
-        slot_ranges = dict(zip(epoch.cluster_names, map(range, offsets, offsets[1:]), strict=True))
+        slot_counts = count_cluster_slots(state.specification.inventory, self.config.settings.workers_per_cluster)
 
         def is_admissible(identity: messages.Register) -> bool:
-            slots = slot_ranges.get(identity.cluster, range(0))
-            holder = epoch.incarnations.item(slots[identity.index]) if 0 <= identity.index < len(slots) else None
-            if slots and len(slots) <= identity.index < (self.config.settings.workers_per_cluster or 0):
-                holder = 0  # the setting has been raised, and the next epoch adds the slot
+            has_slot = 0 <= identity.index < slot_counts.get(identity.cluster, 0)
+            holder = state.get_incarnation(identity.cluster, identity.index) if has_slot else None
             if holder not in (0, identity.incarnation) and identity not in self._refused_identities:
                 self._refused_identities.add(identity)
                 reason = "it is not in the inventory" if holder is None else "another process has its cluster and index"
@@ -379,52 +349,15 @@ class PlacerCore:
 
     def _start_commit(self, change: MembershipChange, now: Instant) -> None:
         self._rebalance_stop[0] = 1
-        self._start_task("commit", partial(self.controller.apply_membership, change), now)
+        work = partial(self.controller.apply_membership, change)
+        self._tasks.start_task("commit", work, now, on_failure=self._handle_commit_failure)
 
-    def _start_task(self, name: str, work: Callable[[], Awaitable[None]], now: Instant, interval: float = 0.0) -> None:
-        """Start `work` unless a task called `name` is running, or finished within its interval."""
-
-        async def run_task() -> None:
-            has_failed = True
-            try:
-                await work()
-                has_failed = False
-            except RidethroughError as error:
-                logger.warning("a task failed", extra={"task": name, "error": str(error)})
-            except Exception:
-                logger.exception("a task failed", extra={"task": name})
-            end_time = self._read_observer_clock().monotonic
-            self._task_times[name] = end_time + max(interval, TASK_RETRY_DELAY if has_failed else 0)
-            if has_failed and name == "commit" and self.election.peers:
-                self._eligible_time = end_time + RESIGNATION_PERIOD
-                self._demotion_end_time = end_time + DEMOTION_PERIOD
-
-        if self._task_times.get(name, 0) <= now.monotonic:
-            self._task_times[name] = math.inf
-            self._runtime.start_task(run_task())
+    def _handle_commit_failure(self, now: float) -> None:
+        if self.election.peers:
+            self._eligible_time, self._demotion_end_time = now + RESIGNATION_PERIOD, now + DEMOTION_PERIOD
 
     def _read_observer_clock(self) -> Instant:
         return self._clock.convert_time(self._runtime.read_clock())
-
-    def _greet_peer(self, address: str, link: Link) -> None:
-        link.send(messages.Watch(self.feed.number))
-        self._sent_votes = None
-
-    def _send_heartbeat(self, is_ready: bool, now: float) -> None:
-        number = self.controller.state.epoch.number if self.controller.state else 0
-        heartbeat = self.election.create_heartbeat(number, is_ready, self._is_exposed, self.is_store_leader)
-        votes = self.detector.get_votes()
-        has_new_votes = votes is not self._sent_votes or now >= self._vote_time + VOTE_REFRESH_INTERVAL
-        if has_new_votes or heartbeat != self._sent_heartbeat or now >= self._next_heartbeat_time:
-            self._sent_heartbeat, self._next_heartbeat_time = heartbeat, now + HEARTBEAT_INTERVAL - TICK_INTERVAL / 2
-            # A peer that stopped hearing this placer has discarded its votes.
-            is_unheard = any(
-                heartbeat.index not in peer.heartbeat.heard_placers for peer in self.election.peers.values()
-            )
-            if has_new_votes or (is_unheard and now >= self._vote_time + self.detector.vote_interval):
-                self._sent_votes, self._vote_time = votes, now
-                heartbeat = msgspec.structs.replace(heartbeat, votes=votes)
-            self._peer_links.broadcast(heartbeat)
 
     def _handle_state(self, state: State) -> None:
         now, settings = self._read_observer_clock(), self.config.settings
@@ -435,19 +368,11 @@ class PlacerCore:
         is_solved = state.epoch.solve_seconds > 0 and len(state.epoch.deployments) == 1
         if state.epoch.cause == "rebalance":  # a larger problem takes several steps
             is_solved = len(state.clusters) <= STEP_MOVE_LIMIT
-        is_pending = needs_rebalance and not is_solved
+        is_pending = needs_rebalance and not is_solved and state.epoch.schedulable.any()
         self._rebalance_time = now.monotonic + settings.rebalance_delay_s if is_pending else math.inf
-        self._is_beside_main_output = self._shares_domain_with_main_output(state)
+        self._is_beside_main_output = state.shares_domain_with_main_output(self.config.cluster)
         self._update_exposure(now.monotonic)
         self._check_heard_workers(state, now.monotonic)
-
-    def _shares_domain_with_main_output(self, state: State) -> bool:
-        operator, clusters = state.specification.main_output, state.specification.inventory.clusters
-        if operator is None or (slot := state.epoch.operator_slots.item(operator)) == UNASSIGNED:
-            return False
-        host = clusters[state.epoch.find_cluster(slot)]
-        own_domains = next((cluster.domains for cluster in clusters if cluster.name == self.config.cluster), ())
-        return host.name == self.config.cluster or not set(own_domains).isdisjoint(host.domains)
 
     def _distribute_epoch(self, record: EpochRecord, now: Instant) -> None:
         epoch, previous_members = record.epoch, self.detector.members
@@ -459,6 +384,7 @@ class PlacerCore:
                 self.membership.record_removal(identity, now.monotonic)
         self.detector.set_epoch(epoch, now)
         self.membership.record_epoch(len(self.detector.members), now.monotonic)
+        self.membership.record_members(previous_members, self.detector.members)
         self._leaving_incarnations &= self.detector.members
         self._quarantine.record_epoch(epoch.cause, previous_members, self.detector.members, now.monotonic)
         self._request_tick()
@@ -467,8 +393,8 @@ class PlacerCore:
         """React to a worker whose epoch differs from this placer's."""
         if held_number > self.feed.number:
             self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, held_number)
-            if now.monotonic > max(self._caught_up_time + LARGE_UPDATE_DELAY, self._task_times.get("adopt", 0)):
-                self._task_times["adopt"] = now.monotonic + TASK_RETRY_DELAY
+            if now.monotonic > max(self._caught_up_time + LARGE_UPDATE_DELAY, self._next_watch_time):
+                self._next_watch_time = now.monotonic + TASK_RETRY_DELAY
                 link.send(messages.Watch(self.feed.number))
         elif is_relay or self.detector.get_incarnation(link) in self.detector.members:
             rank = 1 if self.election.is_leader else 2 + self.config.index

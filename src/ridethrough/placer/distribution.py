@@ -21,9 +21,8 @@ class UpdateQueue:
         self._get_link = get_link  # of a worker's incarnation
         self._budget = UPDATE_BYTES_PER_TICK
         self._urgent_count = 0
-        self._receivers: deque[tuple[Link | int, float]] = (
-            deque()
-        )  # a watcher or a relay's incarnation, and `max_bytes`
+        # Each entry is a watcher or a relay's incarnation, with its `max_bytes`.
+        self._receivers: deque[tuple[Link | int, float]] = deque()
 
     @property
     def is_urgent(self) -> bool:

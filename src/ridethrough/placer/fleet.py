@@ -18,6 +18,11 @@ def translate_indices(indices: IndexArray, mapping: IndexArray) -> IntArray:
     return np.append(mapping, UNASSIGNED).astype(np.int64)[indices]
 
 
+def count_cluster_slots(inventory: Inventory, workers_per_cluster: int | None) -> dict[str, int]:
+    """Return the number of slots that each cluster has in the next epoch."""
+    return {cluster.name: workers_per_cluster or cluster.machines for cluster in inventory.clusters}
+
+
 def find_target_slots(target: str, inventory: Inventory, slot_offsets: IndexArray) -> list[int]:
     """Return the slots of a domain, a cluster or `worker:CLUSTER/INDEX`; none if `target` names nothing."""
     name, separator, index = target.removeprefix("worker:").partition("/")
@@ -94,7 +99,7 @@ def build_fleet(
 ) -> Fleet:
     names = tuple(cluster.name for cluster in inventory.clusters)
     cluster_indices = {name: index for index, name in enumerate(names)}
-    sizes = [workers_per_cluster or cluster.machines for cluster in inventory.clusters]
+    sizes = list(count_cluster_slots(inventory, workers_per_cluster).values())
     offsets = compute_offsets(sizes)
     incarnations = np.zeros(offsets[-1], dtype=np.int64)
     previous_width = previous.get_address_table().itemsize if previous else 1

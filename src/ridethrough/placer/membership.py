@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from ridethrough.model.epoch import FAILURE_CAUSE
+from ridethrough.placer.startup import RECONNECTION_PERIOD
 from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
 
@@ -54,6 +55,7 @@ class MembershipPolicy:
     _joined: frozenset[int] | None = None
     _admission_times: dict[Register, float] = field(default_factory=dict)
     _histories: dict[_Machine, _FailureHistory] = field(default_factory=dict)
+    _unheard_members: frozenset[int] = frozenset()  # while the epoch has no member, those of the last one that had
 
     def record_removal(self, identity: Register, now: float) -> None:
         """Note that an epoch removed a worker. Every placer does so, so that probation survives a leader change."""
@@ -64,6 +66,9 @@ class MembershipPolicy:
     def record_epoch(self, member_count: int, now: float) -> None:
         interval = member_count * EPOCH_INTERVAL_PER_WORKER
         self._next_epoch_time = min(max(self._next_epoch_time, now - (EPOCH_BURST_SIZE - 1) * interval), now) + interval
+
+    def record_members(self, previous_members: frozenset[int], members: frozenset[int]) -> None:
+        self._unheard_members = frozenset() if members else previous_members or self._unheard_members
 
     def is_rate_limited(self, now: float) -> bool:
         """Whether only the failure of many workers may start an epoch at present."""
@@ -118,6 +123,11 @@ class MembershipPolicy:
         times = {key: time for key, time in self._admission_times.items() if time <= horizon and is_admissible(key)}
         ready = {(identity.cluster, identity.index): identity for identity, time in times.items() if time <= now}
         if not ready or not (is_urgent or len(ready) == len(times) or now - min(times.values()) >= MAX_JOIN_DELAY):
+            return None
+        # If the whole fleet was removed and one of its processes returns, the others are probably still running the
+        # last assignment. An epoch with the first few of them would shed most of it.
+        returned_count = sum(identity.incarnation in self._unheard_members for identity in ready.values())
+        if 0 < returned_count < len(self._unheard_members) and now < min(times.values()) + RECONNECTION_PERIOD:
             return None
         return MembershipChange(joined=list(ready.values()), cause="join")
 

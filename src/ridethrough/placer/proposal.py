@@ -6,14 +6,14 @@ from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IndexArray, IntArray
 from ridethrough.model.encoding import ENCODER
-from ridethrough.model.epoch import UNASSIGNED, Epoch, decode_record
+from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord, decode_record
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.status import HistoryEntry
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.fleet import build_fleet, translate_indices
 from ridethrough.placer.membership import MembershipChange
 from ridethrough.placer.specification import Specification
-from ridethrough.placer.state import State, compute_ranks
+from ridethrough.placer.state import State, compute_ranks, load_layouts
 from ridethrough.placer.verification import verify_epoch
 from ridethrough.solver import planner
 
@@ -32,6 +32,7 @@ class Proposal:
         self._change = change
         self._settings = settings
         self._problem = specification.problem
+        self._layouts = load_layouts(specification, base)
         previous = base.epoch if base else None
         self._fleet = fleet = build_fleet(
             previous, specification.inventory, specification.drained, change, settings.workers_per_cluster
@@ -131,9 +132,10 @@ class Proposal:
             solve_seconds=solution.solve_seconds if solution else 0.0,
             fallback_slots=self._inherit_fallback(clusters),
         )
-        record = decode_record(ENCODER.encode(epoch), specification.blobs, base.record if base else None)
-        if (fallback_slots := self._plan_fallback(State(record, specification))) is not None:
-            record = decode_record(ENCODER.encode(replace(epoch, fallback_slots=fallback_slots)), {}, record)
+        draft = EpochRecord(epoch, b"", b"", self._layouts, specification.blobs)
+        if (fallback_slots := self._plan_fallback(State(draft, specification))) is not None:
+            epoch = replace(epoch, fallback_slots=fallback_slots)
+        record = decode_record(ENCODER.encode(epoch), {}, draft)
         verify_epoch(record, specification)
         state = State(record, specification)
         is_moved = (clusters != self.previous_clusters) & (np.minimum(clusters, self.previous_clusters) != UNASSIGNED)
@@ -180,7 +182,7 @@ class Proposal:
     def _assign_slots(self, clusters: IntArray) -> tuple[IntArray, IntArray | None]:
         demands, budget = self._problem.demands, self._settings.standby_budget
         preferred = np.where(clusters == self._standbys, self._standby_slots, self._start_slots)
-        ranks = compute_ranks(self._specification, self._base)
+        ranks = compute_ranks(self._specification, self._layouts)
         if not budget:
             return self._fleet.assign_slots(clusters, demands, preferred, ranks), None
         if self._change.failed:  # keep the standbys that still fit, and choose new ones off the recovery path

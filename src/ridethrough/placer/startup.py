@@ -7,8 +7,12 @@ import math
 from collections.abc import Iterable
 
 from ridethrough.placer.detector import MAJORITY_GRACE_PERIOD, STARTUP_GRACE_PERIOD
+from ridethrough.transport.pool import MAX_BACKOFF
+from ridethrough.transport.tcp import CONNECT_TIMEOUT
 
-RECONNECTION_PERIOD = 3.75  # after the first worker; it exceeds a connect timeout plus the longest backoff
+REGISTRATION_ALLOWANCE = 0.25
+# Once one worker has reconnected after an outage, every running worker has within this time.
+RECONNECTION_PERIOD = CONNECT_TIMEOUT + MAX_BACKOFF + REGISTRATION_ALLOWANCE
 
 
 class StartupGuard:

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from ridethrough.model.arrays import IndexArray, IntArray
+from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord
 from ridethrough.model.layout import Layout
@@ -65,6 +65,24 @@ class State:
         cluster = UNASSIGNED if operator is None else self.clusters.item(operator)
         return next((clusters for clusters in self.domains if cluster in clusters), [])
 
+    @cached_property
+    def _slot_ranges(self) -> dict[str, range]:
+        offsets = self.epoch.slot_offsets.tolist()
+        return dict(zip(self.epoch.cluster_names, map(range, offsets, offsets[1:]), strict=True))
+
+    def get_incarnation(self, cluster_name: str, index: int) -> int:
+        """Return 0 if that worker is down, or if the epoch has no slot for it."""
+        slots = self._slot_ranges[cluster_name]
+        return self.epoch.incarnations.item(slots[index]) if index < len(slots) else 0
+
+    def shares_domain_with_main_output(self, cluster_name: str | None) -> bool:
+        operator, clusters = self.specification.main_output, self.specification.inventory.clusters
+        if operator is None or (slot := self.epoch.operator_slots.item(operator)) == UNASSIGNED:
+            return False
+        host = clusters[self.epoch.find_cluster(slot)]
+        domains = next((cluster.domains for cluster in clusters if cluster.name == cluster_name), ())
+        return host.name == cluster_name or not set(domains).isdisjoint(host.domains)
+
     def list_members(self, clusters: list[int]) -> frozenset[int]:
         members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
         return frozenset(np.concatenate(members).tolist()) - {0}
@@ -76,7 +94,7 @@ class State:
 
     def prepare_repairs(self, is_current: Callable[[], bool]) -> None:
         """Compute the repair for the loss of each of the most loaded domains, which takes it off the recovery path."""
-        compute_ranks(self.specification, self)  # the layouts cache them
+        compute_ranks(self.specification, self.record.layouts)  # the layouts cache them
         domain_members = list(map(self.list_members, self.domains))
         for clusters, members in zip(self.domains[:PREPARED_REPAIR_COUNT], domain_members, strict=False):
             if is_current() and self.cluster_loads[clusters].any():
@@ -89,11 +107,14 @@ class State:
                     self.prepared_failures.add(members)
 
 
-def compute_ranks(specification: Specification, base: State | None) -> IntArray:
+def load_layouts(specification: Specification, base: State | None) -> dict[bytes, Layout]:
+    """Return the layouts of `specification` by digest. Only those that `base` lacks are decoded."""
+    decoded = base.record.layouts if base else {}
+    digests = (deployment.layout_digest for deployment in specification.deployments)
+    return {digest: decoded.get(digest) or decode_blob(specification.blobs[digest], Layout) for digest in digests}
+
+
+def compute_ranks(specification: Specification, layouts: dict[bytes, Layout]) -> IntArray:
     """Return `Layout.subtree_ranks` for the operators of all pipelines."""
-    ranks = [np.zeros(0, dtype=np.int64)]
-    for deployment in specification.deployments:
-        digest = deployment.layout_digest
-        layout = (base.record.layouts.get(digest) if base else None) or decode_blob(specification.blobs[digest], Layout)
-        ranks.append(layout.subtree_ranks + deployment.operator_offset)
-    return np.concatenate(ranks)
+    ranks = [layouts[item.layout_digest].subtree_ranks + item.operator_offset for item in specification.deployments]
+    return np.concatenate([NO_INDICES, *ranks])

@@ -152,7 +152,9 @@ class WorkerCore:
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
         jitter = 1 - self._identity.incarnation % 256 / 1024
         self._placer_links.min_backoff = jitter * min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
-        self._dataflow.activate_epoch(record, slot, now)
+        # Placers that hear no worker may be the ones that are cut off. Like the clients, stay on the previous epoch.
+        if epoch.incarnations.any() or self._is_leaving:
+            self._dataflow.activate_epoch(record, slot, now)
         if self._next_heartbeat_time is not None and not self.is_idle:
             self._next_heartbeat_time = min(self._next_heartbeat_time, now.monotonic + HEARTBEAT_INTERVAL)
         logger.debug("activated an epoch", extra={"epoch": epoch.number})
