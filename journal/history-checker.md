@@ -83,3 +83,19 @@ deviation of exactly the covered sources, and an alert below one standard deviat
   denominator is its own upstream sources.
 - The campaign first played its schedule at absolute times. One 10 s wait for a leader then compressed the next faults
   to a few milliseconds each, and they still counted. It now keeps the intervals.
+
+## A majority under partial partitions
+
+A soak reported a repair after 11.3 s "with a majority". One placer had crashed, one was partitioned, and a third's heartbeats
+were cut. The injector recorded only complete partitions, so the checker counted the third.
+
+| Option | Verdict |
+|---|---|
+| Let `find_side` separate nodes under any partition | Rejected: a worker whose heartbeats are cut would count as down, although it delivers valid results |
+| List such a placer in `down_placers` | Rejected: a partition with `peers` has no sides, and the choice of which placer is down could hide a majority |
+| Use the placers' own `has_majority` | Rejected: a defect in the election would then excuse itself |
+| Record the cut links between placers | Chosen |
+
+A link is cut if heartbeats are dropped in either direction. A majority exists if one voting placer has links to enough
+others, which need no links to each other. That is the least that the election and Raft require, so the checker is as strict
+as before whenever a commit is possible. A history without the new field is judged as before.

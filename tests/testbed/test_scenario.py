@@ -6,9 +6,12 @@ import msgspec
 import pytest
 
 from ridethrough import connect
-from ridethrough.model.scenario import Action, Disk, Scenario, TimelineEvent
+from ridethrough.model.scenario import Action, Direction, Disk, Scenario, TimelineEvent, Traffic
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.testbed.cluster import ClusterOptions
+from ridethrough.testbed.history.files import read_history
+from ridethrough.testbed.history.outages import OutageTimeline
+from ridethrough.testbed.history.records import FaultApplied
 from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun, run_scenario
 from tests.testbed.helpers import make_small_workload, write_documents
 
@@ -40,6 +43,20 @@ async def test_results_stay_exact_while_the_roots_power_domain_is_crashed_paused
     assert all(fault.commit_seconds < 10 and fault.recovery_seconds < 10 for fault in report.faults)
     assert 0 < report.max_commit_seconds < 10
     assert report.readings_per_second >= 9_000
+
+
+async def test_history_shows_which_partial_partitions_leave_a_placer_majority(tmp_path):
+    timeline = (
+        TimelineEvent(0.5, Action.PARTITION, "placer:0", traffic=Traffic.HEARTBEATS),
+        TimelineEvent(1.0, Action.PARTITION, "placer:1", traffic=Traffic.DATA),
+        TimelineEvent(1.5, Action.PARTITION, "placer:2", direction=Direction.INBOUND),
+        TimelineEvent(2.0, Action.HEAL, "placer:0"),
+    )
+    options = ScenarioOptions(cluster=ClusterOptions(placer_count=3), history_directory=tmp_path)
+    await run_scenario(*make_small_workload(), Scenario(duration_s=3, timeline=timeline), options)
+    faults = [record for record in read_history(tmp_path) if isinstance(record, FaultApplied)]
+    outages = OutageTimeline(faults, [], placer_count=3, worker_count=10)
+    assert [outages.is_repairable(fault.time, fault.time) for fault in faults] == [True, True, False, True]
 
 
 async def test_loss_is_reported_when_repair_is_off():

@@ -79,6 +79,7 @@ class Reply(msgspec.Struct, frozen=True):
     end_time: float = 0.0  # and its last
     node_ids: frozenset[int] = frozenset()
     down_node_ids: list[int] = []  # of this host: stopped, paused or cut off from most placers
+    cut_placer_links: tuple[tuple[int, int], ...] = ()  # pairs of placer indices
     process_ids: dict[str, int] = {}  # of the running nodes, by name
     incarnations: frozenset[int] = frozenset()  # of the running workers
     exits: list[ProcessExit] = []

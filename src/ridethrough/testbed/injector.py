@@ -50,6 +50,7 @@ class Injection(msgspec.Struct, frozen=True):
     spread_seconds: float  # until it reached the last one
     nodes: list[NodeSpec]
     down_nodes: list[NodeSpec]  # every node of this host that is now stopped, paused or cut off
+    cut_placer_links: tuple[tuple[int, int], ...]  # pairs of placer indices
 
 
 class PreparedEvent(msgspec.Struct, frozen=True):
@@ -135,6 +136,7 @@ class Injector:
             spread_seconds=reply.end_time - reply.start_time,
             nodes=[nodes[node_id] for node_id in sorted(reply.node_ids - {EXTERNAL_CLIENT_ID})],
             down_nodes=[nodes[node_id] for node_id in reply.down_node_ids],
+            cut_placer_links=reply.cut_placer_links,
         )
 
     async def resolve_target(self, text: str, epoch_time: float = math.inf) -> list[str]:

@@ -107,7 +107,8 @@ class Supervisor:
             self.processes.send_signal(names, signal.SIGKILL)
         elif action is Action.STOP:
             self.processes.send_signal(names, signal.SIGCONT)
-        return Reply(start_time, end_time, node_ids, self._list_down_nodes())
+        placer_ids = [placer.id for placer in self._runner.topology.list_nodes(NodeKind.PLACER)]
+        return Reply(start_time, end_time, node_ids, self._list_down_nodes(), self._state.list_cut_links(placer_ids))
 
     def _list_down_nodes(self) -> list[int]:
         placers = self._runner.topology.list_nodes(NodeKind.PLACER)

@@ -38,3 +38,19 @@ def test_healing_a_cluster_removes_it_from_its_partitioned_domain():
 def test_partial_partition_separates_no_sides():
     state = FaultState([Partition(GROUP, traffic=Traffic.HEARTBEATS), Partition(GROUP, direction=Direction.INBOUND)])
     assert state.find_side(0) == state.find_side(2)
+
+
+@pytest.mark.parametrize(
+    ("partition", "expected"),
+    [
+        (Partition(GROUP), ((0, 1), (0, 2))),
+        (Partition(GROUP, direction=Direction.INBOUND), ((0, 1), (0, 2))),
+        (Partition(GROUP, direction=Direction.OUTBOUND), ((0, 1), (0, 2))),
+        (Partition(GROUP, traffic=Traffic.HEARTBEATS), ((0, 1), (0, 2))),
+        (Partition(GROUP, frozenset({7})), ((0, 2),)),
+        (Partition(GROUP, frozenset({9})), ()),
+        (Partition(GROUP, traffic=Traffic.DATA), ()),
+    ],
+)
+def test_placer_link_is_cut_if_heartbeats_are_dropped_in_either_direction(partition, expected):
+    assert FaultState([partition]).list_cut_links([1, 4, 7]) == expected

@@ -7,6 +7,7 @@ from ridethrough.model.status import Health
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.checker import check_history
 from ridethrough.testbed.history.observation import describe_pipeline
+from ridethrough.testbed.history.outages import OutageTimeline
 from tests.testbed.history.reference import FIRST_EPOCH, PIPELINE, START, make_epoch, make_history, make_result
 
 CRASH = records.FaultApplied(START + 2, "crash", "a", False, ("a/0", "a/1"))
@@ -110,6 +111,33 @@ def test_time_without_a_majority_does_not_count(down_placers, expected):
     outage = records.FaultApplied(START + 1, "crash", "placers", False, (), down_placers, observer="host1")
     restart = records.FaultApplied(START + 20, "restart", "placers", True, observer="host1")
     assert list_promises(outage, CRASH, restart, make_repair(START + 25, detected_time=START + 3)) == expected
+
+
+@pytest.mark.parametrize(
+    ("down_placers", "cut_links", "has_majority"),
+    [
+        ((0, 2), ((0, 4), (1, 4), (2, 4), (3, 4)), False),
+        ((4,), ((0, 2), (0, 3), (1, 2), (1, 3)), False),
+        ((0,), ((0, 4), (1, 4), (2, 4), (3, 4)), True),
+        ((0, 4), ((0, 4), (1, 4), (2, 4), (3, 4)), True),
+        ((), ((0, 3), (0, 4), (1, 3), (1, 4), (2, 3), (2, 4)), True),
+    ],
+)
+def test_late_repair_is_reported_if_cut_links_leave_a_majority(down_placers, cut_links, has_majority):
+    heal = records.FaultApplied(START + 20, "heal", "placers", True, observer="host1")
+    partition = records.FaultApplied(
+        START + 1, "partition", "placers", False, (), down_placers, "host1", cut_placer_links=cut_links
+    )
+    promises = list_promises(partition, CRASH, heal, make_repair(START + 25, detected_time=START + 3))
+    assert promises == (["failover", "failover"] if has_majority else [])
+    promises = list_promises(partition, CRASH, heal, make_repair(START + 31, detected_time=START + 3))
+    assert promises == ["failover", "failover"]
+
+
+@pytest.mark.parametrize(("cut_links", "expected"), [(((3, 4),), True), (((2, 4), (3, 4)), False)])
+def test_majority_needs_only_one_placer_that_is_linked_to_the_others(cut_links, expected):
+    partition = records.FaultApplied(START, "partition", "placer:4", False, (), (0, 1), cut_placer_links=cut_links)
+    assert OutageTimeline([partition], [], 5, 1).is_repairable(START + 1, START + 2) is expected
 
 
 def test_no_repair_is_due_while_every_worker_is_down():

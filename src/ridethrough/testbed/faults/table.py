@@ -6,7 +6,8 @@ same instant. While nothing changes, a lookup costs one memory read.
 
 import asyncio
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from itertools import combinations
 from pathlib import Path
 
 import msgspec
@@ -43,6 +44,15 @@ class FaultState(msgspec.Struct):
             any(node_id in group for group in partition.groups.values())
             for partition in self.partitions
             if partition == Partition(partition.groups)
+        )
+
+    def list_cut_links(self, placer_ids: Sequence[int]) -> tuple[tuple[int, int], ...]:
+        """Return the index pairs of `placer_ids` between which heartbeats are dropped in at least one direction."""
+        partitions = [partition for partition in self.partitions if partition.traffic is not Traffic.DATA]
+        return tuple(
+            (index, peer_index)
+            for (index, node_id), (peer_index, peer_id) in combinations(enumerate(placer_ids), 2)
+            if any(item.is_dropped(node_id, peer_id) or item.is_dropped(peer_id, node_id) for item in partitions)
         )
 
     def heal_target(self, target: str, node_ids: frozenset[int]) -> None:

@@ -49,7 +49,9 @@ class OutageTimeline:
                 down_workers = frozenset(worker for item in latest.values() for worker in item.down_workers)
                 self._update_workers(record, down_workers)
             down_placers = {placer for item in latest.values() for placer in item.down_placers}
-            has_majority = 2 * len(self._update_placers(record, down_placers)) < placer_count
+            voters = set(range(placer_count)) - self._update_placers(record, down_placers)
+            cut_links = {frozenset(link) for item in latest.values() for link in item.cut_placer_links}
+            has_majority = 2 * _count_connected_voters(voters, cut_links) > placer_count
             is_observed = not any(item.is_subscriber_down for item in latest.values())
             self._states.append(_State(record.time, down_workers, has_majority, is_observed, bool(shifted_targets)))
 
@@ -133,6 +135,11 @@ class OutageTimeline:
 
     def _allows_repair(self, state: _State) -> bool:
         return state.has_majority and len(state.down_workers) < self._worker_count
+
+
+def _count_connected_voters(voters: set[int], cut_links: set[frozenset[int]]) -> int:
+    """Return the most votes that one of `voters` can collect. A leader's peers need no links to each other."""
+    return max((sum(frozenset((leader, peer)) not in cut_links for peer in voters) for leader in voters), default=0)
 
 
 def _select_ready_polls(polls: Iterable[HealthPolled]) -> Iterator[HealthPolled]:
