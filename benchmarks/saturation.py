@@ -16,7 +16,7 @@ from ridethrough.testbed.scenario import ScenarioOptions, run_scenario
 from ridethrough.testbed.workload import make_grid_workload
 
 DURATION_SECONDS = 22
-SETTLING_WINDOWS = 10  # for the producers to find their budgets
+SETTLING_WINDOWS = 10  # the onset, after the workers are confined
 
 
 def main():
@@ -40,8 +40,10 @@ def main():
         points = report.series[SETTLING_WINDOWS:]
         print(
             f"{report.readings_per_second / 1e6:5.0f} million/s: coverage "
-            f"{statistics.mean(point.coverage for point in points):.1%}, "
-            f"{sum(point.coverage > 0 for point in points)} of {len(points)} windows on time, "
+            f"{statistics.mean(point.coverage for point in points):.1%} "
+            f"(worst window {min(point.coverage for point in points):.1%}), "
+            f"{sum(point.coverage > 0 for point in points)} of {len(points)} windows on time "
+            f"({sum(point.coverage > 0 for point in report.series)} of {len(report.series)} with the onset), "
             f"median latency {report.latency_ms.get('p50')} ms, {report.epoch_count} epochs, "
             f"generator lag {report.max_load_lag_seconds:.2f} s, {len(report.violations)} violations",
             flush=True,

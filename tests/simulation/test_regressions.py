@@ -365,3 +365,22 @@ def test_a_placer_majority_that_hears_no_worker_costs_no_coverage(isolated_count
 
     fields = {"cluster_sizes": (3, 2, 1, 1, 1), "utilization": 0.95, "window_ms": 1000, "deadline_ms": 1000}
     run_script(isolate_placers, seed, placer_count=5, **fields)
+
+
+def test_a_rebalance_waits_for_the_end_of_an_overload():
+    def slow_workers(cluster):
+        def list_causes():
+            return [epoch.cause.partition(":")[0] for epoch in cluster.monitor.epochs.values()]
+
+        for host in cluster.workers:
+            host.wake_delay = 0.15
+        cluster.network.crash_process(cluster.workers[0], loses_power=False)
+        cluster.network.start_process(cluster.workers[0])
+        cluster.scheduler.run_for(30.0)
+        assert not {"rebalance", "overloaded"}.intersection(list_causes())
+        for host in cluster.workers:
+            host.wake_delay = 0.0
+        cluster.scheduler.run_for(12.0)
+        assert list_causes()[-1] == "rebalance"
+
+    run_script(slow_workers, placer_count=1, cluster_sizes=(1, 1, 1, 1), utilization=1.0)

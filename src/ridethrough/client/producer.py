@@ -115,7 +115,7 @@ class Producer:
 
     async def _wait_until_written(self, timeout: float) -> None:
         deadline = time.monotonic() + timeout
-        while time.monotonic() < deadline and (self._core.sealer.has_sealed_windows or self._network.has_queued_output):
+        while time.monotonic() < deadline and (self._core.has_unsent_windows or self._network.has_queued_output):
             await asyncio.sleep(SEAL_INTERVAL)
 
     async def _yield_to_network(self) -> None:

@@ -43,6 +43,10 @@ class ProducerCore:
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
         self._next_seal_time = self._next_maintenance_time = self._next_sort_time = -math.inf
 
+    @property
+    def has_unsent_windows(self) -> bool:
+        return self.sealer.has_sealed_windows or self._router.next_cutoff_time < math.inf
+
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, Pong):
             self._router.record_pong(link, message)
@@ -80,10 +84,10 @@ class ProducerCore:
                 self._router.add_prefix(prefix)
                 self._router.send_windows(self.view, now)
         seal_time = self._next_seal_time if self.sealer.has_sealed_windows else math.inf
+        next_time = min(next_time, self._router.next_cutoff_time, self._router.admission.advance(now.monotonic))
         return min(next_time, seal_time, self._next_maintenance_time, self._next_sort_time)
 
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
-        self._router.admission.update_budgets(now.monotonic)
         self.sealer.discard_expired(now.wall)
         self._router.discard_windows(view.layout.find_first_open_window(now.wall))
         sources = self.sealer.list_observed_sources()

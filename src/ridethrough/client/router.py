@@ -1,14 +1,16 @@
 """Sends sealed source-windows to their leaves' workers, and replays them until their deadline. Performs no I/O.
 
 A worker that gets many readings receives each window's prefix in advance, and only the suffix once it is sealed.
+Sources that exceed a worker's limit of bytes in flight are deferred, and dropped once they could not arrive in time.
 """
 
-from collections.abc import Iterator
+import math
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 
-from ridethrough.client.admission import AdmissionControl
+from ridethrough.client.admission import AdmissionControl, select_sources
 from ridethrough.client.batches import BatchEncoder
 from ridethrough.client.buffer import sort_stably
 from ridethrough.client.segments import Prefix, SealedWindow
@@ -21,9 +23,10 @@ from ridethrough.transport.pool import LinkPool
 
 MIN_PREFIX_READINGS = 8000  # for one worker; below it, a second message costs more than the readings in it
 MAX_SOURCE_WINDOW_READINGS = 2_000_000  # a larger source-window would not fit a frame and counts as incomplete
+CUTOFF_SHARE = 0.2  # of the deadline, before the release; it is left for the bytes in flight and for the merges
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Retained:
     content: SealedWindow | Prefix
     sources: IntArray
@@ -41,11 +44,18 @@ class Router:
         self.ranks = np.zeros(0, dtype=np.int64)  # orders sources by destination, so that batches need no second copy
         self._retained: list[_Retained] = []
         self._unsent: list[_Retained] = []
+        self._deferred: dict[_Retained, float] = {}  # with the monotonic time at which the unsent sources are dropped
+        self._blocked_addresses: set[str] = set()  # for which sources are deferred
         self._incarnations: dict[str, int] = {}  # by address, of the workers that were sent to
         self._prefix_addresses: set[str] = set()  # whose current link accepts prefixes
         self._view: PipelineView | None = None
         self._pipeline_indices = self._leaves = self.ranks
         self._ranked_slots: IndexArray | None = None  # the assignment for which `ranks` was computed
+
+    @property
+    def next_cutoff_time(self) -> float:
+        """Infinite unless a sealed source is deferred."""
+        return min(self._deferred.values(), default=math.inf)
 
     def set_view(self, view: PipelineView, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
@@ -73,6 +83,7 @@ class Router:
     def discard_windows(self, first_open_window: float) -> None:
         self._retained = [retained for retained in self._retained if retained.content.window >= first_open_window]
         self._unsent = [retained for retained in self._unsent if retained.content.window >= first_open_window]
+        self._deferred = {key: time for key, time in self._deferred.items() if key.content.window >= first_open_window}
 
     def record_pong(self, link: Link, pong: Pong) -> None:
         self.links.record_pong(link)
@@ -97,12 +108,12 @@ class Router:
 
     def send_windows(self, view: PipelineView, now: Instant) -> None:
         """Send each queued source to the workers that this epoch names and that do not have it yet."""
-        unsent, self._unsent = self._unsent, []
-        for retained in unsent:
-            if view.layout.is_window_open(retained.content.window, now.wall):
-                for replica, slots in enumerate(self._find_slots(retained.sources, view)):
-                    for slot, batch in self._create_batches(retained, replica, slots, view):
-                        self._send_batch(slot, batch, view, now.monotonic)
+        while self._unsent or (self._deferred and self._can_resume(now.monotonic)):
+            pending = dict.fromkeys([*self._deferred, *self._unsent], math.inf) | self._deferred
+            self._unsent, self._deferred, self._blocked_addresses = [], {}, set()
+            for retained, cutoff_time in pending.items():
+                if view.layout.is_window_open(retained.content.window, now.wall):
+                    self._send_retained(retained, cutoff_time, view, now)
 
     def update_links(self, sources: IntArray, view: PipelineView, now: Instant) -> None:
         """Keep links to exactly the workers of `sources`, so that a window never waits for a connection."""
@@ -130,33 +141,55 @@ class Router:
         self._retained.append(retained)
         self._unsent.append(retained)
 
-    def _create_batches(
-        self, retained: _Retained, replica: int, slots: IntArray, view: PipelineView
-    ) -> Iterator[tuple[int, Batch]]:
-        """Yield the batches that the workers in `slots` lack, and record them as the receivers in row `replica`."""
+    def _can_resume(self, now: float) -> bool:
+        available = (self.admission.compute_available_bytes(address, now) for address in self._blocked_addresses)
+        return now >= self.next_cutoff_time or sum(available) > 0
+
+    def _send_retained(self, retained: _Retained, cutoff_time: float, view: PipelineView, now: Instant) -> None:
+        layout, content = view.layout, retained.content
+        if cutoff_time == math.inf and isinstance(content, SealedWindow):
+            remaining = layout.get_release_time(content.window) - now.wall
+            margin = min(CUTOFF_SHARE * layout.deadline_ms / 1000, remaining / 2)  # a replay may start late
+            cutoff_time = now.monotonic + remaining - margin
+        for replica, slots in enumerate(self._find_slots(retained.sources, view)):
+            if not self._send_replica(retained, replica, slots, now.monotonic >= cutoff_time, view, now):
+                self._deferred[retained] = cutoff_time
+
+    def _send_replica(
+        self, retained: _Retained, replica: int, slots: IntArray, is_overdue: bool, view: PipelineView, now: Instant
+    ) -> bool:
+        """Send what the workers in `slots` lack, and record them in row `replica`. Return False if any is deferred."""
         content, incarnations = retained.content, view.record.epoch.incarnations[slots]
         is_unsent = (slots != UNASSIGNED) & (incarnations != retained.receivers[replica])
         encoder = BatchEncoder(view, self._pipeline_indices[retained.sources], slots)
         if isinstance(content, Prefix):
             is_unsent &= retained.is_valid & content.is_unsealed
             is_unsent &= self._select_prefix_slots(slots[is_unsent], content.segment.lengths[is_unsent], view)[slots]
-            yield from encoder.encode_prefixes(content, is_unsent)
+            lengths = content.segment.lengths * is_unsent
+            is_sent = is_unsent & ~self._select_excess(retained.sources, slots, lengths, view, now)
+            batches = encoder.encode_prefixes(content, is_sent)
         else:
-            has_prefix = self._find_prefix_receivers(content, replica) == incarnations
-            has_prefix &= is_unsent & retained.is_valid
-            yield from encoder.encode_suffixes(content, has_prefix)
-            is_whole = is_unsent & ~has_prefix
-            is_admitted = self._admit_sources(content, is_whole & retained.is_valid, slots, view)
-            yield from encoder.encode_windows(content, is_whole, is_admitted)
-        np.copyto(retained.receivers[replica], incarnations, where=is_unsent)
+            has_prefix = (self._find_prefix_receivers(content, replica) == incarnations) & retained.is_valid
+            lengths = np.where(has_prefix[:, None], content.suffix.counts, content.counts).sum(axis=1)
+            lengths *= is_unsent & retained.is_valid
+            is_admitted = ~self._select_excess(retained.sources, slots, lengths, view, now)
+            is_sent = is_unsent & (is_admitted | is_overdue)
+            is_suffix = is_sent & has_prefix & is_admitted
+            batches = chain(
+                encoder.encode_suffixes(content, is_suffix),
+                encoder.encode_windows(content, is_sent & ~is_suffix, is_admitted & retained.is_valid),
+            )
+        for slot, batch in batches:
+            self._send_batch(slot, batch, view, now)
+        np.copyto(retained.receivers[replica], incarnations, where=is_sent)
+        return np.array_equal(is_sent, is_unsent)
 
     def _select_prefix_slots(self, slots: IntArray, lengths: IntArray, view: PipelineView) -> BoolArray:
-        """Mark the workers that get a prefix. One with a budget does not, because admission selects sealed sources."""
+        """Mark the workers that get a prefix."""
         epoch = view.record.epoch
         is_selected: BoolArray = np.bincount(slots, lengths, len(epoch.incarnations)) >= self.min_prefix_readings
         for slot in is_selected.nonzero()[0].tolist():
-            address = epoch.get_address(slot)
-            is_selected[slot] = address in self._prefix_addresses and address not in self.admission.budgets
+            is_selected[slot] = epoch.get_address(slot) in self._prefix_addresses
         return is_selected
 
     def _find_prefix_receivers(self, sealed: SealedWindow, replica: int) -> IntArray:
@@ -165,25 +198,29 @@ class Router:
                 return np.append(retained.receivers[replica], 0)[sealed.prefix_rows]
         return np.zeros(len(sealed.sources), dtype=np.int64)
 
-    def _admit_sources(
-        self, sealed: SealedWindow, is_admitted: BoolArray, slots: IntArray, view: PipelineView
+    def _select_excess(
+        self, sources: IntArray, slots: IntArray, lengths: IntArray, view: PipelineView, now: Instant
     ) -> BoolArray:
-        """Return `is_admitted`, cleared for the sources that exceed their worker's budget."""
-        row_bytes = 8 * view.layout.column_count
-        for address in self.admission.budgets:
-            rows = (is_admitted & np.isin(slots, view.record.epoch.find_address_slots(address))).nonzero()[0]
-            values = view.catalog.source_values[self._pipeline_indices[sealed.sources[rows]]]
-            sizes = sealed.counts[rows].sum(axis=1) * row_bytes
-            is_admitted[rows] = self.admission.select_sources(address, sealed.window, sizes, values)
-        return is_admitted
+        """Mark the sources that exceed their worker's limit. `lengths` counts the readings to send of each."""
+        sizes, is_excess = lengths * (8 * view.layout.column_count), np.zeros(len(slots), dtype=np.bool_)
+        slot_sizes = np.bincount(np.maximum(slots, 0), sizes)
+        for slot in (slot_sizes >= MIN_ACKNOWLEDGED_BYTES).nonzero()[0].tolist():
+            address = view.record.epoch.get_address(slot)
+            if slot_sizes[slot] > (available := self.admission.compute_available_bytes(address, now.monotonic)):
+                rows = ((slots == slot) & (sizes > 0)).nonzero()[0]
+                values = view.catalog.source_values[self._pipeline_indices[sources[rows]]]
+                is_excess[rows] = ~select_sources(sizes[rows], values, available) if available else True
+                self._blocked_addresses.add(address)
+        return is_excess
 
-    def _send_batch(self, slot: int, batch: Batch, view: PipelineView, now: float) -> None:
+    def _send_batch(self, slot: int, batch: Batch, view: PipelineView, now: Instant) -> None:
         address = view.record.epoch.get_address(slot)
-        self.links.add_address(address, now)
+        self.links.add_address(address, now.monotonic)
         self._incarnations[address] = view.record.epoch.incarnations.item(slot)
-        self.links.send_monitored(address, batch, now)
+        self.links.send_monitored(address, batch, now.monotonic)
         if len(batch.readings) >= MIN_ACKNOWLEDGED_BYTES:
-            self.admission.record_batch(address, batch.window, len(batch.readings), view.layout.deadline_ms, now)
+            timeout = view.layout.deadline_ms / 1000
+            self.admission.record_batch(address, batch.window, len(batch.readings), timeout, now.monotonic)
 
     def _handle_open(self, address: str, link: Link) -> None:
         """Replay to a reconnected worker: what was sent before may have been lost."""
@@ -198,5 +235,6 @@ class Router:
         incarnations = [self._incarnations.pop(address) for address in addresses]
         for address in addresses:
             self.admission.remove_destination(address)
+            self._blocked_addresses.discard(address)
         for retained in self._retained if incarnations else ():
             retained.receivers[np.isin(retained.receivers, incarnations)] = 0

@@ -81,7 +81,7 @@ class SubscriberCore:
         self._view = view
         for publisher in self._publishers.values():
             publisher.expiry = min(publisher.expiry, now.monotonic + (layout.window_ms + layout.deadline_ms) / 1000)
-        operator = layout.outputs.get(output)
+        operator, spare_addresses = layout.outputs.get(output), set()
         if operator is None:
             self.follower.error = InvalidInputError(
                 f"pipeline {view.deployment.name!r} has no output {output!r} (outputs: {', '.join(layout.outputs)})"
@@ -90,7 +90,8 @@ class SubscriberCore:
             publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
             self._publishers[view.record.digest] = publisher
             fallback_slot = epoch.apply_fallback().item(view.deployment.operator_offset + operator)
-            self._links.set_spare_addresses({epoch.get_address(fallback_slot)}, now.monotonic)
+            spare_addresses = {epoch.get_address(fallback_slot)}
+        self._links.set_spare_addresses(spare_addresses, now.monotonic)
         for message in self._backlog.take_messages():
             self._accept_partials(message, now)
 

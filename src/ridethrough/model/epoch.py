@@ -63,9 +63,6 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
         width = len(self.addresses) // len(self.incarnations)
         return self.addresses[slot * width : (slot + 1) * width].rstrip(b"\0").decode()
 
-    def find_address_slots(self, address: str) -> IntArray:
-        return np.flatnonzero(self.get_address_table() == address.encode())
-
     def get_address_table(self) -> NDArray[np.bytes_]:
         return np.frombuffer(self.addresses, dtype=f"S{len(self.addresses) // len(self.incarnations)}")
 

@@ -134,7 +134,9 @@ class PlacerCore:
                     self.feed.send_update(link, message.epoch)
             case messages.ProbeReply():
                 self.detector.record_probe_reply(link, message, now)
-                self._startup.record_workers([self.detector.get_incarnation(link)], message.epoch, now.monotonic)
+                incarnation = self.detector.get_incarnation(link)
+                self._startup.record_workers([incarnation], message.epoch, now.monotonic)
+                self._quarantine.record_timer_delay(incarnation, message.timer_delay, now.monotonic)
                 if message.epoch != self.feed.number:
                     self._reconcile_epoch(link, message.epoch, False, now)
             case messages.PlacerHeartbeat():
@@ -150,6 +152,7 @@ class PlacerCore:
             case messages.SilentLink() if now.wall - (message.wall_time or now.wall) < MAX_SILENT_LINK_DELAY:
                 self._record_silent_link(link, message.address, now)
             case messages.Overloaded() if incarnation := self.detector.get_incarnation(link):
+                self._quarantine.record_timer_delay(incarnation, message.timer_delay, now.monotonic)
                 self._quarantine.record_overload(incarnation, now.monotonic)
             case messages.Watch():
                 self.feed.handle_watch(link, message)
@@ -266,6 +269,8 @@ class PlacerCore:
             self._start_commit(change, now)
         elif self._is_exposed and self._has_unexposed_peer():
             self.election.resign()
+        elif self._quarantine.list_overloaded(self.detector.members):  # no CPU time is left for a rebalance's replay
+            return
         elif now.monotonic >= self._rebalance_time and self._tasks.is_ready("rebalance", now):
             self._rebalance_time, self._rebalance_stop = math.inf, np.zeros(1, dtype=np.uint8)
             work = partial(self.controller.rebalance_operators, self._rebalance_stop)

@@ -13,6 +13,7 @@ OVERLOAD_CAUSE, SILENT_LINK_CAUSE = "overloaded", "silent data link"
 QUARANTINE_DURATION = 15.0  # doubles for a worker that is evicted again within this time after its release
 MAX_QUARANTINE_DURATION = 480.0
 MAX_QUARANTINED_SHARE = 0.1  # beyond this the cause is shared, and evicting more would only overload the rest
+OUTLIER_FACTOR = 4.0  # by which an evicted worker's timer delay exceeds that of every member outside that share
 MAX_PRODUCER_TARGETS = 2  # a producer that finds more workers silent is itself cut off
 
 
@@ -22,6 +23,7 @@ class Quarantine:
             tuple[int | Link, int], tuple[int, float]
         ] = {}  # count and time, by witness and target
         self._overload_reports: dict[int, float] = {}
+        self._timer_delays: dict[int | None, tuple[float, float]] = {}  # each worker's latest, with its time
         self._release_times: dict[int, float] = {}
         self._recent_durations: dict[int, tuple[float, float]] = {}  # the last quarantine's duration and end
         self._next_eviction_time = self._suspension_end_time = 0.0
@@ -48,6 +50,9 @@ class Quarantine:
     def record_overload(self, incarnation: int, now: float) -> None:
         self._overload_reports[incarnation] = now
 
+    def record_timer_delay(self, incarnation: int | None, delay: float, now: float) -> None:
+        self._timer_delays[incarnation] = (delay, now)
+
     def record_epoch(self, cause: str, previous_members: frozenset[int], members: frozenset[int], now: float) -> None:
         """Every placer calls this for each epoch, so that a quarantine survives a leader change."""
         self.record_outage(previous_members ^ members, now)
@@ -59,6 +64,9 @@ class Quarantine:
                 self._release_times[incarnation] = now + duration
                 self._recent_durations[incarnation] = (duration, now + duration)
 
+    def list_overloaded(self, members: Collection[int]) -> list[int]:
+        return [incarnation for incarnation in self._overload_reports if incarnation in members]
+
     def is_quarantined(self, incarnation: int) -> bool:
         return incarnation in self._release_times
 
@@ -66,6 +74,7 @@ class Quarantine:
         oldest = now - REPORT_LIFETIME
         self._link_reports = {link: report for link, report in self._link_reports.items() if report[1] > oldest}
         self._overload_reports = {key: time for key, time in self._overload_reports.items() if time > oldest}
+        self._timer_delays = {key: report for key, report in self._timer_delays.items() if report[1] > oldest}
         self._outage_times = {key: time for key, time in self._outage_times.items() if time > now - PING_TIMEOUT}
         self._release_times = {
             key: time for key, time in self._release_times.items() if time > now or key in self._overload_reports
@@ -79,14 +88,19 @@ class Quarantine:
         limit = max(MAX_QUARANTINED_SHARE * len(members), 1)
         if now < self._next_eviction_time or sum(key not in members for key in self._release_times) >= limit:
             return None
-        overloaded = [incarnation for incarnation in self._overload_reports if incarnation in members]
+        overloaded = self.list_overloaded(members)
         if len(overloaded) > limit:
             return None
+        overloaded = [incarnation for incarnation in overloaded if self._count_similarly_late(incarnation) <= limit]
         incarnation = overloaded[0] if overloaded else self._find_unreachable(members, now)
         if incarnation is None:
             return None
         self._next_eviction_time = now + EVICTION_INTERVAL
         return incarnation, OVERLOAD_CAUSE if overloaded else SILENT_LINK_CAUSE
+
+    def _count_similarly_late(self, incarnation: int) -> int:
+        min_delay = self._timer_delays[incarnation][0] / OUTLIER_FACTOR
+        return sum(delay >= min_delay for delay, _ in self._timer_delays.values())
 
     def _find_unreachable(self, members: Collection[int], now: float) -> int | None:
         """Return the member at the most silent links, if there are several or one was reported twice."""

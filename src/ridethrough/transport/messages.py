@@ -1,5 +1,6 @@
 """Every message of the frame protocol, and which role may send it to a server."""
 
+import math
 from enum import IntEnum
 
 import msgspec
@@ -114,6 +115,7 @@ class ProbeReply(Message, frozen=True):
     sequence: int
     epoch: int
     wall_time: float
+    timer_delay: float = 0.0  # the mean of the worker's last second
 
 
 class SilentLink(Message, frozen=True):
@@ -125,6 +127,8 @@ class SilentLink(Message, frozen=True):
 
 class Overloaded(Message, frozen=True):
     """The sending worker's event loop is persistently late."""
+
+    timer_delay: float = math.inf  # as in `ProbeReply`
 
 
 class Votes(msgspec.Struct, frozen=True, array_like=True):

@@ -28,18 +28,21 @@ OVERLOAD_PERIOD_COUNT = 3
 
 class OverloadMonitor:
     def __init__(self) -> None:
+        self.mean_delay = 0.0  # of the last period's timers
         self._period_end = -math.inf
         self._delay = 0.0
-        self._late_period_count = 0
+        self._timer_count = self._late_period_count = 0
 
     def record_delay(self, delay: float, now: float) -> bool:
         """Add a timer's delay. Return True once per period while the worker is overloaded."""
         self._delay += delay
+        self._timer_count += 1
         if now < self._period_end:
             return False
         is_late = self._delay > OVERLOAD_DELAY_SHARE * OVERLOAD_PERIOD
         self._late_period_count = self._late_period_count + 1 if is_late else 0
-        self._period_end, self._delay = now + OVERLOAD_PERIOD, 0.0
+        self.mean_delay = self._delay / self._timer_count
+        self._period_end, self._delay, self._timer_count = now + OVERLOAD_PERIOD, 0.0, 0
         return self._late_period_count >= OVERLOAD_PERIOD_COUNT
 
 
@@ -85,7 +88,8 @@ class WorkerCore:
             case messages.ReportAcknowledgement():
                 self._relay.record_acknowledgement(link)
             case messages.Probe():
-                link.send(messages.ProbeReply(message.sequence, self.feed.number, now.wall))
+                timer_delay = self._overload_monitor.mean_delay
+                link.send(messages.ProbeReply(message.sequence, self.feed.number, now.wall, timer_delay))
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.EpochUpdate():
                 if record := self.feed.receive_update(link, message):
@@ -129,7 +133,7 @@ class WorkerCore:
         for address in self._dataflow.links.collect_silent_addresses(now.monotonic):
             self._placer_links.broadcast(messages.SilentLink(address, now.wall))
         if self._overload_monitor.record_delay(timer_delay, now.monotonic):
-            self._placer_links.broadcast(messages.Overloaded())
+            self._placer_links.broadcast(messages.Overloaded(self._overload_monitor.mean_delay))
 
     def _register_worker(self, address: str, link: Link) -> None:
         link.send(self._identity)
