@@ -348,7 +348,7 @@ def test_a_placer_majority_that_hears_no_worker_costs_no_coverage(isolated_count
     def isolate_placers(cluster):
         cluster.scheduler.run_for(6.0)
         monitor, placers = cluster.monitor, cluster.placers[:isolated_count]
-        number, start_index = monitor.head.number, len(monitor.history)
+        previous, start_index = monitor.head, len(monitor.history)
         others = [host for host in cluster.network.hosts.values() if host not in placers]
         routes = [*product(others, placers), *(() if is_one_way else product(placers, others))]
         cluster.network.block_routes(routes)
@@ -357,9 +357,11 @@ def test_a_placer_majority_that_hears_no_worker_costs_no_coverage(isolated_count
             cluster.network.unblock_routes([route for route in routes if host in route])
             cluster.scheduler.run_for(0.3 * (host in cluster.workers))
         cluster.scheduler.run_for(4.0)
-        epochs = [epoch for epoch in monitor.epochs.values() if epoch.number > number]
+        epochs = [epoch for epoch in monitor.epochs.values() if epoch.number > previous.number]
         results = [item for item in monitor.history[start_index:] if isinstance(item, ResultReceived)]
         assert [(epoch.incarnations > 0).sum() for epoch in epochs] == [0, len(cluster.workers)]
+        before, after = (epoch.find_clusters(epoch.operator_slots) for epoch in (previous, epochs[-1]))
+        assert before.tolist() == after.tolist()
         assert len(results) >= 16
         assert all(result.coverage == 1 and not result.skipped_windows for result in results)
 

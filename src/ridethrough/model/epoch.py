@@ -52,7 +52,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     relay_slots: IndexArray
     operator_slots: IndexArray  # UNASSIGNED if the operator is shed
     standby_slots: IndexArray | None = None
-    planned_clusters: IndexArray | None = None  # with repair off: the cluster to which each operator returns
+    planned_clusters: IndexArray | None = None  # with repair off or no worker left: where each operator returns
     checkpoint_slots: dict[int, int] = {}  # classifier to the slot that keeps a copy of its baseline
     lower_bound: float | None = None  # on the expected loss, if a full solve produced this epoch
     solve_seconds: float = 0.0

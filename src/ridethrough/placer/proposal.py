@@ -70,7 +70,7 @@ class Proposal:
             if prepared is not None:
                 return prepared
         start = translate_indices(self._start_slots, self._fleet.slot_clusters)
-        return planner.repair(self._problem, start, capacities, standbys)
+        return planner.repair(self._problem, np.where(start == UNASSIGNED, self._planned, start), capacities, standbys)
 
     def adapt_placement(self, clusters: IntArray) -> IntArray | None:
         """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
@@ -107,6 +107,7 @@ class Proposal:
         clusters = placement.clusters if isinstance(placement, planner.Solution) else placement
         fleet, specification, base = self._fleet, self._specification, self._base
         planned = self._planned if self._keeps_plan else clusters
+        is_fleet_lost = self._change.failed and not fleet.incarnations.any()
         slots, standby_slots = self._assign_slots(clusters)
         epoch = Epoch(
             number=number,
@@ -126,7 +127,7 @@ class Proposal:
             relay_slots=fleet.relay_slots.astype(np.int32),
             operator_slots=slots.astype(np.int32),
             standby_slots=None if standby_slots is None else standby_slots.astype(np.int32),
-            planned_clusters=None if self._settings.repair else planned.astype(np.int32),
+            planned_clusters=None if self._settings.repair and not is_fleet_lost else planned.astype(np.int32),
             checkpoint_slots=self._choose_checkpoint_slots(clusters),
             lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
             solve_seconds=solution.solve_seconds if solution else 0.0,
