@@ -41,7 +41,7 @@ class ProducerCore:
         self._prefix_phase = PREFIX_PHASE
         self._pipeline_indices = np.zeros(0, dtype=np.int64)
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
-        self._next_seal_time = self._next_maintenance_time = self._next_sort_time = -math.inf
+        self._next_seal_time = self._next_maintenance_time = self._next_prefix_time = -math.inf
 
     @property
     def has_unsent_windows(self) -> bool:
@@ -76,16 +76,16 @@ class ProducerCore:
         if now.monotonic >= self._next_maintenance_time:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
-        if now.monotonic >= self._next_sort_time:
+        if now.monotonic >= self._next_prefix_time:
             window_seconds = self.view.layout.window_ms / 1000
-            self._next_sort_time = now.find_next_multiple(window_seconds, self._prefix_phase * window_seconds)
+            self._next_prefix_time = now.find_next_multiple(window_seconds, self._prefix_phase * window_seconds)
             self._router.update_ranks(self.view)
             if prefix := self.sealer.split_prefix(int(now.wall / window_seconds), self._router.ranks):
                 self._router.add_prefix(prefix)
                 self._router.send_windows(self.view, now)
         seal_time = self._next_seal_time if self.sealer.has_sealed_windows else math.inf
         next_time = min(next_time, self._router.next_cutoff_time, self._router.admission.advance(now.monotonic))
-        return min(next_time, seal_time, self._next_maintenance_time, self._next_sort_time)
+        return min(next_time, seal_time, self._next_maintenance_time, self._next_prefix_time)
 
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)

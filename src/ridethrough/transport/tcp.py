@@ -32,9 +32,8 @@ ACCEPT_BATCH_SIZE = 16
 ACCEPT_RETRY_DELAY = 0.1
 LISTEN_BACKLOG = 65_535
 RESERVED_DESCRIPTOR_COUNT = 4096
-EARLY_FLUSH_BYTES = (
-    4096  # a write costs little beside that many, and their receiver can start before the next is encoded
-)
+# A write costs little beside this many bytes, and their receiver can start before the next message is encoded.
+EARLY_FLUSH_BYTES = 4096
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
 # Freeing a TLS connection's state takes as long as handling its loss, so it waits until a failover is over.
 RELEASE_DELAY = 1.0

@@ -1,6 +1,7 @@
 """Classifier baselines on a worker: the ones that it uses, and copies that it keeps for other workers."""
 
 import math
+from collections.abc import Iterator
 
 from ridethrough.model.epoch import FAILURE_CAUSE, UNASSIGNED, EpochRecord
 from ridethrough.model.layout import Layout
@@ -15,8 +16,18 @@ MAX_CHECKPOINT_INTERVAL_MS = 10_000
 # the replay is over, and one after another, so that they do not fill that cluster's uplink.
 LARGE_TRANSFER_SPACING = 0.25
 TRANSFER_PHASE_COUNT = 3
+MAX_TRANSFER_DELAY = ACTIVATION_PERIOD + (TRANSFER_PHASE_COUNT - 1) * LARGE_TRANSFER_SPACING
 
 _Key = tuple[bytes, str]  # schema digest and operator name
+
+
+def _list_assigned_specs(record: EpochRecord) -> Iterator[tuple[_Key, int, int]]:
+    """Yield the key, index and slot of each running operator that is not an aggregate."""
+    for deployment in record.epoch.deployments:
+        layout = record.layouts[deployment.layout_digest]
+        for index, spec in layout.specs.items():
+            if (slot := record.epoch.operator_slots.item(deployment.operator_offset + index)) != UNASSIGNED:
+                yield (layout.schema_digest, spec.name), index, slot
 
 
 class BaselineStore:
@@ -69,26 +80,19 @@ class BaselineStore:
         A large checkpoint is sent once to each receiver, and only by the worker that took it if that one is up.
         """
         epoch, previous, self._transfers = record.epoch, self._transfers, {}
-        for deployment in epoch.deployments if self._checkpoints else ():
-            layout = record.layouts[deployment.layout_digest]
-            for index, spec in layout.specs.items():
-                key = (layout.schema_digest, spec.name)
-                checkpoint = self._checkpoints.get(key)
-                slot = epoch.operator_slots.item(deployment.operator_offset + index)
-                if checkpoint is None or slot == UNASSIGNED:
+        for key, index, slot in _list_assigned_specs(record) if self._checkpoints else ():
+            checkpoint, receiver, due_time = self._checkpoints.get(key), epoch.incarnations.item(slot), now
+            if checkpoint is None or receiver in (incarnation, checkpoint.incarnation, self._receivers.get(key)):
+                continue
+            if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
+                is_author_up = epoch.find_slot(checkpoint.incarnation) is not None
+                if is_author_up and checkpoint.incarnation != incarnation:
                     continue
-                receiver, due_time = epoch.incarnations.item(slot), now
-                if receiver in (incarnation, checkpoint.incarnation, self._receivers.get(key)):
-                    continue
-                if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
-                    if epoch.find_slot(checkpoint.incarnation) is not None:
-                        if checkpoint.incarnation != incarnation:
-                            continue
-                    elif epoch.cause.startswith(FAILURE_CAUSE):
-                        due_time += ACTIVATION_PERIOD + index % TRANSFER_PHASE_COUNT * LARGE_TRANSFER_SPACING
-                if key in previous:  # further epochs must not postpone it
-                    due_time = min(due_time, previous[key][0])
-                self._transfers[key] = (due_time, receiver, epoch.get_address(slot))
+                if not is_author_up and epoch.cause.startswith(FAILURE_CAUSE):
+                    due_time += ACTIVATION_PERIOD + index % TRANSFER_PHASE_COUNT * LARGE_TRANSFER_SPACING
+            if key in previous:  # further epochs must not postpone it
+                due_time = min(due_time, previous[key][0])
+            self._transfers[key] = (due_time, receiver, epoch.get_address(slot))
 
     @property
     def next_transfer_time(self) -> float:

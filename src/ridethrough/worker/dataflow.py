@@ -26,7 +26,7 @@ from ridethrough.worker.assignment import (
     limit_draining,
     list_fallback_addresses,
 )
-from ridethrough.worker.baselines import BaselineStore
+from ridethrough.worker.baselines import MAX_TRANSFER_DELAY, BaselineStore
 from ridethrough.worker.computation import Computation
 from ridethrough.worker.readings import WindowReadings, decode_batch
 
@@ -36,7 +36,8 @@ MAX_DRAINING_EPOCHS = 2
 # A draining epoch is rarely needed, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
 SPARE_LINK_SPREAD = 1.5  # seconds
-LINK_CLEANUP_DELAY = 4.5  # after an epoch; its checkpoints have been transferred by then
+TRANSFER_TIMEOUT = 3.4  # seconds for connecting and sending one checkpoint
+LINK_CLEANUP_DELAY = MAX_TRANSFER_DELAY + TRANSFER_TIMEOUT  # after an epoch
 
 
 def _remove_means(partial: Partial) -> Partial:
