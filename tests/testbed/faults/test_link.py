@@ -8,7 +8,7 @@ from ridethrough.model.config import Role, ServerConfig, hash_token
 from ridethrough.model.scenario import Direction, Traffic
 from ridethrough.testbed.faults.link import create_link_type
 from ridethrough.testbed.faults.table import FaultState, FaultTable, Partition
-from ridethrough.transport.messages import Heartbeat, Ping, Pong, Watch
+from ridethrough.transport.messages import Batch, Heartbeat, Ping, Pong, Watch
 from ridethrough.transport.tcp import TcpLink, TcpNetwork
 
 SERVER_ID, CLIENT_ID = 0, 1
@@ -122,6 +122,13 @@ async def test_one_way_partition_delivers_the_other_direction(pair):
     pair.link.send(Ping())
     pair.server.link.send(Pong())
     assert await pair.client.receive_event() == Pong()
+    await pair.server.assert_silence()
+
+
+@pytest.mark.parametrize("batch_type", Batch.__subclasses__())
+async def test_a_data_partition_holds_prefixes_and_suffixes(pair, batch_type):
+    pair.start_partition(traffic=Traffic.DATA)
+    pair.link.send(batch_type(b"", 0, b"", b"", b"", b"", 0))
     await pair.server.assert_silence()
 
 

@@ -25,9 +25,8 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         Traffic.HEARTBEATS,
     ),
     messages.ReportAcknowledgement: Traffic.HEARTBEATS,
-    **dict.fromkeys(
-        (messages.Batch, messages.Partials, messages.Checkpoint, messages.Ping, messages.Pong), Traffic.DATA
-    ),
+    **dict.fromkeys((messages.Batch, messages.PrefixBatch, messages.SuffixBatch), Traffic.DATA),
+    **dict.fromkeys((messages.Partials, messages.Checkpoint, messages.Ping, messages.Pong), Traffic.DATA),
 }
 
 
