@@ -93,6 +93,37 @@ def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_vio
     expect_violation(Promise.EXACTLY_ONCE, "count of")
 
 
+def test_treating_a_prefix_as_sealed_overstates_coverage(monkeypatch, expect_violation):
+    def add_as_sealed(readings, prefix_id, windows):
+        readings.add_sources(windows)
+
+    monkeypatch.setattr(WindowReadings, "add_prefix", add_as_sealed)
+    expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
+
+
+def test_accepting_a_suffix_whose_prefix_was_lost_overstates_coverage(monkeypatch, expect_violation):
+    add_suffix = WindowReadings.add_suffix
+
+    def add_without_prefix(readings, prefix_id, windows):
+        add_suffix(readings, prefix_id, windows)
+        readings.add_sources(windows)  # adds only the sources that `add_suffix` refused
+
+    monkeypatch.setattr(WindowReadings, "add_suffix", add_without_prefix)
+    expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
+
+
+def test_joining_a_suffix_to_another_producers_prefix_overstates_coverage(monkeypatch, expect_violation):
+    accept_batch = Dataflow.accept_batch
+
+    def ignore_prefix_id(dataflow, batch, now):
+        accept_batch(dataflow, replace(batch, prefix_id=0) if hasattr(batch, "prefix_id") else batch, now)
+
+    monkeypatch.setattr(Dataflow, "accept_batch", ignore_prefix_id)
+    # A reading is due at phase 0.5, so only a producer whose timer is late has it in its prefix.
+    schedules = [Schedule(seed, producer_mode="redundant", prefix_phase=0.49) for seed in range(MAX_SCHEDULE_COUNT)]
+    expect_violation(Promise.EXACT_COVERAGE, "lacks readings", schedules)
+
+
 def test_without_fencing_a_result_mixes_epochs(monkeypatch, expect_violation):
     accept_partials = Dataflow.accept_partials
 
