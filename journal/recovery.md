@@ -112,16 +112,50 @@ Two poor figures were checked for a regression by alternating with the previous 
 readings/s on one core, 9, 12 and 11 of 12 windows were on time, against 10, 9 and 12 before. With heavy CPU steal, the median
 latency at 1,200 workers was 243 and 241 ms, against 262 and 209 ms. Neither shows one.
 
+## Fourth round: prefixes and fusion
+
+Half of Flink's recovery at 10 workers is 60 to 65 ms, of which 50 pass before the window ends. What remained after the commit
+was the 25 ms fault-free latency, and about 10 ms on workers that start cold.
+
+| Stage | Before (ms) | After | Limit | Change |
+|---|---|---|---|---|
+| A producer accepts the last readings, seals, encodes and writes | 11 | 4.5 | 1 | The first 90% of a window is sent as a prefix |
+| The busiest worker reduces its batches | 6 to 9 | 5 to 6 | 1 | It keeps each source's moments, so a suffix is a tenth of the readings |
+| The root's worker receives partials and merges them | 6 to 8 | 3 to 5 | 1 | Fusion: about 45 merges instead of 300 |
+
+Each change by itself, alternating on a shared machine, seeds 211 to 213, one crash each. The variants have the other changes.
+
+| Variant | Median latency (ms) | Recovery from a crash (ms) |
+|---|---|---|
+| Before | 27.6, 26.2, 30.4 | 94, 76, 90 |
+| Fusion without prefixes | 27.2, 28.2, 25.3 | 97, 82, 88 |
+| Prefixes without inner fusion | 21.2, 25.2, 28.6 | 83, 79, 87 |
+| Both | 16.2, 18.7, 17.5 | 72, 64, 70 |
+
+Neither gains much alone. The likely reason is that the stages overlap, so the slower one hides the other.
+
+- Partials as arrays, the earlier plan, were not needed. Fusion keeps the wire format: a fused partial reports under one member's
+  index with the number of members. A worker of the previous release credits it to the wrong inner operator, which delays its
+  emission but cannot change a result, because all of them feed the same merge.
+- Skipping inner operators on other workers would save more. It was rejected, because placement's predicted coverage would no
+  longer be the measured one.
+- A prefix is a new message type, negotiated in the pong. As a trailing field of `Batch`, an old worker would have taken it for a
+  sealed window. Its identifier is random rather than the link, so a reconnection cannot pair a suffix with another prefix.
+- Sorting the suffix by destination and uniting the source lists with `np.unique` cost 1.3 of the seal's 4.0 ms with cold caches.
+  The encoder gathers the suffix once instead. Checking a call's timestamps by their extremes took `send` from 1.7 to 1.3 ms.
+- Minimum and maximum by source take 89 µs per 100,000 readings each, against 13 µs by leaf. In return a new epoch reduces nothing
+  again, and workers hold no raw readings.
+- The first version of fusion lost 78% of the coverage: local edges named the member instead of its group. No unit test noticed,
+  because their graphs had one inner level. Random trees with a failed worker now cover it.
+- A crash of two clusters became two epochs, 19 ms apart, because the first cluster alone was a domain with a prepared repair.
+  Only a domain that lies in no larger one now skips the quiet period.
+
 ## Open
 
-Half of Flink's recovery at 10 workers is 60 to 75 ms, of which 50 pass before the window ends. A crash and a pause are both
-committed by about then. What remains is the 25 ms fault-free latency, and about 10 ms on workers and links that start cold.
+A line profile of the data path is now flat: about 1 ms for each batch of 2,000 sources, over some 70 numpy calls with cold caches.
 
-| Stage | ms | Limit | What would remove it |
-|---|---|---|---|
-| A producer merges, encodes and writes 4 MB | 9 | 2 | Sending readings before the seal. The worker would have to hold them apart until the seal, and a moved leaf still needs all of them |
-| The busiest worker reduces 2.5 MB into 150 to 200 partials | 6 to 9 | 1 | The same |
-| The root's worker receives about 500 partials and runs about 300 merges | 6 to 8 | 1 | Partials as arrays, with one merge per level |
-
-By these estimates neither redesign reaches the target alone. Both change the wire format, and neither helps at 1,200 workers,
-where a worker has three operators. They were not built.
+A pause cannot reach half of Flink's time in this design. At best, the missing report is noticed after 17 ms, the probe times out
+20 ms later, and agreement, commit and distribution take 15 ms. That is past the window's end, so whole source-windows are replayed,
+which takes about 20 ms more. Suspecting a report after 1.15 instead of 1.6 intervals would gain 11 ms on paper, and would take a
+24 ms stall for a failure; it was not built. Computing every window under the fallback as well needs no detection, but gives an
+operator two accepted outputs in one epoch, which promise 2 forbids.
