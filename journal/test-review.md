@@ -173,3 +173,20 @@ The simulated store could apply a timed-out request after a restore, to the rest
 etcd processes, which the request of a stopped placer cannot reach. A model that wrote neither the system nor the simulator found
 the original wrong and proposed the replacement in c484219: only a late request that crosses a restore is dropped, and no random
 draw changes. The simulator therefore does not model a rolled-back disk that holds an uncommitted entry.
+
+## Review of the test changes for prefixes and fusion
+
+By a model that wrote neither the system nor these changes, at f888207.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The checker counts cut placer links (f82ed06) | The original was wrong: it required a commit without a majority. The new rule is that of `Election.has_majority`. | Tests catch three more lenient or wrong variants: the least connected placer decides; a data partition cuts a link; only a two-way cut counts |
+| The startup safeguard test patches `StartupGuard.permits_repairs` | The same safeguard, without its alias | It reports the reused epoch number |
+| A draining leaf group is trimmed instead of removed | The behaviour changed; the capacity bound did not. The test now requires the exact members. | Four of four mutants of `limit_draining` are caught |
+| `prefix_phase` in the simulation | It is the last draw, so every seed keeps its faults. Two fifths of the schedules still send whole source-windows. | See below |
+
+| Safeguard removed | Reported by the simulation |
+|---|---|
+| A prefix counts as sealed | Random schedule 1 |
+| A suffix is accepted without a prefix | Random schedule 20 |
+| `prefix_id` is ignored | 300 random schedules showed no double count: at phases 0.3 and 0.92, redundant producers nearly always split at the same reading. Its test uses phase 0.49, just before a reading, where schedule 2 reports a missing reading. |
