@@ -95,5 +95,5 @@ def draw_schedule(seed, is_long=False):
         encodes_all_messages=generator.random() < 0.03,
         restores_backup=generator.random() < 0.04,
         idle_duration=choose_weighted({0.0: 99, 8.0: 1}),
-        prefix_phase=choose_weighted({None: 2, 0.3: 2, 0.92: 1}),
+        prefix_phase=choose_weighted({None: 2, 0.3: 1, 0.49: 1, 0.92: 1}),
     )
