@@ -1,9 +1,11 @@
+import math
+
 import numpy as np
 import pytest
 
-from ridethrough.client.admission import INITIAL_LIMIT_BYTES, OVERLOAD_PERIOD, AdmissionControl
+from ridethrough.client.admission import LIMIT_DURATION, RESTART_LIMIT_BYTES, AdmissionControl
 from ridethrough.model.summary import Annotation
-from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch, BatchAcknowledgement, Stage
+from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch, BatchAcknowledgement, PrefixBatch, Stage
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
@@ -16,11 +18,13 @@ def drop_acknowledgements(message):
     return None if type(message) is BatchAcknowledgement else message
 
 
-def seal_window(has_prefix=False, **options):
+def seal_window(has_prefix=False, is_limited=True, **options):
     """Return a data plane whose producer has just sealed 10 MB for the worker at ADDRESS."""
     plane = DataPlane(make_pipeline(1, SOURCE_COUNT), 3, **options)
     plane.assign_operators([0, 2, 2])
     plane.set_watermark(0)
+    if is_limited:  # by the timeout of an earlier window
+        plane.producers[0]._router.admission.record_batch(ADDRESS, WINDOW - 1, 10**7, 1000, -0.41)
     plane.run_at(0.1)
     sources = np.arange(SOURCE_COUNT).repeat(READINGS_PER_SOURCE - 1)
     if not has_prefix:
@@ -41,7 +45,13 @@ def list_covered_sources(plane):
 
 
 @pytest.mark.parametrize("has_prefix", [False, True])
-def test_a_prompt_worker_receives_a_window_above_the_initial_limit_at_once(has_prefix):
+def test_a_window_waits_for_no_acknowledgement_until_one_has_timed_out(has_prefix):
+    plane = seal_window(has_prefix, is_limited=False, filter_message=drop_acknowledgements)
+    assert list_covered_sources(plane) == list(range(SOURCE_COUNT))
+
+
+@pytest.mark.parametrize("has_prefix", [False, True])
+def test_a_limited_worker_that_has_recovered_receives_the_whole_window(has_prefix):
     plane = seal_window(has_prefix)
     assert list_covered_sources(plane) == list(range(SOURCE_COUNT))
     assert not plane.producers[0].has_unsent_windows
@@ -52,23 +62,31 @@ def test_a_slow_worker_receives_the_most_valuable_sources_and_the_others_are_inc
     plane = seal_window(has_prefix, filter_message=drop_acknowledgements)
     for step in range(1, 90):
         assert plane.producers[0].has_unsent_windows or step > 70
-        if step == 50:
-            plane.producers[0]._router.admission.record_acknowledgement(ADDRESS, WINDOW, plane.now.monotonic)
         plane.run_at(1 + step / 100)
     dropped_count = SOURCE_COUNT - len(covered := list_covered_sources(plane))
-    assert 0 < dropped_count < 79 and covered == list(range(dropped_count, SOURCE_COUNT))
+    assert 0 < dropped_count < 90 and covered == list(range(dropped_count, SOURCE_COUNT))
     annotations = np.array(plane.get_root_partial().summary.annotations)
     assert (annotations - Annotation.INCOMPLETE * SOURCE_COUNT).tolist() == list(range(dropped_count))
     assert not plane.producers[0].has_unsent_windows
 
 
-def test_a_replay_is_limited_too():
+def test_a_replay_to_an_added_worker_is_limited_during_an_overload():
     plane = seal_window(filter_message=drop_acknowledgements)
+    plane.producers[0]._router.admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(WINDOW, 0.1), 1.0)
+    plane.run_at(1.0)
     plane.delivered.clear()
     plane.assign_operators([1, 2, 2])
     plane.run_at(1.1)
     byte_count = sum(len(batch.readings) for batch in plane.list_delivered(Batch))
-    assert 0 <= byte_count - INITIAL_LIMIT_BYTES < 8 * READINGS_PER_SOURCE
+    assert 0 <= byte_count - MIN_ACKNOWLEDGED_BYTES < 8 * READINGS_PER_SOURCE
+
+
+def test_an_acknowledgement_reports_the_timer_delay_of_its_worker():
+    plane = seal_window(has_prefix=True, is_limited=False)  # no timer runs between 0.1 and 0.96 s
+    plane.run_at(1.5)
+    plane.producers[0]._router.links.send(ADDRESS, plane.list_delivered(PrefixBatch)[0])
+    plane.run_at(1.5)
+    assert plane.list_delivered(BatchAcknowledgement)[-1].timer_delay > 0.2
 
 
 @pytest.mark.parametrize("repair_time", [1.3, 1.8], ids=["deferred", "dropped"])
@@ -82,37 +100,28 @@ def test_the_sources_withheld_from_a_failed_worker_are_replayed_to_its_successor
     assert list_covered_sources(plane) == list(range(SOURCE_COUNT))
 
 
-def send_batches(round_trips, is_polling=True):
-    """Send one batch of the available size after another. Return the `AdmissionControl` and the end time."""
-    admission, now = AdmissionControl(), 0.0
-    for round_trip in round_trips:
-        admission.record_batch(ADDRESS, 0, admission.compute_available_bytes(ADDRESS, now), 1.0, now)
-        end_time = now + round_trip
-        while is_polling and now < end_time:
-            now = admission.advance(now)
-        now = end_time
-        admission.record_acknowledgement(ADDRESS, 0, now)
-    return admission, now
+def expire_batch(notice_time=0.5):
+    admission = AdmissionControl()
+    admission.record_batch(ADDRESS, 0, 10**7, 1000, 0.0)
+    assert admission.advance(0.0) == 0.5
+    admission.advance(notice_time)
+    return admission
 
 
 @pytest.mark.parametrize(
-    ("round_trips", "is_polling", "factor"),
-    [([0.001, 0.06, 0.06], True, 0.5), ([0.06, 0.06, 0.06], True, 8), ([0.001, 0.06, 0.06], False, 8)],
-    ids=["queueing at the worker", "wide-area link", "stalled producer"],
+    ("round_trips", "timer_delay", "expected_bytes"),
+    [([0.02, 0.02], 0.05, MIN_ACKNOWLEDGED_BYTES), ([0.001, 0.06, 0.2], 0.001, 8 << 20), ([0.3], 0.001, 1 << 20)],
+    ids=["late worker", "varying round trip", "saturated link"],
 )
-def test_only_queueing_lowers_the_limit(round_trips, is_polling, factor):
-    admission, now = send_batches(round_trips, is_polling)
-    assert admission.compute_available_bytes(ADDRESS, now) == factor * INITIAL_LIMIT_BYTES
-    assert admission.compute_available_bytes(ADDRESS, now + 1) == min(factor, 1) * INITIAL_LIMIT_BYTES
+def test_the_limit_follows_the_worker_and_not_the_round_trip(round_trips, timer_delay, expected_bytes):
+    admission, now = expire_batch(), 0.5
+    for round_trip in round_trips:
+        admission.record_batch(ADDRESS, 1, admission.compute_available_bytes(ADDRESS, now), 1000, now)
+        now += round_trip
+        admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(1, timer_delay), now)
+    available = [admission.compute_available_bytes(ADDRESS, now + delay) for delay in (0, 1, LIMIT_DURATION)]
+    assert available == [expected_bytes, min(expected_bytes, RESTART_LIMIT_BYTES), math.inf]
 
 
-def test_a_new_link_starts_with_the_lowest_limit_during_an_overload():
-    admission, now = send_batches([0.001, 0.2])
-    assert admission.compute_available_bytes("localhost:1", now) == MIN_ACKNOWLEDGED_BYTES
-    assert admission.compute_available_bytes("localhost:2", now + OVERLOAD_PERIOD) == INITIAL_LIMIT_BYTES
-
-
-def test_a_lost_acknowledgement_blocks_a_link_only_until_its_timeout():
-    admission = AdmissionControl()
-    admission.record_batch(ADDRESS, 0, INITIAL_LIMIT_BYTES, 1.0, 0.0)
-    assert [admission.compute_available_bytes(ADDRESS, now) for now in (0.9, 1.0)] == [0, INITIAL_LIMIT_BYTES / 2]
+def test_a_stall_of_the_producer_limits_nothing():
+    assert expire_batch(notice_time=0.9).compute_available_bytes(ADDRESS, 0.9) == math.inf

@@ -53,7 +53,7 @@ class ProducerCore:
             return
         if isinstance(message, BatchAcknowledgement):
             address = self._router.links.get_address(link) or ""
-            self._router.admission.record_acknowledgement(address, message.window, now.monotonic)
+            self._router.admission.record_acknowledgement(address, message, now.monotonic)
             return
         self.follower.handle_message(link, message, now)
         if self.follower.view is not None and self.follower.view is not self.view:

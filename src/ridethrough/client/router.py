@@ -219,8 +219,8 @@ class Router:
         self._incarnations[address] = view.record.epoch.incarnations.item(slot)
         self.links.send_monitored(address, batch, now.monotonic)
         if len(batch.readings) >= MIN_ACKNOWLEDGED_BYTES:
-            timeout = view.layout.deadline_ms / 1000
-            self.admission.record_batch(address, batch.window, len(batch.readings), timeout, now.monotonic)
+            deadline_ms = view.layout.deadline_ms
+            self.admission.record_batch(address, batch.window, len(batch.readings), deadline_ms, now.monotonic)
 
     def _handle_open(self, address: str, link: Link) -> None:
         """Replay to a reconnected worker: what was sent before may have been lost."""

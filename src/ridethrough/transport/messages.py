@@ -177,6 +177,7 @@ class BatchAcknowledgement(Message, frozen=True):
     """A worker has processed a batch of at least MIN_ACKNOWLEDGED_BYTES of readings."""
 
     window: int
+    timer_delay: float = 0.0  # as in `ProbeReply`, or that of a pending timer if it is longer
 
 
 class Stage(IntEnum):

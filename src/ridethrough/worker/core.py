@@ -80,7 +80,7 @@ class WorkerCore:
             case messages.Batch():
                 self._dataflow.accept_batch(message, now)
                 if len(message.readings) >= messages.MIN_ACKNOWLEDGED_BYTES:
-                    link.send(messages.BatchAcknowledgement(message.window))
+                    link.send(messages.BatchAcknowledgement(message.window, self._compute_timer_delay(now)))
             case messages.Ping():
                 link.send(messages.Pong(accepts_compression=True, accepts_prefixes=True))
             case messages.Pong():
@@ -134,6 +134,9 @@ class WorkerCore:
             self._placer_links.broadcast(messages.SilentLink(address, now.wall))
         if self._overload_monitor.record_delay(timer_delay, now.monotonic):
             self._placer_links.broadcast(messages.Overloaded(self._overload_monitor.mean_delay))
+
+    def _compute_timer_delay(self, now: Instant) -> float:
+        return max(self._overload_monitor.mean_delay, now.monotonic - (self._next_heartbeat_time or math.inf))
 
     def _register_worker(self, address: str, link: Link) -> None:
         link.send(self._identity)
