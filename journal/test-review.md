@@ -190,3 +190,17 @@ By a model that wrote neither the system nor these changes, at f888207.
 | A prefix counts as sealed | Random schedule 1 |
 | A suffix is accepted without a prefix | Random schedule 20 |
 | `prefix_id` is ignored | 300 random schedules showed no double count: at phases 0.3 and 0.92, redundant producers nearly always split at the same reading. Its test uses phase 0.49, just before a reading, where schedule 2 reports a missing reading. |
+
+## The soak's limit on etcd memory
+
+A model that wrote neither the system nor the soak found the original wrong. While a member rejoins, the others hold 8 to 10 MB
+more for under 10 s, which equals the tolerance. Samples are 10 s apart, so two samplers gave opposite verdicts on one run.
+
+| Rule, each with the limit of 10% plus 4 MB | Smallest leak that fails in three runs (MB/min) | Verdict |
+|---|---|---|
+| Sampled peaks (the original) | 0.50, 0 (a false failure), 0.89 | Depends on the sampling phase |
+| A rise of up to 10 MB in one sample is discounted | 0.49, 0.59, 0.82 | Rejected: it ignores real memory, by a constant fitted to the failure |
+| True peaks, modelled with a rejoin in each third | 0.67, 0.53, 0.41 | Insufficient alone: an early rejoin raises the limit |
+| True peaks, and also the median of each third | Not measured; at most that of true peaks | Accepted |
+
+The memory between rejoins rose by about 0.4 MB/min in the two 30-minute runs, so none of these rules shows a plateau.
