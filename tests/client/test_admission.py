@@ -18,13 +18,18 @@ def drop_acknowledgements(message):
     return None if type(message) is BatchAcknowledgement else message
 
 
+def send_unlimited_batch(admission, window, now):
+    assert admission.compute_available_bytes(ADDRESS, now) == math.inf
+    admission.record_batch(ADDRESS, window, 10**7, 1000, now)
+
+
 def seal_window(has_prefix=False, is_limited=True, **options):
     """Return a data plane whose producer has just sealed 10 MB for the worker at ADDRESS."""
     plane = DataPlane(make_pipeline(1, SOURCE_COUNT), 3, **options)
     plane.assign_operators([0, 2, 2])
     plane.set_watermark(0)
     if is_limited:  # by the timeout of an earlier window
-        plane.producers[0]._router.admission.record_batch(ADDRESS, WINDOW - 1, 10**7, 1000, -0.41)
+        send_unlimited_batch(plane.producers[0]._router.admission, WINDOW - 1, -0.41)
     plane.run_at(0.1)
     sources = np.arange(SOURCE_COUNT).repeat(READINGS_PER_SOURCE - 1)
     if not has_prefix:
@@ -72,11 +77,11 @@ def test_a_slow_worker_receives_the_most_valuable_sources_and_the_others_are_inc
 
 def test_a_replay_to_an_added_worker_is_limited_during_an_overload():
     plane = seal_window(filter_message=drop_acknowledgements)
-    plane.producers[0]._router.admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(WINDOW, 0.1), 1.0)
-    plane.run_at(1.0)
+    plane.run_at(1.75)
+    plane.producers[0]._router.admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(WINDOW, 0.1), 1.75)
     plane.delivered.clear()
     plane.assign_operators([1, 2, 2])
-    plane.run_at(1.1)
+    plane.run_at(1.76)
     byte_count = sum(len(batch.readings) for batch in plane.list_delivered(Batch))
     assert 0 <= byte_count - MIN_ACKNOWLEDGED_BYTES < 8 * READINGS_PER_SOURCE
 
@@ -102,7 +107,7 @@ def test_the_sources_withheld_from_a_failed_worker_are_replayed_to_its_successor
 
 def expire_batch(notice_time=0.5):
     admission = AdmissionControl()
-    admission.record_batch(ADDRESS, 0, 10**7, 1000, 0.0)
+    send_unlimited_batch(admission, 0, 0.0)
     assert admission.advance(0.0) == 0.5
     admission.advance(notice_time)
     return admission

@@ -369,7 +369,8 @@ def test_a_placer_majority_that_hears_no_worker_costs_no_coverage(isolated_count
     run_script(isolate_placers, seed, placer_count=5, **fields)
 
 
-def test_a_rebalance_waits_for_the_end_of_an_overload():
+@pytest.mark.parametrize(("final_delay", "timeout"), [(0.0, 12.0), (0.15, 90.0)], ids=["ending", "lasting"])
+def test_an_overload_delays_a_rebalance_for_a_limited_time(final_delay, timeout):
     def slow_workers(cluster):
         def list_causes():
             return [epoch.cause.partition(":")[0] for epoch in cluster.monitor.epochs.values()]
@@ -381,8 +382,10 @@ def test_a_rebalance_waits_for_the_end_of_an_overload():
         cluster.scheduler.run_for(30.0)
         assert not {"rebalance", "overloaded"}.intersection(list_causes())
         for host in cluster.workers:
+            host.wake_delay = final_delay
+        cluster.scheduler.run_for(timeout)
+        assert "rebalance" in list_causes()
+        for host in cluster.workers:
             host.wake_delay = 0.0
-        cluster.scheduler.run_for(12.0)
-        assert list_causes()[-1] == "rebalance"
 
     run_script(slow_workers, placer_count=1, cluster_sizes=(1, 1, 1, 1), utilization=1.0)

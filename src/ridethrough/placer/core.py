@@ -43,6 +43,8 @@ WARNING_INTERVAL = 10.0
 FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch remove every worker
 MAX_SILENT_LINK_DELAY = 1.0  # an older report was queued during an outage that may be over
 ADOPTION_TIMEOUT = 3.0  # for an epoch that the store lacks; afterwards a higher number supersedes it
+OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded workers have no CPU time for
+MAX_REBALANCE_DELAY = 60.0  # by an overload
 LARGE_UPDATE_DELAY = 0.5  # per placer index
 
 
@@ -103,7 +105,7 @@ class PlacerCore:
         self._demotion_end_time = self._registered_time = self._report_time = 0.0
         self._rebalance_time = math.inf
         self._prepared_epoch = 0
-        self._busy_time = -math.inf
+        self._busy_time = self._overload_time = -math.inf
         self._updates = UpdateQueue(self.feed, self.detector.get_link)
 
     def is_view_current(self, now: float) -> bool:
@@ -269,12 +271,16 @@ class PlacerCore:
             self._start_commit(change, now)
         elif self._is_exposed and self._has_unexposed_peer():
             self.election.resign()
-        elif self._quarantine.list_overloaded(self.detector.members):  # no CPU time is left for a rebalance's replay
-            return
-        elif now.monotonic >= self._rebalance_time and self._tasks.is_ready("rebalance", now):
+        elif self._is_rebalance_due(now.monotonic) and self._tasks.is_ready("rebalance", now):
             self._rebalance_time, self._rebalance_stop = math.inf, np.zeros(1, dtype=np.uint8)
             work = partial(self.controller.rebalance_operators, self._rebalance_stop)
             self._tasks.start_task("rebalance", work, now)
+
+    def _is_rebalance_due(self, now: float) -> bool:
+        if self._quarantine.is_overload_shared(len(self.detector.members)):
+            self._overload_time = now
+        overload_end_time = self._overload_time + OVERLOAD_QUIET_PERIOD
+        return now >= self._rebalance_time and now >= min(overload_end_time, self._rebalance_time + MAX_REBALANCE_DELAY)
 
     def _select_failures(self, agreed: messages.Votes, now: float) -> MembershipChange | None:
         # After a rollback of the store, the workers hold later epochs, from which the next one must descend.

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 
+from ridethrough.transport.messages import MAX_TIMER_DELAY
 from ridethrough.transport.node import Link
 from ridethrough.transport.pool import PING_TIMEOUT
 
@@ -13,8 +14,12 @@ OVERLOAD_CAUSE, SILENT_LINK_CAUSE = "overloaded", "silent data link"
 QUARANTINE_DURATION = 15.0  # doubles for a worker that is evicted again within this time after its release
 MAX_QUARANTINE_DURATION = 480.0
 MAX_QUARANTINED_SHARE = 0.1  # beyond this the cause is shared, and evicting more would only overload the rest
-OUTLIER_FACTOR = 4.0  # by which an evicted worker's timer delay exceeds that of every member outside that share
+OUTLIER_FACTOR = 8.0  # by which an evicted worker's timer delay exceeds that of every member outside that share
 MAX_PRODUCER_TARGETS = 2  # a producer that finds more workers silent is itself cut off
+
+
+def _compute_eviction_limit(member_count: int) -> float:
+    return max(MAX_QUARANTINED_SHARE * member_count, 1)
 
 
 class Quarantine:
@@ -64,8 +69,9 @@ class Quarantine:
                 self._release_times[incarnation] = now + duration
                 self._recent_durations[incarnation] = (duration, now + duration)
 
-    def list_overloaded(self, members: Collection[int]) -> list[int]:
-        return [incarnation for incarnation in self._overload_reports if incarnation in members]
+    def is_overload_shared(self, member_count: int) -> bool:
+        """Whether more workers run late than could be evicted."""
+        return self._count_late_workers(MAX_TIMER_DELAY) > _compute_eviction_limit(member_count)
 
     def is_quarantined(self, incarnation: int) -> bool:
         return incarnation in self._release_times
@@ -85,21 +91,21 @@ class Quarantine:
 
     def select_eviction(self, members: Collection[int], now: float) -> tuple[int, str] | None:
         """Return at most one member to evict, with the cause. Its quarantine starts with the epoch that removes it."""
-        limit = max(MAX_QUARANTINED_SHARE * len(members), 1)
+        limit = _compute_eviction_limit(len(members))
         if now < self._next_eviction_time or sum(key not in members for key in self._release_times) >= limit:
             return None
-        overloaded = self.list_overloaded(members)
+        overloaded = [incarnation for incarnation in self._overload_reports if incarnation in members]
         if len(overloaded) > limit:
             return None
-        overloaded = [incarnation for incarnation in overloaded if self._count_similarly_late(incarnation) <= limit]
+        min_delays = {incarnation: self._timer_delays[incarnation][0] / OUTLIER_FACTOR for incarnation in overloaded}
+        overloaded = [key for key, min_delay in min_delays.items() if self._count_late_workers(min_delay) <= limit]
         incarnation = overloaded[0] if overloaded else self._find_unreachable(members, now)
         if incarnation is None:
             return None
         self._next_eviction_time = now + EVICTION_INTERVAL
         return incarnation, OVERLOAD_CAUSE if overloaded else SILENT_LINK_CAUSE
 
-    def _count_similarly_late(self, incarnation: int) -> int:
-        min_delay = self._timer_delays[incarnation][0] / OUTLIER_FACTOR
+    def _count_late_workers(self, min_delay: float) -> int:
         return sum(delay >= min_delay for delay, _ in self._timer_delays.values())
 
     def _find_unreachable(self, members: Collection[int], now: float) -> int | None:

@@ -10,6 +10,7 @@ from ridethrough.model.summary import Summary
 
 PROTOCOL_VERSION = 1
 MIN_ACKNOWLEDGED_BYTES = 400_000
+MAX_TIMER_DELAY = 0.015  # seconds, of a worker that keeps up with its input
 ACTIVATION_PERIOD = 0.6  # seconds after an epoch change in which workers connect, replay and recompute
 MAX_CLOCK_OFFSET = 0.4  # seconds; a worker whose wall clock differs by more is taken out of service
 
