@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from ridethrough.client.admission import LIMIT_DURATION, RESTART_LIMIT_BYTES, AdmissionControl
+from ridethrough.client.admission import LIMIT_DURATION, AdmissionControl
 from ridethrough.model.summary import Annotation
 from ridethrough.transport.messages import MIN_ACKNOWLEDGED_BYTES, Batch, BatchAcknowledgement, PrefixBatch, Stage
 from tests.dataplane import WINDOW, DataPlane
@@ -20,7 +20,7 @@ def drop_acknowledgements(message):
 
 def send_unlimited_batch(admission, window, now):
     assert admission.compute_available_bytes(ADDRESS, now) == math.inf
-    admission.record_batch(ADDRESS, window, 10**7, 1000, now)
+    admission.record_batch(ADDRESS, window, 1 << 20, 1000, now)
 
 
 def seal_window(has_prefix=False, is_limited=True, **options):
@@ -31,6 +31,7 @@ def seal_window(has_prefix=False, is_limited=True, **options):
     if is_limited:  # by the timeout of an earlier window
         send_unlimited_batch(plane.producers[0]._router.admission, WINDOW - 1, -0.41)
     plane.run_at(0.1)
+    plane.producers[0]._router.admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(WINDOW - 1), 0.1)
     sources = np.arange(SOURCE_COUNT).repeat(READINGS_PER_SOURCE - 1)
     if not has_prefix:
         plane.run_at(0.95)
@@ -67,12 +68,22 @@ def test_a_slow_worker_receives_the_most_valuable_sources_and_the_others_are_inc
     plane = seal_window(has_prefix, filter_message=drop_acknowledgements)
     for step in range(1, 90):
         assert plane.producers[0].has_unsent_windows or step > 70
+        if step == 30:
+            plane.producers[0]._router.admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(WINDOW, 0.1), 1.3)
         plane.run_at(1 + step / 100)
     dropped_count = SOURCE_COUNT - len(covered := list_covered_sources(plane))
     assert 0 < dropped_count < 90 and covered == list(range(dropped_count, SOURCE_COUNT))
     annotations = np.array(plane.get_root_partial().summary.annotations)
     assert (annotations - Annotation.INCOMPLETE * SOURCE_COUNT).tolist() == list(range(dropped_count))
     assert not plane.producers[0].has_unsent_windows
+
+
+def test_a_limit_ends_only_after_the_last_dropped_source():
+    plane = seal_window(filter_message=drop_acknowledgements)
+    plane.run_at(1.75)
+    admission = plane.producers[0]._router.admission
+    assert admission.compute_available_bytes(ADDRESS, 1.7 + LIMIT_DURATION) < math.inf
+    assert admission.compute_available_bytes(ADDRESS, 1.8 + LIMIT_DURATION) == math.inf
 
 
 def test_a_replay_to_an_added_worker_is_limited_during_an_overload():
@@ -115,18 +126,27 @@ def expire_batch(notice_time=0.5):
 
 @pytest.mark.parametrize(
     ("round_trips", "timer_delay", "expected_bytes"),
-    [([0.02, 0.02], 0.05, MIN_ACKNOWLEDGED_BYTES), ([0.001, 0.06, 0.2], 0.001, 8 << 20), ([0.3], 0.001, 1 << 20)],
+    [([0.02, 0.02], 0.05, MIN_ACKNOWLEDGED_BYTES), ([0.001, 0.06, 0.2], 0.001, 8 << 20), ([0.3], 0.001, 9 << 17)],
     ids=["late worker", "varying round trip", "saturated link"],
 )
 def test_the_limit_follows_the_worker_and_not_the_round_trip(round_trips, timer_delay, expected_bytes):
     admission, now = expire_batch(), 0.5
+    admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(0), now)
     for round_trip in round_trips:
         admission.record_batch(ADDRESS, 1, admission.compute_available_bytes(ADDRESS, now), 1000, now)
         now += round_trip
         admission.record_acknowledgement(ADDRESS, BatchAcknowledgement(1, timer_delay), now)
     available = [admission.compute_available_bytes(ADDRESS, now + delay) for delay in (0, 1, LIMIT_DURATION)]
-    assert available == [expected_bytes, min(expected_bytes, RESTART_LIMIT_BYTES), math.inf]
+    assert available == [expected_bytes, expected_bytes, math.inf]
 
 
 def test_a_stall_of_the_producer_limits_nothing():
     assert expire_batch(notice_time=0.9).compute_available_bytes(ADDRESS, 0.9) == math.inf
+
+
+def test_a_batch_that_timed_out_blocks_its_link_until_it_is_acknowledged_or_lost():
+    acknowledged, lost = expire_batch(), expire_batch()
+    assert lost.compute_available_bytes(ADDRESS, 0.5) == 0
+    acknowledged.record_acknowledgement(ADDRESS, BatchAcknowledgement(0), 0.6)
+    lost.advance(2.0)
+    assert [item.compute_available_bytes(ADDRESS, 2.0) for item in (acknowledged, lost)] == [1 << 20, 400_000]

@@ -174,8 +174,8 @@ class Router:
             lengths *= is_unsent & retained.is_valid
             is_admitted = ~self._select_excess(retained.sources, slots, lengths, view, now)
             is_sent = is_unsent & (is_admitted | is_overdue)
-            if is_overdue and not is_admitted.all():
-                self.admission.last_drop_time = now.monotonic
+            for slot in set(slots[~is_admitted].tolist()) if is_overdue else ():
+                self.admission.record_drop(view.record.epoch.get_address(slot), now.monotonic)
             is_suffix = is_sent & has_prefix & is_admitted
             batches = chain(
                 encoder.encode_suffixes(content, is_suffix),
