@@ -4,12 +4,16 @@
 
 A restart would hide a leak, so crashes are confined to one power domain, and only the processes that ran throughout
 are judged. A quantity is bounded if its peak in the last third of the run is close to its peak before that.
+
+etcd's memory rises by 10 MB for a few seconds while a member rejoins, and a sample hits that interval by chance. So the
+limit applies to its exact peak and to its median instead. `sampled_peak_excesses` reports the sampled peaks' verdict.
 """
 
 import argparse
 import asyncio
 import contextlib
 import json
+import re
 import sys
 import tempfile
 import time
@@ -29,20 +33,30 @@ from ridethrough.testbed.workload import make_grid_workload
 
 SAMPLE_INTERVAL = 10.0
 MAX_GROWTH = 1.1
-ALLOWANCES = {"memory_mb": 4, "descriptors": 16, "store_mb": 4}  # on top of MAX_GROWTH
+ALLOWANCES = {"memory_mb": 4, "peak_memory_mb": 4, "descriptors": 16, "store_mb": 4}  # on top of MAX_GROWTH
 Sample = dict[tuple[str, str, int], float]  # by kind of process, quantity, and process ID or placer index
+
+
+def read_peak_memory_mb(process_id: int) -> float:
+    """Return the process's highest resident memory since its start."""
+    match = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{process_id}/status").read_text())
+    if match is None:
+        raise psutil.ZombieProcess(process_id)
+    return int(match[1]) * 1024 / 1e6
 
 
 def measure_resources(cluster: LocalCluster, process_ids: dict[str, int]) -> Sample:
     sample: Sample = {}
     for name, process_id in process_ids.items():
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(psutil.Error, FileNotFoundError, ProcessLookupError):
             process = psutil.Process(process_id)
             kind = name.partition(":")[0]
             members = [("etcd" if child.name() == "etcd" else f"{kind} child", child) for child in process.children()]
             for label, item in [(kind, process), *members]:
                 sample[label, "memory_mb", item.pid] = item.memory_info().rss / 1e6
                 sample[label, "descriptors", item.pid] = item.num_fds()
+                if label == "etcd":
+                    sample[label, "peak_memory_mb", item.pid] = read_peak_memory_mb(item.pid)
     for index in range(PLACER_COUNT):
         byte_count = 0
         with contextlib.suppress(FileNotFoundError):
@@ -60,25 +74,38 @@ async def collect_samples(cluster: LocalCluster, end_time: float) -> list[Sample
     return samples
 
 
-def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[str]]:
-    """Return each quantity's peak per process in each third of the run, and the quantities that kept growing."""
-    peaks = defaultdict(list)
-    failures = []
+def check_growth(key: tuple[str, str, int], statistic: str, thirds: list[float]) -> list[str]:
+    kind, quantity, identifier = key
+    if thirds[2] > MAX_GROWTH * max(thirds[:2]) + ALLOWANCES[quantity]:
+        return [f"{quantity} of {kind} {identifier} is still growing: {statistic} {np.round(thirds, 1)}"]
+    return []
+
+
+def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[str], list[str]]:
+    """Return each quantity's peaks and medians in each third, the failures, and excesses of etcd's sampled peaks."""
+    peaks, medians = defaultdict(list), defaultdict(list)
+    failures, sampled_peak_excesses = [], []
     for key in sorted(set(samples[0]).intersection(*samples)):
-        kind, quantity, identifier = key
-        thirds = [float(part.max()) for part in np.array_split([sample[key] for sample in samples], 3)]
-        peaks[f"{kind} {quantity}"].append(thirds)
-        if thirds[2] > MAX_GROWTH * max(thirds[:2]) + ALLOWANCES[quantity]:
-            failures.append(f"{quantity} of {kind} {identifier} is still growing: peaks {np.round(thirds, 1)}")
+        name = " ".join(key[:2])
+        thirds = np.array_split([sample[key] for sample in samples], 3)
+        peaks[name].append([float(part.max()) for part in thirds])
+        medians[name].append([float(np.median(part)) for part in thirds])
+        peak_excesses = check_growth(key, "peaks", peaks[name][-1])
+        if name == "etcd memory_mb":
+            sampled_peak_excesses += peak_excesses
+            failures += check_growth(key, "medians", medians[name][-1])
+        else:
+            failures += peak_excesses
     table = {
         name: {
             "process_count": len(rows),
             "mean_peaks": np.mean(rows, axis=0).round(1).tolist(),
             "max_peaks": np.max(rows, axis=0).round(1).tolist(),
+            "mean_medians": np.mean(medians[name], axis=0).round(1).tolist(),
         }
         for name, rows in peaks.items()
     }
-    return table, failures
+    return table, failures, sampled_peak_excesses
 
 
 async def run_soak(arguments: argparse.Namespace, directory: Path) -> dict:
@@ -98,10 +125,11 @@ async def run_soak(arguments: argparse.Namespace, directory: Path) -> dict:
     async with ScenarioRun(pipeline, inventory, options) as run:
         sampling = collect_samples(run.cluster, time.time() + timeline[-1].at_s)
         (report, failures), samples = await asyncio.gather(play_faults(run, timeline), sampling)
-    resources, growth_failures = summarize_resources(samples)
+    resources, growth_failures, sampled_peak_excesses = summarize_resources(samples)
     return summarize_run(report, failures + growth_failures) | {
         "readings_per_second": round(report.readings_per_second),
         "complete_share": report.complete_share,
+        "sampled_peak_excesses": sampled_peak_excesses,
         "resources": resources,
     }
 

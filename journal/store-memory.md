@@ -1,0 +1,79 @@
+# etcd's memory under faults
+
+## Problem
+
+`soak --seed 3` failed: one member's resident memory (RSS) peaked at 63.6, 67.9 and 79.8 MB in the three thirds, against a
+limit of 78.7 MB. No run under faults had reached a plateau. Unless stated, the runs below used 8-core VMs and etcd 3.4.23.
+
+## What the memory consists of
+
+From the sources of etcd 3.4.23 and Go 1.19.8, and the members' metrics:
+
+| Part | Size | Behaviour |
+|---|---|---|
+| The executable and the database | 22 to 24 MB | Constant after the first compaction |
+| Buffers per peer: four channels of 4,096 messages, and 2 MiB | About 9 MB per peer | Not resident at first. A reconnection allocates 5 MB again, and Go zeroes reused pages |
+| The last 5,000 to 5,500 Raft entries | About 10 KB per commit | 3.4 has no flag for the count. A leader discards none for 30 s after it sends a snapshot |
+| Garbage | `GOGC` percent of a 40 MB heap | Resident, although most of that heap is not |
+| A fifth peer, while a member rejoins as a learner | 8 to 10 MB | Gone within 10 s |
+
+Wrong guess: that the failure was the reconnection of every stream after the pause of all placers at 1,302 s. That pause added
+at most 4 MB. The peaks are the rejoins at 1,402 and 1,505 s: one member's consecutive samples were 61, 71 and 61 MB.
+
+## Options
+
+Five members without placers took two 10 KB writes per second, four rejoins and seven pauses of 6 to 10 s. RSS was sampled
+every 0.5 s. Each row changes only what it names, from `GOGC=25` and `GOMAXPROCS=2`, and covers three runs. The margin is the
+worst by the soak's rule, comparing the first pause of all members and the next rejoin with the time before them.
+
+| Setting | Final peak, mean | Highest | Margin | Cores per member | Verdict |
+|---|---|---|---|---|---|
+| `GOGC=100` | 103.5 MB | 118.0 | -9.0 | 0.066 | |
+| `GOGC=25` | 78.6 | 83.2 | -4.7 | 0.064 | The previous setting |
+| `GOGC=10` | 70.5 | 73.2 | -7.4 | 0.067 | Chosen |
+| `GOGC=5` | 70.5 | 79.4 | -7.2 | 0.073 | No gain |
+| `GOGC=2` | 68.3 | 70.1 | -6.7 | 0.083 | 2 MB for a quarter more CPU time |
+| `GOMAXPROCS=1` | 79.2 | 82.8 | -4.9 | 0.051 | Large writes cause elections |
+| `GOMEMLIMIT=60MiB` | 66.0 | 69.4 | -3.8 | 0.066 | A full log exceeds the limit, and Go then collects continuously |
+| `GODEBUG=efence=1` | 51.6 | 57.7 | -4.1 | 0.070 | It never reuses a large object's addresses, so their metadata leaks; see below |
+
+`GODEBUG=gcstoptheworld=2` made etcd exit at its start. `madvdontneed` is already the default. Removing the old identity before
+adding the learner would avoid the fifth peer, but two rejoins could then leave three voters ([store-rejoin.md](store-rejoin.md)).
+
+`GOGC=10` lowers the memory but, like every other setting, does not remove the spike. Its cost, as medians of six alternating
+runs of `store_failover --trials 12` on three VMs, with the worst run in parentheses:
+
+| Setting | Idle cores | 12 KB commit, ms | 60 KB commit | 29 MB of writes | Runs with an election during those | Leader paused | Leader crashed |
+|---|---|---|---|---|---|---|---|
+| `GOGC=25` | 0.43 | 5.7 (6.9) | 9.5 (11.7) | 1.1 s (1.2) | 0 | 113 ms (133) | 114 (128) |
+| `GOGC=10` | 0.40 | 5.8 (11.1) | 10.1 (18.2) | 1.4 (1.9) | 1 | 113 (127) | 114 (121) |
+| With `GOMAXPROCS=1` too | 0.36 | 7.3 (10.1) | 14.1 (19.3) | 2.7 (2.9) | 4 | 117 (119) | 120 (139) |
+
+## The plateau
+
+Five members on the 32-core machine took 120 faults, each followed by 300 writes of 10 KB: six rejoins, and otherwise a 6 s pause
+of one, two or all members. One run each; the highest RSS in each 6,000 writes:
+
+| Setting | 6,000 | 12,000 | 18,000 | 24,000 | 30,000 | 36,000 |
+|---|---|---|---|---|---|---|
+| `GOGC=25` | 142 MB | 159 | 163 | 167 | 165 | 171 |
+| `GOGC=10` | 133 | 144 | 152 | 148 | 152 | 154 |
+| `GODEBUG=efence=1` | 118 | 132 | 140 | 151 | 162 | 170 |
+
+With a rejoin at every third fault, all three reached 210 MB, probably because snapshots less than 30 s apart kept the leader from
+discarding entries. Two of those runs ended after 15,000 writes, when a member received a SIGHUP from outside the experiment.
+
+## The soak's rule was wrong
+
+The rule allows 10% plus 4 MB, which is about the size of the spike, and samples every 10 s. So its verdict depended on which
+rejoins a sample hit. A second sampler watched the same processes at another phase:
+
+| Seed 3 | The soak's verdict | The same rule on the second sampler |
+|---|---|---|
+| `GOGC=25` | Fails by 0.2 MB | Passes by 1.9 MB |
+| `GOGC=10` | Passes | Fails by 1.6 MB |
+
+The first replacement discounted up to 10 MB of a rise between two samples. Its reviewer rejected it: the constant was fitted to
+the failure, and could hide a spike that grows. The reviewer's rule is now in use. It applies the same limit to etcd's exact peak
+(`VmHWM`) and to its median RSS, and both must hold. The old verdict is still printed, as `sampled_peak_excesses`.
+A seed whose first rejoin falls in the last third can still fail. [fault-tests.md](fault-tests.md) lists the runs.
