@@ -44,7 +44,7 @@ class Baseline(msgspec.Struct, array_like=True):
         rows = self.sources.searchsorted(sources)
         if rows.max() < len(self.sources) and (self.sources[rows] == sources).all():
             return rows
-        new_sources = np.setdiff1d(sources, self.sources)
+        new_sources = np.sort(np.setdiff1d(sources, self.sources, assume_unique=True))  # `unique` imports numpy.ma
         positions = self.sources.searchsorted(new_sources)
         self.sources = np.insert(self.sources, positions, new_sources)
         self.levels = np.insert(self.levels, positions, 0.0)
