@@ -65,12 +65,16 @@ def measure_resources(cluster: LocalCluster, process_ids: dict[str, int]) -> Sam
     return sample
 
 
-async def collect_samples(cluster: LocalCluster, end_time: float) -> list[Sample]:
+async def collect_samples(cluster: LocalCluster, end_time: float, samples_path: Path) -> list[Sample]:
+    """Also append each sample to `samples_path`, as a line of JSON."""
     samples = []
     while time.time() + SAMPLE_INTERVAL < end_time:
         await asyncio.sleep(SAMPLE_INTERVAL)
         process_ids = (await cluster.get_process_status()).process_ids
         samples.append(await asyncio.to_thread(measure_resources, cluster, process_ids))
+        record = {"time": time.time(), "process_ids": process_ids, "values": list(samples[-1].items())}
+        with samples_path.open("a") as file:
+            print(json.dumps(record), file=file)
     return samples
 
 
@@ -123,7 +127,7 @@ async def run_soak(arguments: argparse.Namespace, directory: Path) -> dict:
         history_directory=directory / "history",
     )
     async with ScenarioRun(pipeline, inventory, options) as run:
-        sampling = collect_samples(run.cluster, time.time() + timeline[-1].at_s)
+        sampling = collect_samples(run.cluster, time.time() + timeline[-1].at_s, directory / "samples.jsonl")
         (report, failures), samples = await asyncio.gather(play_faults(run, timeline), sampling)
     resources, growth_failures, sampled_peak_excesses = summarize_resources(samples)
     return summarize_run(report, failures + growth_failures) | {
@@ -140,7 +144,7 @@ def main() -> None:
     parser.add_argument("--mean-interval", type=float, default=12.0, help="seconds between faults")
     parser.add_argument("--workers-per-cluster", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--output-directory", type=Path, help="keeps the logs and the history")
+    parser.add_argument("--output-directory", type=Path, help="keeps the history and the resource samples")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="ridethrough-soak-") as directory:
         summary = asyncio.run(run_soak(arguments, arguments.output_directory or Path(directory)))
