@@ -195,4 +195,17 @@ That soak ran to profile etcd, and shared its 12 cores with the simulation for 2
 - **Twelve workers exceeded the descriptor limit, and two the memory limit.** The mean peaks were 68, 70 and 85 descriptors, and the
   highest 121, 125 and 128. The probable cause is at 1,725 s: with the inbound traffic of three placers dropped, one of them committed
   an epoch without any worker. Clients stayed on the previous epoch, and 18 s later the workers rejoined in steps, nine at first.
-  The soak does not keep its samples, so this cause is unconfirmed.
+  The next section reproduces it.
+
+## An epoch without workers
+
+Three of five placers whose inbound traffic is dropped still form a majority, and remove every worker. This had three effects.
+
+| Effect | Before | Fix | After |
+|---|---|---|---|
+| The epoch reaches the workers, which stop a healthy pipeline | 5.1 coverage-seconds lost in a simulated 10 s partition. None in three real runs | Workers ignore an epoch without members, as clients do | 0 |
+| The workers rejoin in steps | With 60 real workers, epochs that shed 2,750 and 1,520 of 3,000 operators, for 0.6 s. Draining covered that | The join waits up to 3.75 s for the other removed processes | One epoch |
+| The join places every operator anew, without locality | Descriptors rose from a mean of 37 to 68, and at most 141. Five rebalances later the mean was 39 | The empty epoch records each operator's cluster | 37, at most 105, before and after; no rebalance |
+
+Wrong guess: that the steps caused the descriptors. With a single join, their mean still rose to 69. The soak at three times the
+fault rate was not repeated for this entry.
