@@ -17,6 +17,7 @@ import ridethrough
 from ridethrough.model.config import ClientConfig, load_config
 from ridethrough.model.pipeline import Operator, Source
 from ridethrough.testbed.cluster import LocalCluster
+from ridethrough.transport.tcp import TcpLink
 from tests.pipelines import make_inventory, make_pipeline
 
 pytestmark = pytest.mark.cluster
@@ -181,3 +182,30 @@ async def test_a_window_reaches_its_leaf_although_the_caller_then_blocks_the_eve
         await producer.advance_watermark(start + SECOND)
         with ThreadPoolExecutor() as executor:
             assert executor.submit(asyncio.run, read_result(cluster.client_config)).result().coverage == 1
+
+
+class SlowLink(TcpLink):
+    """Written bytes take 50 ms to arrive, and are lost if the link closes meanwhile, as after a TCP reset."""
+
+    _in_transit = ()
+
+    def flush(self):
+        if self.transport is not None and self._output:
+            self._in_transit = [*self._in_transit, bytes(self._output)]
+            self.network.loop.call_later(0.05, self._deliver_output)
+            self._output.clear()
+        super().flush()
+
+    def _deliver_output(self):
+        output = self._in_transit.pop(0)
+        if not self.is_closed:
+            self.transport.write(output)
+
+
+async def test_closing_a_producer_waits_until_its_workers_have_read_the_sealed_windows():
+    async with deploy_pipeline(make_pipeline(deadline_ms=5000)) as (cluster, reader):
+        async with ridethrough.connect(cluster.client_config, SlowLink) as client, client.producer("grid") as producer:
+            start = time.time_ns() // SECOND * SECOND
+            await producer.send(range(4), [start] * 4, [1.0] * 4)
+            await producer.advance_watermark(start + SECOND)
+        assert (await asyncio.wait_for(anext(reader.subscribe("grid", "root")), 8)).coverage == 1

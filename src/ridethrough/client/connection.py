@@ -37,7 +37,7 @@ class Client:
         allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
     ) -> AsyncIterator[Producer]:
-        """Open a producer. Leaving the block flushes the sealed windows and discards the unsealed readings."""
+        """Open a producer. Leaving the block delivers the sealed windows and discards the unsealed readings."""
         if allowed_lateness_ms < 0 or not 0 <= max_lead_ms <= MAX_LEAD_MS // 2:
             raise InvalidInputError(
                 f"allowed_lateness_ms ({allowed_lateness_ms}) must not be negative, and max_lead_ms ({max_lead_ms}) "
@@ -49,7 +49,7 @@ class Client:
             await driver.wait_until_connected(lambda: core.view)
             producer = Producer(core, driver, network)
             yield producer
-            await producer.flush()
+            await producer.wait_until_received()
 
     async def subscribe(self, pipeline: str, output: str, min_coverage: float = 1.0) -> AsyncGenerator[Result]:
         """Yield at most one result per window: on reaching `min_coverage`, or else shortly before the deadline."""

@@ -3,7 +3,7 @@
 import asyncio
 import operator
 import time
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from typing import Any, cast
 
 import numpy as np
@@ -36,6 +36,12 @@ def _convert_column(name: str, column: ArrayLike, kinds: str, description: str) 
             f"{name} must be a flat sequence of {description}, got dtype {array.dtype} and shape {array.shape}"
         )
     return array
+
+
+async def _wait_while(condition: Callable[[], bool], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline and condition():
+        await asyncio.sleep(SEAL_INTERVAL)
 
 
 class Producer:
@@ -113,10 +119,18 @@ class Producer:
         """Wait until the sealed windows are written to their connections, or for at most the pipeline's deadline."""
         await self._wait_until_written(self._core.sealer.layout.deadline_ms / 1000)
 
+    async def wait_until_received(self) -> None:
+        """Like `flush`, and also wait until the workers have read the windows.
+
+        A reply to a closed socket resets the connection, which discards whatever the worker has not read by then.
+        """
+        deadline = time.monotonic() + self._core.sealer.layout.deadline_ms / 1000
+        await self.flush()
+        self._core.ping_receivers()
+        await _wait_while(lambda: self._network.has_unanswered_pings, deadline - time.monotonic())
+
     async def _wait_until_written(self, timeout: float) -> None:
-        deadline = time.monotonic() + timeout
-        while time.monotonic() < deadline and (self._core.has_unsent_windows or self._network.has_queued_output):
-            await asyncio.sleep(SEAL_INTERVAL)
+        await _wait_while(lambda: self._core.has_unsent_windows or self._network.has_queued_output, timeout)
 
     async def _yield_to_network(self) -> None:
         """Run one loop iteration. A new connection needs several, so wait longer if the caller may block the loop."""

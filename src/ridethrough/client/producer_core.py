@@ -47,6 +47,9 @@ class ProducerCore:
     def has_unsent_windows(self) -> bool:
         return self.sealer.has_sealed_windows or self._router.next_cutoff_time < math.inf
 
+    def ping_receivers(self) -> None:
+        self._router.ping_receivers()
+
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, Pong):
             self._router.record_pong(link, message)

@@ -90,6 +90,10 @@ class Router:
         if pong.accepts_prefixes and (address := self.links.get_address(link)):
             self._prefix_addresses.add(address)
 
+    def ping_receivers(self) -> None:
+        for address in self._incarnations:
+            self.links.send(address, Ping())
+
     def handle_close(self, link: Link, now: float) -> None:
         self._prefix_addresses.discard(self.links.handle_close(link, now) or "")
 

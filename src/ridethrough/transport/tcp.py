@@ -16,7 +16,7 @@ from ridethrough.model.config import ClientConfig, Role, ServerConfig, split_add
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.transport import framing
 from ridethrough.transport.compression import DeltaCodec
-from ridethrough.transport.messages import PROTOCOL_VERSION, Compressed, Hello, Message, Pong, Refusal
+from ridethrough.transport.messages import PROTOCOL_VERSION, Compressed, Hello, Message, Ping, Pong, Refusal
 from ridethrough.transport.node import Instant, Node, ProtocolError
 from ridethrough.transport.tls import check_encryption, create_client_context, create_server_context
 
@@ -91,6 +91,7 @@ class TcpLink(asyncio.Protocol):
         self.address = address
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
+        self.unanswered_ping_count = 0
         self._output = bytearray()
         self._codec = DeltaCodec()  # only the connecting end compresses
         self._is_compressing = False
@@ -103,6 +104,7 @@ class TcpLink(asyncio.Protocol):
 
     def send(self, message: Message) -> None:
         if not self.is_closed:
+            self.unanswered_ping_count += type(message) is Ping
             encoded = self._codec.compress_message(message) if self._is_compressing else message
             framing.append_frame(self._output, encoded)
             self.network.schedule_flush(self)
@@ -167,7 +169,9 @@ class TcpLink(asyncio.Protocol):
                     continue
                 if type(message) is Refusal:
                     logger.warning("%s refused the link: %s", self.address, message.reason)
-                elif type(message) is Pong:  # on loopback, bytes cost less than compression
+                elif type(message) is Pong:
+                    self.unanswered_ping_count -= 1
+                    # On loopback, bytes cost less than compression.
                     self._is_compressing = message.accepts_compression and self.network.is_remote
                 elif type(message) is Compressed:
                     message = self._reader.decode_message(self._codec.expand_message(message))
@@ -279,6 +283,10 @@ class TcpNetwork:
     @property
     def has_queued_output(self) -> bool:
         return any(link.has_queued_output for link in self.links)
+
+    @property
+    def has_unanswered_pings(self) -> bool:
+        return any(link.unanswered_ping_count > 0 and not link.is_closed for link in self.links)
 
     def release_later(self, transport: asyncio.Transport) -> None:
         """Keep a reference to the closed `transport` for a short time."""
