@@ -35,9 +35,8 @@ the cascade sooner than the test written for it would have.
 
 ## Known misses
 
-- At 942e0a8, `soak --seed 3` exits 1: an etcd member's memory exceeds the growth limit. See [below](#the-soaks-etcd-memory).
-- The checker counts a placer behind a one-way or heartbeats-only partition towards the majority, so it can report a late repair
-  when none was possible. A soak at three times the fault rate did, and also exceeded 14 of the workers' resource limits.
+- With the runtime of 85ae69d, three of four fresh soak seeds exceeded workers' growth limits, and no soak has reached etcd's
+  plateau. [store-memory.md](store-memory.md) lists the runs.
 - The time from a restart of all placers to a repair includes the start of their processes. With a second cluster and a
   simulation on the same 4 cores, `crash_without_placers` took 13.0 s from the restart, of which 1.0 s followed the
   detection. Alone on those cores it took 5.0 s.
@@ -176,6 +175,7 @@ Heap profiles under faults attribute about 33 MB to fixed-size channels and buff
 reconnection allocates again. The heap is at first larger than the resident memory, so the rest of the growth is probably the first
 use of those pages. Over 491 faults, a member's sampled heap grew from 42 to 49 MB, and held 6 MB of log entries at the end. Its
 goroutine count did not grow. No leak was found, but no run under faults reached the plateau: this one ended at 2,100 entries.
+The peak later proved to be a spike during a member's rejoin ([store-memory.md](store-memory.md)).
 
 ## Promise check of c484219
 
@@ -192,6 +192,7 @@ That soak ran to profile etcd, and shared its 12 cores with the simulation for 2
 
 - **The late repair is a false report.** At 143 s, placer 0 had crashed, placer 2 was partitioned, and placer 4's heartbeats were
   cut. The three reachable placers reported no majority. `find_side` considers only complete partitions, so the checker assumed one.
+  [history-checker.md](history-checker.md) describes the correction. With those links marked as cut, the longest repair is 1.9 s.
 - **Twelve workers exceeded the descriptor limit, and two the memory limit.** The mean peaks were 68, 70 and 85 descriptors, and the
   highest 121, 125 and 128. The probable cause is at 1,725 s: with the inbound traffic of three placers dropped, one of them committed
   an epoch without any worker. Clients stayed on the previous epoch, and 18 s later the workers rejoined in steps, nine at first.

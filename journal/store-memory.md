@@ -60,8 +60,8 @@ of one, two or all members. One run each; the highest RSS in each 6,000 writes:
 | `GOGC=10` | 133 | 144 | 152 | 148 | 152 | 154 |
 | `GODEBUG=efence=1` | 118 | 132 | 140 | 151 | 162 | 170 |
 
-With a rejoin at every third fault, all three reached 210 MB, probably because snapshots less than 30 s apart kept the leader from
-discarding entries. Two of those runs ended after 15,000 writes, when a member received a SIGHUP from outside the experiment.
+With a rejoin at every third fault, all three reached about 210 MB, probably because snapshots less than 30 s apart kept the leader from
+discarding entries. Two of those runs ended after 15,000 writes, when a member received a SIGHUP, probably from the launching shell.
 
 ## The soak's rule was wrong
 
@@ -76,4 +76,28 @@ rejoins a sample hit. A second sampler watched the same processes at another pha
 The first replacement discounted up to 10 MB of a rise between two samples. Its reviewer rejected it: the constant was fitted to
 the failure, and could hide a spike that grows. The reviewer's rule is now in use. It applies the same limit to etcd's exact peak
 (`VmHWM`) and to its median RSS, and both must hold. The old verdict is still printed, as `sampled_peak_excesses`.
-A seed whose first rejoin falls in the last third can still fail. [fault-tests.md](fault-tests.md) lists the runs.
+A seed whose first rejoin falls in the last third can still fail.
+
+## Soak runs
+
+Every run, each on its own VM, with the runtime of 85ae69d. None had a violation. The last three used the new rule, and began
+by filling the Raft log with 6,160 entries of the usual mean size.
+
+| `GOGC` | Seed | Minutes | etcd's highest sampled RSS in each third, MB | Verdict |
+|---|---|---|---|---|
+| 25 | 3 | 30 | 63.2, 69.3, 76.7 | Fails: one member, with 62.4, 65.1 and 75.8 |
+| 25 | 3 | 62 | 71.1, 79.9, 84.1 | Fails: nine workers' memory, four workers' descriptors |
+| 10 | 3 | 30 | 56.8, 65.3, 70.9 | Passes, but not on the second sampler |
+| 10 | 3 | 30 | 54.3, 58.4, 60.6 | Passes |
+| 10 | 41 | 30 | 56.9, 58.5, 62.2 | Fails: two workers' memory |
+| 10 | 42 | 30 | 52.9, 60.9, 70.7 | Fails: three workers' memory, one worker's descriptors. etcd passes by at most 0.3 MB |
+| 10 | 43 | 30 | 61.6, 61.0, 66.9 | Passes |
+| 10 | 44 | 30 | 56.8, 61.2, 63.6 | Fails: two workers' descriptors |
+| 10 | 3 | 2 | 72.0, 73.0, 74.9 | Fails: one worker's descriptors |
+| 10 | 3 | 18 | 81.5, 86.4, 86.7 | Fails: one worker's descriptors |
+| 10 | 41 | 18 | 79.7, 81.2, 83.3 | Passes |
+
+Each worker that exceeded the memory limit rose from about 45 to 55 MB. Every worker that failed stayed below the earlier peaks of others.
+
+No soak reached etcd's plateau. The 62-minute run ended at 1,466 entries. With a full log, the medians still rose: 75.0, 77.6 and
+80.2 MB with seed 3, and 72.7, 76.6 and 78.4 MB with seed 41. Only the accelerated runs above level off.
