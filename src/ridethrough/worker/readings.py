@@ -133,4 +133,7 @@ class WindowReadings:
         self._received |= sources
         if len(sources) == len(windows.sources):
             return windows
-        return windows.take_sources(np.isin(windows.sources, convert_bitmap(sources)).nonzero()[0]) if sources else None
+        if not sources:
+            return None
+        is_new = np.isin(windows.sources, convert_bitmap(sources), assume_unique=True)  # `unique` imports numpy.ma
+        return windows.take_sources(is_new.nonzero()[0])
