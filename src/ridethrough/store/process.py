@@ -74,7 +74,7 @@ async def run_etcd(command: list[str], directory: MemberDirectory) -> AsyncItera
         process = subprocess.Popen(
             [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid()), *command],
             cwd=directory.path,
-            env={"GOMAXPROCS": "2", "GOGC": "10", **environment},
+            env={"GOMAXPROCS": "2", "GOGC": "25", **environment},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
