@@ -101,3 +101,8 @@ Each worker that exceeded the memory limit rose from about 45 to 55 MB. Every wo
 
 No soak reached etcd's plateau. The 62-minute run ended at 1,466 entries. With a full log, the medians still rose: 75.0, 77.6 and
 80.2 MB with seed 3, and 72.7, 76.6 and 78.4 MB with seed 41. Only the accelerated runs above level off.
+
+## `GOGC=10` was reverted
+
+With the whole testbed on two virtual CPUs, `full_size_solve` took a median 2.3 s from detection to commit with `GOGC=10`, against
+0.55 s with 25, and exceeded 10 s more often (fault-tests.md). That is not worth 7 MB.

@@ -27,3 +27,10 @@ each new link (see separate-machines.md), and exposes tokens and readings.
   returned numpy's temporaries to the kernel after each call. With `mallopt` it takes 1.6 to 1.9 ns.
 - A reader's token could open a producer, whose batches were then refused by each worker and only logged. `Hello` now
   names the role that the client needs.
+
+## Closing a producer
+
+A producer that sent 16 MB and closed at once lost half of that window in 9 of 40 runs, through a proxy with 0 to 60 ms of delay.
+`flush` waits only for the event loop's buffers. The worker's next acknowledgement then meets a closed socket, and the reset discards
+the rest. A half-close is not available under asyncio's TLS, and an empty kernel send queue does not show that the worker has read
+the bytes. So the producer pings each receiver and waits for the pongs: 0 of 40.
