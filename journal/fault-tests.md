@@ -210,3 +210,99 @@ Three of five placers whose inbound traffic is dropped still form a majority, an
 
 Wrong guess: that the steps caused the descriptors. With a single join, their mean still rose to 69. The soak at three times the
 fault rate was not repeated for this entry.
+
+## Audit of 85ae69d to 2ed9af0
+
+By a model that did not write the system. No result was wrong. The first flow control lost coverage that the release kept:
+
+| Case, from one producer to one worker | 85ae69d | Before the fix | Fixed by |
+|---|---|---|---|
+| The round trip rises from 20 to 50 ms, at 2 million readings/s (modelled link) | 100% | 43%, permanently | 5946f47 |
+| One reset before a seal, at 60 ms (modelled) | 100% | 70%, permanently | 5946f47 |
+| 60 ms of jitter (modelled) | 100% | 76% | 5946f47 |
+| The caller blocks its loop after the first window, at 60 ms (real processes) | 100% | 53% | 5946f47 |
+| 64 Mbit/s of readings on a 30 Mbit/s link (modelled) | No empty window of 19 | 6 empty | af2ff59 |
+
+An overload also postponed the rebalance without a bound, so a returned cluster stayed empty (fixed by e425d4b).
+
+These checks found no defect:
+
+- 3,499 random windows on joined cores were exact, with several metrics, user-defined leaves, standbys, redundant producers,
+  updates between prefix and seal, resets and clock steps. 66 lost coverage, all of them in runs with clock steps.
+- Four runs mixed 85ae69d and f888207 on 60 workers with TLS, at 2 million readings/s: alternating hosts, old workers under new
+  placers and clients, the reverse, and a rolling upgrade. Their 304 windows had no violation and lost nothing.
+
+## Promise checks of 2ed9af0 to 1b26871
+
+Every run is listed. They ran on VMs, of 8 cores unless stated. **No result was wrong, but promise 5's limit was exceeded.**
+The runs marked † had no bytecode cache by mistake, so a placer's imports took 2.9 s instead of 1.0 s. The runs listed under
+1b26871 used f925f7d with that commit's two changes. The last two columns are the longest times to a commit.
+
+| Run | Commit | Faults | Results | Outcome | From detection | From injection |
+|---|---|---|---|---|---|---|
+| `simulate`, 100,000 schedules | 2ed9af0 | 358,188 | 849,485 | Passed | | |
+| 1,200 workers on 68 VMs † | 2ed9af0 | 38 | 3,918 | Passed | 0.3 s | Over 7 s |
+| `fault_campaign --runs 12 --jobs 3` † | 2ed9af0 | 649 | 7,167 | **Seeds 3, 5, 7, 9 late** | 8.7 s | 15.0 s |
+| The same, as a control † | 85ae69d | 649 | 6,890 | **Seeds 5, 7 late** | 7.4 s | 14.9 s |
+| The same | f925f7d | 649 | 7,172 | **Seed 9 late** | 3.7 s | 10.6 s |
+| The same | 1b26871 | 651 | 7,107 | **Seed 9 late** | **10.3 s** | 13.7 s |
+| `soak --seed 3` † | 2ed9af0 | 150 | 10,890 | Passed | 0.3 s | 0.7 s |
+| Seed 41 † | 2ed9af0 | 149 | 10,860 | **Memory of 7 workers** | 0.6 s | 0.8 s |
+| Seed 42 † | 2ed9af0 | 149 | 10,770 | **Memory of 2 workers** | 3.0 s | 0.3 s |
+| Seed 73 † | 2ed9af0 | 150 | 10,722 | **Descriptors of 6 workers** | 0.4 s | 0.6 s |
+| `soak --seed 3` | 1b26871 | 150 | 10,860 | Passed | 0.2 s | 0.6 s |
+| Seed 41 | 1b26871 | 149 | 10,860 | **Descriptors of 1 worker** | 0.5 s | 0.6 s |
+| Seed 42 | 1b26871 | 149 | 10,776 | Passed; **fails the original etcd rule** | 3.0 s | 0.3 s |
+| Seed 73 | 1b26871 | 150 | 10,722 | Passed | 0.4 s | 0.7 s |
+
+### Campaign seed 9
+
+In the run that was traced, the placers lose their majority four times within 12 s of a domain's pause. A restart takes 1 s for
+the imports, 1 to 5.5 s in the state `waiting`, and etcd's start, and the next crash comes first. The checker adds these periods up.
+In six more runs each, the seed failed twice at 85ae69d (once 10.3 s from the detection) and twice at 1b26871. The defect is old,
+and not fixed.
+
+### The suite on two cores
+
+At 2ed9af0 †, split over five 2-core VMs, 1,547 tests passed and two failed. The VMs lacked the tools for `test_browser.py`,
+`test_alerts.py` and `deployment/test_directory.py`, which did not run. `crash_without_placers` took 10.4 s, and passed with a
+bytecode cache. `full_size_solve` usually fails on these VMs, because etcd's requests time out during the solve.
+
+| `full_size_solve` on 2 cores | Passed | Median detection to commit | Worst | Runs without that commit |
+|---|---|---|---|---|
+| Alternating on 4 VMs: f925f7d with `GOGC=10` | 1 of 16 | 2.3 s | 16.4 s | 1 |
+| With `GOGC=25` | 1 of 16 | 0.6 s | 6.5 s | 2 |
+| Alternating on 4 VMs: 85ae69d | 6 of 20 | 0.6 s | 3.0 s | 0 |
+| f925f7d with `GOGC=25` | 5 of 20 | 1.6 s | 10.2 s | 0 |
+| With `GOGC=10`, in the last rounds | 2 of 6 | 0.5 s | 11.6 s | 0 |
+| In random order on 15 VMs: 85ae69d | 8 of 36 | 1.5 s | 9.5 s | 0 |
+| ed0e1f1 | 11 of 39 | 0.4 s | 8.2 s | 1 |
+| 1b26871 | 14 of 38 | 0.5 s | 8.0 s | 0 |
+
+`GOGC=10` exceeded 10 s in 4 of 22 runs, and 25 in 1 of 169, so 25 was restored. The second series suggested a regression, which
+the larger third did not confirm.
+
+### The VM run
+
+600 windows at 2,037,000 readings/s, with round trips of 20 to 60 ms, had 129 epochs and a median latency of 136 ms. They lost
+2.87 coverage-seconds. 32 faults were drawn at random. Four more were aimed at the root's domain, and two disk faults were added.
+
+| Fault | Count | LCS | From injection |
+|---|---|---|---|
+| The root's domain: 3 pauses, 2 power losses, 1 partition, 3 one-way partitions | 9 | 0 in seven, 0.0004, 0.014 | At most 1.0 s |
+| Another domain; 4 of them had no operators | 15 | 0 | At most 1.2 s |
+| A domain's power loss, 7 s after all placers restarted | 1 | 0.48 | 4.7 s |
+| A domain's partition, 3.6 s after all placers restarted | 1 | 1.60 | Not repaired in its 7 s |
+| Partition of two domains with the root | 1 | 0.75 | 0.8 s |
+| 6 clock steps, 3 power losses of all placers, slow disks, a full disk | 11 | 0.03 in all | |
+
+### The soak's workers
+
+- **Memory.** Workers stepped from 44 to 54 MB. The first guess, that they had received a classifier, was wrong: none had ever
+  run one. `np.isin` imported `numpy.ma` during a replay, which takes 8.3 MB and 71 ms without a bytecode cache, and 2.3 MB and
+  19 ms with one. 1b26871 avoids the import. Its soaks also had the cache, so they do not show the gain of that change alone.
+- **Descriptors.** The excesses last one to three samples, and the medians are flat. The sockets are established links: 15 to 30
+  more to other workers, and about 30 from clients on one worker. In seed 41 the worker had received a classifier 3 s earlier, and
+  had 37, 99 and 29 descriptors in consecutive samples. The limit is unchanged, so these runs count as failed.
+- **etcd.** All eight runs met the [new rule](test-review.md). One exceeded the original, with sampled peaks of 61, 67 and 79 MB.
+  The medians still rise by 2 to 6 MB in the last third, so none of these runs shows a plateau.
