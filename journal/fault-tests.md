@@ -257,7 +257,7 @@ The runs marked † had no bytecode cache by mistake, so a placer's imports took
 
 ### Campaign seed 9
 
-In the run that was traced, the placers lose their majority four times within 12 s of a domain's pause. A restart takes 1 s for
+In the run that was traced, the placers lose their majority three times within 12 s of a domain's pause. A restart takes 1 s for
 the imports, 1 to 5.5 s in the state `waiting`, and etcd's start, and the next crash comes first. The checker adds these periods up.
 In six more runs each, the seed failed twice at 85ae69d (once 10.3 s from the detection) and twice at 1b26871. The defect is old,
 and not fixed.
