@@ -150,6 +150,11 @@ Neither gains much alone. The likely reason is that the stages overlap, so the s
 - A crash of two clusters became two epochs, 19 ms apart, because the first cluster alone was a domain with a prepared repair.
   Only a domain that lies in no larger one now skips the quiet period.
 
+`placement_effect` lost coverage with `spread` on a busy machine, so it was alternated with 85ae69d. With 32 cores, the mean LCS
+was at most 0.006 before. It was 0 in two runs after, and 0.29 in a third that had 1,668 s of CPU steal. With three clusters on five
+cores it was 0.22, 0.16 and one unfinished run before, and 0.38, 0.25 and 0.12 after. Both lose coverage when starved; three runs
+cannot exclude a small regression.
+
 ## Open
 
 A line profile of the data path is now flat: about 1 ms for each batch of 2,000 sources, over some 70 numpy calls with cold caches.
