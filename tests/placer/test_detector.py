@@ -130,3 +130,29 @@ def test_startup_grace_period_lasts_while_workers_keep_reconnecting():
     assert identities[-1].incarnation not in detector.get_votes().failed
     detector.advance(Instant(now.monotonic + 1.1, 0))
     assert identities[-1].incarnation in detector.get_votes().failed
+
+
+def make_restarted_detector(epoch_time):
+    """Return a detector to which three of four workers connected at 0.5 s."""
+    detector = FailureDetector(PlacerSettings())
+    for identity in list_identities(INVENTORY)[:3]:
+        detector.register_worker(RecordingLink(), identity, Instant(0.5, 0))
+    detector.set_epoch(make_state(inventory=INVENTORY).epoch, Instant(epoch_time, 0))
+    return detector
+
+
+@pytest.mark.parametrize(("epoch_time", "is_failure_expected"), [(1.7, False), (1.8, True)])
+def test_startup_grace_period_elapses_while_the_store_has_no_quorum(epoch_time, is_failure_expected):
+    detector = make_restarted_detector(epoch_time)
+    detector.advance(Instant(epoch_time, 0))
+    assert (4 in detector.get_votes().failed) == is_failure_expected
+
+
+@pytest.mark.parametrize(
+    ("peer_votes", "time", "is_failure_expected"), [({4}, 0.8, True), ({4}, 0.7, False), ({1, 2, 3, 4}, 0.8, False)]
+)
+def test_vote_of_a_peer_that_hears_most_workers_shortens_the_grace_period(peer_votes, time, is_failure_expected):
+    detector = make_restarted_detector(0.5)
+    detector.confirm_failures(frozenset(peer_votes), time)
+    detector.advance(Instant(time, 0))
+    assert (4 in detector.get_votes().failed) == is_failure_expected

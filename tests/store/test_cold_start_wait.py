@@ -1,77 +1,78 @@
-"""The members share one wait for absent members. Members 3 and 4 are absent in each test."""
-
-import asyncio
+"""Member 2 of five decides when it has waited long enough. The timeout is 3 s."""
 
 import pytest
+from msgspec.structs import replace
 
-from ridethrough.store.cold_start import DiskReport
-from ridethrough.store.discovery import PeerDiscovery, announce_report
-from ridethrough.store.etcd_api import cancel_tasks
-from tests.store.cluster import EtcdCluster, write_wrapper
+from ridethrough.store.cold_start import DiskReport, WaitProgress
+from ridethrough.store.cold_start_wait import PROGRESS_LIFETIME, ColdStartWait
+from ridethrough.store.config import EtcdConfig, EtcdMember
 
-pytestmark = pytest.mark.cluster
-
-POSITION = (2, 10)
-
-
-def start_discovery(cluster, index, timeout_ms, position=POSITION):
-    cluster.config_options["cold_start_timeout_ms"] = timeout_ms
-    report = DiskReport(index, position, is_sealed=position is not None)
-    return asyncio.create_task(PeerDiscovery(cluster.get_config(index), cluster.api, report).wait_for_peers())
+MEMBERS = [EtcdMember(f"m{index}", f"http://127.0.0.1:1{index}", f"http://127.0.0.1:2{index}") for index in range(5)]
+POSITION, LATER_POSITION = (2, 10), (2, 11)
+LOCAL_REPORT = DiskReport(2, POSITION, True)
+PEERS = [DiskReport(index, POSITION, True) for index in (0, 1)]
 
 
-async def test_member_joins_starting_partners_without_another_wait(cluster):
-    await cluster.open_store(timeout=20).put("key", b"value")
-    await cluster.move_leadership(0)
-    await cluster.crash(2)
-    await cluster.crash(0, 1, 3, 4)
-    cluster.config_options["cold_start_timeout_ms"] = 0
-    cluster.start(0, 1)
-    cluster.config_options["executable"] = write_wrapper(cluster.directory, "exec sleep 600 #")
-    cluster.start(2)
-    await cluster.wait_for_state("starting", 0, 1, 2)
-    await cluster.crash(2)
-    cluster.config_options = {"cold_start_timeout_ms": 600_000}
-    await cluster.restart(2)
-    assert await cluster.open_store(timeout=20).get("key") == b"value"
+def make_wait():
+    return ColdStartWait(EtcdConfig(MEMBERS, 2))
 
 
-async def test_restarted_member_continues_the_wait_of_its_peers(tmp_path):
-    async with EtcdCluster(tmp_path) as cluster:
-        tasks = [start_discovery(cluster, index, 600_000) for index in range(3)]
-        try:
-            await asyncio.sleep(3)
-            await cancel_tasks([tasks.pop()])
-            plan = await asyncio.wait_for(start_discovery(cluster, 2, 3000), 2.9)
-            assert plan.voter_indices == {0, 1, 2}
-        finally:
-            await cancel_tasks(tasks)
+def find_start_time(wait, peers, start=0, end=10, local_report=LOCAL_REPORT):
+    for now in (step / 8 for step in range(8 * start, 8 * end + 1)):
+        for index in (0, 1, 3, 4):
+            wait.record_probe(index, now)
+        for peer in peers:
+            wait.record_report(peer, now)
+        if wait.evaluate_reports(local_report, now):
+            return now
+    return None
 
 
-async def test_wait_begins_once_the_intact_disks_are_a_quorum(tmp_path):
-    async with EtcdCluster(tmp_path) as cluster:
-        tasks = [start_discovery(cluster, index, 1000, POSITION if index < 2 else None) for index in range(3)]
-        try:
-            await asyncio.sleep(1.5)
-            await cancel_tasks([tasks.pop()])
-            tasks.append(start_discovery(cluster, 2, 1000))
-            finished, _ = await asyncio.wait(tasks, timeout=0.7)
-            assert not finished
-            finished, _ = await asyncio.wait(tasks, timeout=20, return_when=asyncio.FIRST_COMPLETED)
-            assert finished.pop().result().voter_indices == {0, 1, 2}
-        finally:
-            await cancel_tasks(tasks)
+def test_loading_members_advance_the_wait_but_neither_start_nor_complete_a_quorum():
+    wait = make_wait()
+    assert find_start_time(wait, PEERS, 0, 4, replace(LOCAL_REPORT, is_loading=True)) is None
+    assert find_start_time(wait, [PEERS[0], replace(PEERS[1], is_loading=True)], 4, 8) is None
+    assert find_start_time(wait, PEERS, 8) == 8
 
 
-@pytest.mark.parametrize(("compared_position", "is_start_expected"), [(POSITION, True), ((2, 11), False)])
-async def test_wait_is_repeated_only_if_the_most_recent_log_has_left(tmp_path, compared_position, is_start_expected):
-    async with EtcdCluster(tmp_path) as cluster:
-        tasks = [start_discovery(cluster, 2, 600_000)]
-        for index in (0, 1):
-            report = DiskReport(index, POSITION, True, is_starting=True, compared_position=compared_position)
-            tasks.append(asyncio.create_task(announce_report(cluster.get_config(index), cluster.api, report)))
-        try:
-            await asyncio.wait(tasks[:1], timeout=20 if is_start_expected else 1.5)
-            assert tasks[0].done() == is_start_expected
-        finally:
-            await cancel_tasks(tasks)
+@pytest.mark.parametrize(("position", "expected_time"), [(POSITION, 3), (LATER_POSITION, 6)])
+def test_member_that_never_finishes_loading_delays_a_start_only_if_its_log_is_more_recent(position, expected_time):
+    assert find_start_time(make_wait(), [*PEERS, DiskReport(3, position, True, is_loading=True)]) == expected_time
+
+
+@pytest.mark.parametrize(("gap", "remaining_seconds"), [(5, 1), (int(PROGRESS_LIFETIME), 3)])
+def test_interrupted_wait_continues_until_its_progress_expires(gap, remaining_seconds):
+    wait = make_wait()
+    assert find_start_time(wait, PEERS, 0, 2) is None
+    assert find_start_time(wait, PEERS, 2 + gap, 60) == 2 + gap + remaining_seconds
+
+
+def test_wait_is_repeated_after_a_quorum():
+    wait = make_wait()
+    assert find_start_time(wait, PEERS) == 3
+    wait.record_quorum()
+    assert find_start_time(wait, PEERS, 4) == 7
+
+
+@pytest.mark.parametrize(("position", "expected_time"), [(POSITION, 1), (LATER_POSITION, 3)])
+def test_progress_of_a_peer_counts_unless_its_most_recent_log_has_left(position, expected_time):
+    peers = [PEERS[0], replace(PEERS[1], progress=WaitProgress(2000, position))]
+    assert find_start_time(make_wait(), peers) == expected_time
+
+
+def test_progress_of_an_interrupted_wait_is_not_passed_on():
+    """Two members would otherwise renew it for each other indefinitely."""
+    wait, progress = make_wait(), WaitProgress(2000, POSITION)
+    wait.record_report(replace(PEERS[0], progress=progress), 0)
+    assert wait.annotate_report(LOCAL_REPORT, 0).progress == WaitProgress()
+    wait.record_report(replace(PEERS[0], progress=progress, waited_ms=2000), 0)
+    assert wait.annotate_report(LOCAL_REPORT, 0) == replace(LOCAL_REPORT, progress=progress)
+
+
+def test_member_probes_its_peers_again_after_a_pause():
+    wait = make_wait()
+    assert find_start_time(wait, PEERS) == 3
+    for peer in PEERS:
+        wait.record_report(peer, 10)
+    assert wait.evaluate_reports(LOCAL_REPORT, 10) is None
+    assert find_start_time(wait, PEERS, 10) == 10

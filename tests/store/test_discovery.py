@@ -5,6 +5,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from ridethrough.store.cold_start import DiskReport
+from ridethrough.store.cold_start_wait import ColdStartWait
 from ridethrough.store.discovery import PeerDiscovery
 from ridethrough.store.etcd_api import cancel_tasks, create_ssl_context
 from tests.polling import wait_until
@@ -21,7 +22,8 @@ async def test_connection_whose_handshake_outlasts_the_discovery_is_closed(tmp_p
 
     async with EtcdCluster(tmp_path, 3) as cluster, asyncio.timeout(10):
         address = urlsplit(cluster.members[0].client_url)
-        discovery = PeerDiscovery(cluster.get_config(0), cluster.api, DiskReport(0, None, False))
+        config = cluster.get_config(0)
+        discovery = PeerDiscovery(config, cluster.api, DiskReport(0, None, False), ColdStartWait(config))
         task = asyncio.create_task(discovery.wait_for_peers())
         reader, writer = await wait_until(open_connection)
         with contextlib.closing(writer):

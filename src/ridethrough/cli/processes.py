@@ -26,7 +26,7 @@ def start_placer(
 
     config = load_config(config_path, PlacerConfig)
     if not bootstrap:
-        from ridethrough.placer.server import run_placer
+        from ridethrough.placer.launcher import run_placer
 
         run_placer(config)
     elif config.etcd is not None and not config.etcd.external:

@@ -121,7 +121,7 @@ class PlacerCore:
         return is_waiting or self.controller.state.epoch.number < self.controller.highest_seen_epoch
 
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
-        now = self._clock.convert_time(now)
+        arrival_time, now = now.monotonic, self._clock.convert_time(now)
         match message:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
@@ -144,6 +144,8 @@ class PlacerCore:
             case messages.PlacerHeartbeat():
                 previous = self.election.peers.get(message.index)
                 self.election.record_heartbeat(link, message, now.monotonic)
+                if previous is None:  # the peer may have restarted
+                    self._heartbeats.connect_peers(self.config, arrival_time)
                 if previous is None or message.votes is not None or previous.heartbeat.leader != message.leader:
                     self._request_tick()
             case messages.Register():
@@ -176,8 +178,7 @@ class PlacerCore:
     def advance(self, now: Instant) -> float:
         if now.monotonic >= self._next_tick_time:
             if self._last_tick_time == -math.inf:
-                peers = [item.address for index, item in enumerate(self.config.placers) if index != self.config.index]
-                self._heartbeats.links.set_addresses(peers, now.monotonic)
+                self._heartbeats.connect_peers(self.config, now.monotonic)
             elif now.monotonic - self._last_tick_time > STALL_THRESHOLD:
                 self._stall_end_time = now.monotonic
             self._heartbeats.links.advance(now.monotonic)
@@ -241,6 +242,8 @@ class PlacerCore:
             self._run_slow_tick(agreed, now)
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
+        for peer in self.election.peers.values():
+            self.detector.confirm_failures(peer.votes.failed, now.monotonic)
         self._quarantine.record_outage(agreed.failed | self.detector.get_votes().failed, now.monotonic)
         self._quarantine.remove_expired(now.monotonic)
         self.membership.update_joins(agreed.joined, self.detector.get_identity, now.monotonic)
@@ -364,7 +367,7 @@ class PlacerCore:
         self._tasks.start_task("commit", work, now, on_failure=self._handle_commit_failure)
 
     def _handle_commit_failure(self, now: float) -> None:
-        if self.election.peers:
+        if any(peer.heartbeat.epoch for peer in self.election.peers.values()):  # the others cannot lead
             self._eligible_time, self._demotion_end_time = now + RESIGNATION_PERIOD, now + DEMOTION_PERIOD
 
     def _read_observer_clock(self) -> Instant:

@@ -18,6 +18,7 @@ from ridethrough.transport.node import Instant, Link
 STARTUP_GRACE_PERIOD = 5.0  # for workers to reconnect to a placer that has just started
 GRACE_EXTENSION = 1.0  # after each of them, because thousands of handshakes take longer than the period
 MAJORITY_GRACE_PERIOD = 1.25  # replaces both once most have connected; it exceeds the longest reconnection backoff
+CONFIRMED_GRACE_PERIOD = 0.25  # replaces that for a worker that another placer already votes failed
 MEMBER_POLL_INTERVAL = 0.1
 CANDIDATE_POLL_INTERVAL = 0.25  # for workers that the epoch does not name
 MAX_POLL_RATE = 1000  # probes per second
@@ -66,6 +67,7 @@ class FailureDetector:
         self._relay_addresses: dict[str, tuple[str, ...]] = {}
         self._probe_count = 0
         self._grace_end_time = STARTUP_GRACE_PERIOD
+        self._registration_time = 0.0  # when the latest worker first connected to this process
         self._sample_queue: list[_Worker] = []
         self._next_sample_time = 0.0
         self._silent_clusters: set[str] = set()  # from which nothing has arrived since a member went unreported
@@ -113,7 +115,7 @@ class FailureDetector:
         self._timeout.record_epoch(now.monotonic)
         self._next_vote_time = 0.0
         if not previous and now.monotonic < self._grace_end_time:
-            self._extend_grace_period(now.monotonic)
+            self._extend_grace_period()
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
         for incarnation in previous ^ self.members:
             if incarnation not in self._workers:
@@ -128,12 +130,22 @@ class FailureDetector:
         if worker.link is not None:
             self._workers_by_link.pop(worker.link, None)
         self._workers_by_link[link] = worker
-        if worker.identity is None and worker.incarnation in self.members and now.monotonic < self._grace_end_time:
-            self._extend_grace_period(now.monotonic)
+        may_be_member = self._epoch is None or worker.incarnation in self.members
+        if worker.identity is None and may_be_member and now.monotonic < self._grace_end_time:
+            self._registration_time = now.monotonic
+            self._extend_grace_period()
         worker.identity, worker.link, worker.probe = identity, link, None
         if not worker.report_count:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
+
+    def confirm_failures(self, failed: frozenset[int], now: float) -> None:
+        """Shorten the grace period of the members in another placer's vote, unless that placer hears few workers."""
+        is_due = self._registration_time + CONFIRMED_GRACE_PERIOD <= now < self._grace_end_time
+        if is_due and self._has_most_members() and 2 * len(failed) < len(self.members):
+            for incarnation in (failed & self.members) - self._failed:
+                if (worker := self._workers[incarnation]).identity is None and not worker.report_count:
+                    self._set_alive(worker, False)
 
     def record_leave(self, link: Link) -> None:
         if worker := self._workers_by_link.get(link):
@@ -188,11 +200,14 @@ class FailureDetector:
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
 
-    def _extend_grace_period(self, now: float) -> None:
-        if 0 < len(self.members) < 2 * len(self._workers_by_link):
-            self._grace_end_time = now + MAJORITY_GRACE_PERIOD
+    def _has_most_members(self) -> bool:
+        return 0 < len(self.members) < 2 * len(self._workers_by_link)
+
+    def _extend_grace_period(self) -> None:
+        if self._has_most_members():
+            self._grace_end_time = self._registration_time + MAJORITY_GRACE_PERIOD
         else:
-            self._grace_end_time = max(self._grace_end_time, now + GRACE_EXTENSION)
+            self._grace_end_time = max(self._grace_end_time, self._registration_time + GRACE_EXTENSION)
 
     def _set_cluster_silent(self, worker: _Worker, is_silent: bool) -> None:
         if worker.identity is not None:

@@ -3,6 +3,7 @@
 import msgspec
 
 from ridethrough.placer.clock import TICK_INTERVAL
+from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.detector import FailureDetector
 from ridethrough.placer.election import Election
 from ridethrough.transport.feed import EpochFeed
@@ -23,6 +24,13 @@ class HeartbeatSender:
         self._sent_heartbeat: PlacerHeartbeat | None = None
         self._sent_votes: Votes | None = None
         self._next_heartbeat_time = self._vote_time = 0.0
+
+    def connect_peers(self, config: PlacerConfig, now: float) -> None:
+        """Open every missing link, without waiting for its backoff."""
+        self.links.remove_disconnected()
+        self.links.set_addresses(
+            [peer.address for index, peer in enumerate(config.placers) if index != config.index], now
+        )
 
     def send_heartbeat(self, heartbeat: PlacerHeartbeat, now: float) -> None:
         """Send `heartbeat` if it is due, or if it or the votes have changed."""

@@ -22,7 +22,7 @@ class _CacheMissListener(event.Listener):
         pass
 
 
-def _load_cached_kernels() -> bool:
+def load_cached_kernels() -> bool:
     """Return whether every kernel was in Numba's cache.
 
     Before it reads its cache, Numba calls `refresh`, which imports every implementation that it can compile, and
@@ -42,7 +42,7 @@ def _load_cached_kernels() -> bool:
 
 def load_kernels() -> None:
     """Run `warm_up`, with any compilation in a child process. Call it before the process starts a thread."""
-    if not _load_cached_kernels():
+    if not load_cached_kernels():
         fork_process(warm_up).join()
-        if not _load_cached_kernels():
+        if not load_cached_kernels():
             warm_up()

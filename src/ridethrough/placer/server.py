@@ -1,10 +1,8 @@
-"""The placer process."""
+"""The placer's services and their event loop."""
 
 import asyncio
 import contextlib
-import gc
 import logging
-import sys
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -25,7 +23,6 @@ from ridethrough.placer.dashboard.monitor import create_monitor_application
 from ridethrough.placer.dashboard.routes import MONITOR_TIMEOUT, MonitoringApi
 from ridethrough.placer.dashboard.sidecars import Sidecar, fork_sidecars
 from ridethrough.placer.dashboard.what_if import WhatIfClient, create_what_if_application
-from ridethrough.placer.kernel_loading import load_kernels
 from ridethrough.solver.planner import repair
 from ridethrough.store.backup import restore_backup
 from ridethrough.store.base import Store
@@ -35,13 +32,11 @@ from ridethrough.store.sqlite import SqliteStore
 from ridethrough.store.supervisor import EtcdSupervisor
 from ridethrough.transport.http import serve_http
 from ridethrough.transport.node import Instant
-from ridethrough.transport.process import run_process, trim_heap_periodically, use_single_arena, wait_for_shutdown
+from ridethrough.transport.process import run_process, trim_heap_periodically, wait_for_shutdown
 from ridethrough.transport.tcp import TcpLink, TcpNetwork, read_clock
 
 logger = logging.getLogger(__name__)
 
-# The event loop reacquires the GIL for every event, and waits this long each time while another thread computes.
-GIL_SWITCH_INTERVAL = 0.0002
 LOOP_SAMPLE_INTERVAL = 0.05
 STORE_POLL_INTERVAL = 0.2
 STORE_LEADERSHIP_POLL_COUNT = 10  # a placer leads for this many polls before it moves etcd's leadership to itself
@@ -88,21 +83,18 @@ def _prefault_repair(controller: Controller) -> None:
             logger.exception("the repair that prefaults the heap failed")
 
 
-def run_placer(
+def serve_placer(
     config: PlacerConfig,
-    link_type: type[TcpLink] = TcpLink,
-    middlewares: Sequence[ClientMiddlewareType] = (),
-    server_middlewares: Sequence[Middleware] = (),
+    supervisor: EtcdSupervisor | None,
+    link_type: type[TcpLink],
+    middlewares: Sequence[ClientMiddlewareType],
+    server_middlewares: Sequence[Middleware],
 ) -> None:
-    """Run a placer until SIGTERM or SIGINT. The other arguments let a testbed partition its traffic."""
+    """Serve until SIGTERM or SIGINT. The caller has loaded the solver's kernels and runs no other thread."""
     inventory = load_inventory(config.inventory_file)
     backup = None if config.restore_file is None else read_file(config.restore_file)
     data_directory = Path(config.data_directory)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    use_single_arena()
-    load_kernels()
-    sys.setswitchinterval(GIL_SWITCH_INTERVAL)
-    gc.set_threshold(20_000, 20, 100)  # a full collection stalls the event loop for tens of milliseconds
 
     async def serve(sidecars: list[Sidecar], shutdown: asyncio.Event) -> None:
         monitor, what_if, compiler = sidecars
@@ -126,9 +118,7 @@ def run_placer(
             await network.listen(config.listen)
             network.start(core)
             stack.callback(network.stop)
-            supervisor = None
-            if config.etcd is not None:
-                supervisor = EtcdSupervisor(config.etcd, data_directory / "etcd", middlewares=middlewares)
+            if supervisor is not None:
                 services.add(asyncio.create_task(supervisor.run()))
                 services.add(asyncio.create_task(_follow_store_leadership(core, supervisor)))
 

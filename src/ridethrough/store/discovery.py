@@ -3,39 +3,38 @@
 etcd serves no client until it has a quorum, and it votes as soon as it runs. So the supervisor itself serves the
 report, on the member's client URL and with the same mutual TLS, and releases the port before it starts etcd. From
 then until etcd serves, it sends the report to its peers, which would otherwise wait for it as for an absent member.
+A voter without a leader does the same, to keep the wait's progress for members that restart.
 """
 
 import asyncio
 import contextlib
-import logging
-import math
 import ssl
 import time
 from collections.abc import AsyncIterator
+from typing import NoReturn
 from urllib.parse import urlsplit
 
 import msgspec
 from aiohttp import web
 
 from ridethrough.store.base import StoreUnavailableError
-from ridethrough.store.cold_start import ColdStartPlan, DiskReport, compute_quorum, plan_cold_start
+from ridethrough.store.cold_start import ColdStartPlan, DiskReport, compute_quorum
+from ridethrough.store.cold_start_wait import ColdStartWait
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, create_ssl_context
 from ridethrough.store.history import LogHistory, TermRange
-from ridethrough.store.maintenance import MemberStatus
-
-_logger = logging.getLogger(__name__)
+from ridethrough.store.maintenance import MemberStatus, fetch_status
 
 # A supervisor answers etcd's status method with {"disk": DiskReport}, so one request identifies either server.
 _STATUS_METHOD = "maintenance/status"
 _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 1.0
-# A peer is silent while it launches etcd, so its last response must outlive the other members' decisions.
-_OBSERVATION_LIFETIME = 2.0
+_LEADER_POLL_INTERVAL = 0.5
 
 
-class _Message(msgspec.Struct):
-    disk: DiskReport
+class _Message(msgspec.Struct, omit_defaults=True):
+    disk: DiskReport | None = None
+    loading_disk: DiskReport | None = None  # a separate field, because a peer may not know `is_loading`
 
 
 async def confirm_quorum(api: EtcdApi, endpoint: str) -> None:
@@ -63,17 +62,55 @@ async def find_quorum(api: EtcdApi, endpoints: list[str]) -> str:
     raise StoreUnavailableError(f"none of {endpoints} has a quorum")
 
 
-async def announce_report(config: EtcdConfig, api: EtcdApi, report: DiskReport) -> None:
-    """Send `report` to every peer until cancelled."""
-    request = msgspec.json.encode(_Message(report))
+async def announce_report(config: EtcdConfig, api: EtcdApi, report: DiskReport, wait: ColdStartWait) -> None:
+    """Send `report` to every peer until cancelled, and record their responses in `wait`."""
 
     async def send_reports(endpoint: str) -> None:
         while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
+            with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):
+                await _send_report(api, endpoint, report, wait)
             await asyncio.sleep(_PROBE_INTERVAL)
 
     await asyncio.gather(*map(send_reports, config.endpoints[1:]))
+
+
+async def follow_outages(config: EtcdConfig, api: EtcdApi, wait: ColdStartWait) -> NoReturn:
+    """Announce the running local voter whenever it has no leader, and reset `wait` whenever it has had one."""
+    previous_report = None
+    while True:
+        announcements = []
+        with contextlib.suppress(StoreUnavailableError):
+            status = await fetch_status(api, config.local_member.client_url)
+            report = _convert_status(config.index, status)
+            if status.leader or report != previous_report:
+                wait.record_quorum()
+            if not status.leader:
+                announcements.append(asyncio.create_task(announce_report(config, api, report, wait)))
+            previous_report = report
+        try:
+            await asyncio.sleep(_LEADER_POLL_INTERVAL)
+        finally:
+            await cancel_tasks(announcements)
+
+
+async def _send_report(api: EtcdApi, endpoint: str, report: DiskReport, wait: ColdStartWait) -> MemberStatus | None:
+    """Return the peer's status if its etcd responds. If its supervisor does, record the peer's report in `wait`."""
+    response = await api.call_method(endpoint, _STATUS_METHOD, _encode_report(report, wait), timeout=_PROBE_TIMEOUT)
+    if _record_message(msgspec.convert(response, _Message), wait):
+        return None
+    return msgspec.convert(response, MemberStatus, strict=False)
+
+
+def _encode_report(report: DiskReport, wait: ColdStartWait) -> bytes:
+    report = wait.annotate_report(report, time.monotonic())
+    return msgspec.json.encode(_Message(loading_disk=report) if report.is_loading else _Message(disk=report))
+
+
+def _record_message(message: _Message, wait: ColdStartWait) -> bool:
+    """Return whether `message` holds a report."""
+    if report := message.disk or message.loading_disk:
+        wait.record_report(report, time.monotonic())
+    return report is not None
 
 
 def _convert_status(index: int, status: MemberStatus) -> DiskReport:
@@ -85,50 +122,22 @@ def _convert_status(index: int, status: MemberStatus) -> DiskReport:
 
 
 class PeerDiscovery:
-    def __init__(self, config: EtcdConfig, api: EtcdApi, report: DiskReport) -> None:
+    def __init__(self, config: EtcdConfig, api: EtcdApi, report: DiskReport, wait: ColdStartWait) -> None:
         self._config = config
         self._api = api
         self._report = report
-        # By member index: when it last responded, and its report.
-        self._observations: dict[int, tuple[float, DiskReport]] = {}
-        self._unprobed_indices = set(range(len(config.members))) - {config.index}
-        self._wait_start_time = math.inf
-        self._conflicting_indices: set[int] = set()
+        self._wait = wait
         self._quorum_endpoint: str | None = None
         self._has_finished = False
 
     async def wait_for_peers(self) -> str | ColdStartPlan:
         """Return the client URL of a member of a live quorum, or a plan that starts the local member from its disk."""
         async with self._exchange_reports():
-            while (result := self._quorum_endpoint or self._evaluate_reports()) is None:
+            while not (result := self._quorum_endpoint or self._wait.evaluate_reports(self._report, time.monotonic())):
                 await asyncio.sleep(_PROBE_INTERVAL / 4)
+        if self._quorum_endpoint:
+            self._wait.record_quorum()
         return self._quorum_endpoint or result
-
-    def _evaluate_reports(self) -> ColdStartPlan | None:
-        """Advance the wait for absent members, and return the plan if the local member may start now."""
-        config, now = self._config, time.monotonic()
-        observations = [
-            (seen, peer) for seen, peer in self._observations.values() if now - seen < _OBSERVATION_LIFETIME
-        ]
-        reports = [self._report, *(peer for _, peer in observations)]
-        plan = plan_cold_start(reports, config.index, len(config.members), has_timed_out=True)
-        if not plan.conflicting_indices <= self._conflicting_indices:
-            self._conflicting_indices |= plan.conflicting_indices
-            names = ", ".join(config.members[index].name for index in sorted(plan.conflicting_indices))
-            _logger.warning("the etcd logs of %s belong to another history than the other members' logs", names)
-        # The members share one wait, so that a restart of one of them does not repeat it.
-        start_times = [seen - peer.waited_ms / 1000 for seen, peer in observations if peer.waited_ms]
-        self._wait_start_time = min(now, self._wait_start_time, *start_times) if plan.voter_indices else math.inf
-        waited_ms = int(1000 * max(0, now - self._wait_start_time))
-        self._report = msgspec.structs.replace(self._report, waited_ms=waited_ms)
-        # A starting member has finished its wait. That holds for this plan too, unless the most recent log has left.
-        has_timed_out = waited_ms >= config.cold_start_timeout_ms or any(
-            report.compared_position is not None and report.compared_position <= plan.latest_position
-            for report in reports
-        )
-        if not has_timed_out or self._unprobed_indices:
-            plan = plan_cold_start(reports, config.index, len(config.members), has_timed_out=False)
-        return plan if config.index in plan.voter_indices else None
 
     @contextlib.asynccontextmanager
     async def _exchange_reports(self) -> AsyncIterator[None]:
@@ -142,7 +151,8 @@ class PeerDiscovery:
         probes = []
         try:
             await web.TCPSite(runner, address.hostname, address.port, ssl_context=context).start()
-            probes = [asyncio.create_task(self._poll_peer(index)) for index in self._unprobed_indices]
+            peer_indices = set(range(len(config.members))) - {config.index}
+            probes = [asyncio.create_task(self._poll_peer(index)) for index in peer_indices]
             yield
         finally:
             self._has_finished = True
@@ -154,37 +164,28 @@ class PeerDiscovery:
     async def _handle_request(self, request: web.Request) -> web.Response:
         if request.match_info["method"] == _STATUS_METHOD and not self._has_finished:
             with contextlib.suppress(msgspec.DecodeError, ConnectionError):
-                self._record_report(msgspec.json.decode(await request.read(), type=_Message).disk)
-                return web.json_response(body=msgspec.json.encode(_Message(self._report)))
+                if _record_message(msgspec.json.decode(await request.read(), type=_Message), self._wait):
+                    return web.json_response(body=_encode_report(self._report, self._wait))
         response = web.Response(status=503, text="etcd is stopped and waits for its peers")
         # The server's shutdown misses a connection that is in its TLS handshake, and a client would reuse it forever.
         if self._has_finished:
             response.force_close()
         return response
 
-    def _record_report(self, report: DiskReport) -> None:
-        if report.index != self._config.index and 0 <= report.index < len(self._config.members):
-            self._observations[report.index] = (time.monotonic(), report)
-
     def _may_join_cluster(self, cluster_id: int) -> bool:
         """Another cluster needs a majority of `members`: after a restore to more placers, a minority can be live."""
-        reports = [report for _, report in self._observations.values() if report.history.cluster_id == cluster_id]
+        reports = [report for report in self._wait.list_reports() if report.history.cluster_id == cluster_id]
         is_majority = len(reports) >= compute_quorum(len(self._config.members))
         return is_majority or self._report.history.matches_cluster(LogHistory(cluster_id))
 
     async def _poll_peer(self, index: int) -> None:
         endpoint = self._config.members[index].client_url
         while True:
-            request = msgspec.json.encode(_Message(self._report))
             with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):
-                response = await self._api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
-                if "disk" in response:
-                    self._record_report(msgspec.convert(response, _Message).disk)
-                else:
-                    status = msgspec.convert(response, MemberStatus, strict=False)
-                    self._record_report(_convert_status(index, status))
+                if status := await _send_report(self._api, endpoint, self._report, self._wait):
+                    self._wait.record_report(_convert_status(index, status), time.monotonic())
                     if status.leader and not status.is_learner and self._may_join_cluster(status.header.cluster_id):
                         await confirm_quorum(self._api, endpoint)
                         self._quorum_endpoint = self._quorum_endpoint or endpoint
-            self._unprobed_indices.discard(index)
+            self._wait.record_probe(index, time.monotonic())
             await asyncio.sleep(_PROBE_INTERVAL)

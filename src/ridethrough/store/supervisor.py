@@ -18,9 +18,10 @@ import msgspec
 
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.cold_start import ColdStartPlan, DiskReport
+from ridethrough.store.cold_start_wait import ColdStartWait
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory, mark_bootstrap
-from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum
+from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum, follow_outages
 from ridethrough.store.election import TransferBackoff, detect_livelock, extend_timeouts
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call, run_with_watchdog
 from ridethrough.store.history import LogHistory, is_bootstrap_position
@@ -84,6 +85,7 @@ class EtcdSupervisor:
         self._membership = Membership(config, self._api)
         self._status = EtcdStatus("external" if config.external else "stopped")
         self._start_report = DiskReport(config.index, None, False)  # sent from the launch of etcd until it serves
+        self._wait = ColdStartWait(config)
         self._start_timeout_factor = 1
         self._resume_attempt_count = 0  # since etcd last served or was cold-started
         self._disk_excluded_until = 0.0
@@ -91,6 +93,15 @@ class EtcdSupervisor:
 
     def get_status(self) -> EtcdStatus:
         return self._status
+
+    async def begin_wait(self) -> None:
+        """Take part in a cold start's wait, without starting etcd. `run` continues it, on any event loop."""
+        try:
+            if not self._config.external and (report := await self._read_report()).is_sealed:
+                report = msgspec.structs.replace(report, is_loading=True)
+                await PeerDiscovery(self._config, self._api, report, self._wait).wait_for_peers()
+        finally:
+            await self._api.close()
 
     async def run(self) -> None:
         """Start and restart the member until cancelled. With an external cluster, only wait for the cancellation."""
@@ -134,7 +145,7 @@ class EtcdSupervisor:
         exclusion_seconds = self._disk_excluded_until - time.monotonic()
         report = DiskReport(self._config.index, None, False) if exclusion_seconds > 0 else await self._read_report()
         async with asyncio.timeout(exclusion_seconds if exclusion_seconds > 0 else None):
-            result = await PeerDiscovery(self._config, self._api, report).wait_for_peers()
+            result = await PeerDiscovery(self._config, self._api, report, self._wait).wait_for_peers()
         compared_position = None
         has_bootstrap_log = is_bootstrap_position(report.position)
         if isinstance(result, ColdStartPlan):
@@ -217,6 +228,7 @@ class EtcdSupervisor:
         try:
             status = await run_with_watchdog(self._wait_until_serving(), self._expire_start_timeout(timeout))
             self._resume_attempt_count = 0
+            self._wait.record_quorum()
             async with asyncio.timeout(timeout):  # The member may now be part of a quorum, which a restart would end.
                 await retry_call(lambda: self._membership.promote_member(status.header.member_id))
         except TimeoutError:
@@ -227,7 +239,11 @@ class EtcdSupervisor:
         self._start_timeout_factor = 1
         await asyncio.to_thread(self._directory.write_seal, "voter")
         self._set_state("voter")
-        await run_with_watchdog(self._maintain_voter(), watch_divergence(self._config, self._api))
+        outage_follower = asyncio.create_task(follow_outages(self._config, self._api, self._wait))
+        try:
+            await run_with_watchdog(self._maintain_voter(), watch_divergence(self._config, self._api))
+        finally:
+            await cancel_tasks([outage_follower])
         self._start_timeout_factor = 4  # The disk may be slow.
         # The log's position is unknown. The lowest one never lets more than a quorum start.
         history = LogHistory(status.header.cluster_id)
@@ -278,7 +294,7 @@ class EtcdSupervisor:
 
     async def _wait_until_serving(self) -> MemberStatus:
         """etcd serves clients only once it has applied an entry of its own, and so all entries before that."""
-        announcement = asyncio.create_task(announce_report(self._config, self._api, self._start_report))
+        announcement = asyncio.create_task(announce_report(self._config, self._api, self._start_report, self._wait))
         try:
             return await retry_call(lambda: fetch_status(self._api, self._endpoint))
         finally:

@@ -88,13 +88,14 @@ class NodeRunner:
 
     def _run_placer(self, node: NodeSpec, link_type: type[TcpLink]) -> None:
         # Imported after the fork: Numba and aiohttp would enlarge the page tables that every worker copies.
-        from ridethrough.placer.kernel_loading import load_kernels
-        from ridethrough.placer.server import run_placer
+        from ridethrough.placer.launcher import run_placer
         from ridethrough.testbed.faults.http import create_client_middleware, create_server_middleware
 
         with self.directory.solver_lock_path.open("ab") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not os.fstat(lock.fileno()).st_size:  # The first placer fills Numba's cache for the others.
+                from ridethrough.placer.kernel_loading import load_kernels
+
                 load_kernels()
                 lock.write(b"compiled\n")
         config = self.config.placers[node.index]
