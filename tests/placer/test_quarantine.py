@@ -10,3 +10,12 @@ def test_an_overloaded_worker_is_evicted_only_if_the_others_are_far_less_late(ot
         quarantine.record_timer_delay(incarnation, 0.06 if incarnation == 1 else other_delay, 0.0)
     quarantine.record_overload(1, 0.0)
     assert quarantine.select_eviction(members, 0.0) == expected
+
+
+def test_a_worker_that_stopped_reporting_its_overload_is_not_evicted():
+    quarantine, members = Quarantine(), range(1, 11)
+    quarantine.record_timer_delay(1, 0.06, 0.0)
+    quarantine.record_overload(1, 0.0)
+    assert quarantine.select_eviction(members, 1.5) is None
+    quarantine.record_overload(1, 2.0)
+    assert quarantine.select_eviction(members, 2.0) == (1, OVERLOAD_CAUSE)
