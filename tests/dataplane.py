@@ -5,6 +5,7 @@ from collections import deque
 import numpy as np
 
 from ridethrough.client.producer_core import ProducerCore
+from ridethrough.client.subscriber_core import SubscriberCore
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
@@ -29,12 +30,13 @@ class MemoryLink:
 
 class MemoryNetwork:
     def __init__(self, plane):
-        self._plane, self.node = plane, None
+        self._plane, self.node, self.links = plane, None, {}
 
     def connect(self, address):
         link = MemoryLink(self._plane.queue, self._plane.workers.get(address))
         link.reverse = MemoryLink(self._plane.queue, self.node)
         link.reverse.reverse = link
+        self.links[link] = address
         return link
 
 
@@ -45,6 +47,7 @@ class DataPlane:
         self.state = make_state(pipeline, make_inventory(worker_count, 1, capacity=10**6))
         self.record, self.now = self.state.record, Instant(0, WINDOW)
         self.queue, self.delivered, self.workers = deque(), [], {}
+        self._subscribers, self._networks = [], {}
         self._filter_message, self._subscriber = filter_message, RecordingLink()
         for identity in list_identities(self.state.specification.inventory):
             self.workers[identity.address] = worker = self._create_node(WorkerCore, identity, [])
@@ -52,9 +55,13 @@ class DataPlane:
         self.producers = [self._create_node(ProducerCore, ["placer:0"], pipeline.name) for _ in range(producer_count)]
         self._catalog = messages.CatalogReply(self.state.specification.pipelines[pipeline.name].catalog_blob.data)
 
-    def assign_operators(self, slots):
-        fields = {"number": self.record.epoch.number + 1, "operator_slots": np.array(slots, np.int32)}
-        self.record = replace_epoch_fields(self.record, fallback_slots=None, **fields)
+    def add_subscriber(self):
+        self._subscribers.append(self._create_node(SubscriberCore, ["placer:0"], self.record.epoch.deployments[0].name))
+        return self._subscribers[-1]
+
+    def assign_operators(self, slots, fallback_slots=None, **fields):
+        fields |= {"number": self.record.epoch.number + 1, "operator_slots": np.array(slots, np.int32)}
+        self.record = replace_epoch_fields(self.record, fallback_slots=fallback_slots, **fields)
         for node in self._list_nodes():
             for message in (encode_update(self.record, None), self._catalog):
                 node.handle_message(RecordingLink(), message, self.now)
@@ -86,13 +93,19 @@ class DataPlane:
     def list_delivered(self, message_type):
         return [message for message in self.delivered if type(message) is message_type]
 
+    def list_connected_slots(self, node):
+        """Return the worker's slot for each open link from `node` to a worker."""
+        links = self._networks[node].links
+        return sorted(list(self.workers).index(address) for link, address in links.items() if link.receiver)
+
     def get_root_partial(self):
         return self._subscriber.messages[-1].partials[0] if self._subscriber.messages else None
 
     def _create_node(self, node_type, *arguments):
         network = MemoryNetwork(self)
         network.node = node_type(*arguments, network)
+        self._networks[network.node] = network
         return network.node
 
     def _list_nodes(self):
-        return [*self.workers.values(), *self.producers]
+        return [*self.workers.values(), *self.producers, *self._subscribers]

@@ -6,6 +6,7 @@ import json
 import shutil
 import sys
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -168,6 +169,36 @@ async def test_closing_fails_a_pending_subscription_and_a_later_send():
         await client.close()
         with pytest.raises(ridethrough.RidethroughError, match="closed"):
             await asyncio.wait_for(subscription, 5)
+
+
+async def test_subscriptions_share_connections_until_the_last_one_ends():
+    links = []
+
+    class RecordedLink(TcpLink):
+        def connection_made(self, transport):
+            links.append(self)
+            super().connection_made(transport)
+
+    async with (
+        deploy_pipeline(make_pipeline(deadline_ms=5000)) as (cluster, client),
+        client.producer("grid") as producer,
+        ridethrough.connect(cluster.client_config, RecordedLink) as reader,
+    ):
+        stalled, *active = [reader.subscribe("grid", output) for output in ("root", "classifier") * 10]
+        for subscriptions in ([stalled, *active], active):
+            expected, _ = await send_window(client, producer, range(4), [1.0] * 4)
+            for subscription in subscriptions:
+                assert (await asyncio.wait_for(anext(subscription), 5)).window_end_ms == expected.window_end_ms
+            with pytest.raises(ridethrough.InvalidInputError, match="no output 'leaf-0'"):
+                await anext(reader.subscribe("grid", "leaf-0"))
+        link_counts = Counter(link.address for link in links if not link.is_closed)
+        assert max(link_counts.values()) <= 2  # a publisher may also be a watched relay
+        for subscription in active:
+            await subscription.aclose()
+        assert (await asyncio.wait_for(anext(stalled), 5)).window_end_ms == expected.window_end_ms
+        await stalled.aclose()
+        assert all(link.is_closed for link in links)
+        assert (await asyncio.wait_for(anext(reader.subscribe("grid", "root")), 5)).coverage == 1
 
 
 async def test_a_window_reaches_its_leaf_although_the_caller_then_blocks_the_event_loop():

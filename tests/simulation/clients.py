@@ -68,7 +68,8 @@ class ProducerApplication(ProducerCore):
 
 class SubscriberApplication(SubscriberCore):
     def __init__(self, cluster, pipeline_name, output, min_coverage, process, network):
-        super().__init__(cluster.placer_addresses, pipeline_name, output, network, min_coverage)
+        super().__init__(cluster.placer_addresses, pipeline_name, network)
+        self.results = self.add_subscription(output, min_coverage).results
         self.pipeline_name, self.expected_coverage = pipeline_name, min_coverage
         self.last_result = None
         self._monitor = cluster.monitor

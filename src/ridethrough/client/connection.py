@@ -3,13 +3,14 @@
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator
 from os import PathLike
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
 
 from ridethrough.client.admin import AdminClient, load_client_config
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
 from ridethrough.client.producer import Producer
 from ridethrough.client.producer_core import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS, ProducerCore
+from ridethrough.client.subscriber import Subscriber
 from ridethrough.client.subscriber_core import SubscriberCore
 from ridethrough.model.config import ClientConfig, Role
 from ridethrough.model.epoch import EpochRecord
@@ -29,6 +30,7 @@ class Client:
         self._link_type = link_type
         self._placer_addresses = [placer.address for placer in config.placers]
         self._drivers: WeakSet[ClientDriver] = WeakSet()
+        self._subscribers: WeakValueDictionary[str, Subscriber] = WeakValueDictionary()  # by pipeline
 
     @contextlib.asynccontextmanager
     async def producer(
@@ -55,13 +57,16 @@ class Client:
         """Yield at most one result per window: on reaching `min_coverage`, or else shortly before the deadline."""
         if not 0 <= min_coverage <= 1:
             raise InvalidInputError(f"min_coverage must be between 0 and 1, got {min_coverage}")
-        network = self._create_network(Role.READER)
-        core = SubscriberCore(self._placer_addresses, pipeline, output, network, min_coverage)
-        with self._create_driver(network, core, core.follower).run_node() as driver:
-            await driver.wait_until_connected(lambda: core.follower.view)
+        subscriber = self._subscribers.get(pipeline)
+        if subscriber is None or not subscriber.accepts_subscriptions:
+            network = self._create_network(Role.READER)
+            core = SubscriberCore(self._placer_addresses, pipeline, network)
+            subscriber = Subscriber(core, self._create_driver(network, core, core.follower), network)
+            self._subscribers[pipeline] = subscriber
+        with subscriber.open_subscription(output, min_coverage) as subscription:
+            await subscriber.wait_until_connected()
             while True:
-                await driver.wait_until(lambda: core.results)
-                yield core.results.popleft()
+                yield await subscriber.receive_result(subscription)
 
     async def watch_epochs(self) -> AsyncGenerator[EpochRecord]:
         """Yield the current epoch and each later one. Epochs that are superseded before they are read are skipped."""

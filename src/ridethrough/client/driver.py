@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import random
 from collections.abc import Callable, Iterator
 
 from ridethrough.client.follower import EpochFollower
@@ -21,11 +22,12 @@ class ClientDriver:
 
     def __init__(self, network: TcpNetwork, node: Node, follower: EpochFollower) -> None:
         self.advance_time = -math.inf  # monotonic, of the last call of `advance`
+        self.is_stopped = False
         self._network = network
         self._node = node
         self._follower = follower
         self._advanced = asyncio.Event()
-        self._is_stopped = False
+        follower.relay_position = random.SystemRandom().random()  # spreads the clients over the relays
         network.failure.add_done_callback(lambda _: self._advanced.set())
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
@@ -49,12 +51,16 @@ class ClientDriver:
 
     def stop_node(self) -> None:
         """Close the connections. Every pending and later call raises `RidethroughError`."""
-        self._is_stopped = True
+        self.is_stopped = True
         self._network.stop()
         self._advanced.set()
 
+    @property
+    def has_error(self) -> bool:
+        return self._follower.error is not None or self._network.failure.done()
+
     def check_errors(self) -> None:
-        if self._is_stopped:
+        if self.is_stopped:
             raise RidethroughError("the client or producer is closed; use it inside its `async with` block")
         if self._network.failure.done():
             self._network.failure.result()
@@ -64,9 +70,9 @@ class ClientDriver:
     async def wait_until(self, condition: Callable[[], object]) -> None:
         while not condition():
             self._advanced.clear()
-            if self._is_stopped:
+            if self.is_stopped:
                 self.check_errors()
-            if self._follower.error is not None or self._network.failure.done():
+            if self.has_error:
                 await asyncio.sleep(ERROR_GRACE_PERIOD)
                 self.check_errors()
             else:

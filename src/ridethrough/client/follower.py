@@ -25,6 +25,7 @@ class EpochFollower:
     """A `Node` that keeps `feed` current. With a `pipeline` name it also keeps `view`."""
 
     def __init__(self, placer_addresses: Sequence[str], pipeline: str | None, network: Network) -> None:
+        self.relay_position = 0.5  # in [0, 1); selects the relay to watch within each part of the fleet
         self.feed = EpochFeed()
         self.view: PipelineView | None = None
         self.error: RidethroughError | None = None
@@ -84,7 +85,10 @@ class EpochFollower:
     def _watch_relays(self, record: EpochRecord, now: Instant) -> None:
         """Watch one relay in each part of the fleet. A watched relay stays selected, so a failover opens few links."""
         parts = [part.tolist() for part in np.array_split(record.epoch.relay_slots, WATCHED_RELAY_COUNT) if len(part)]
-        self._relay_slots = {min(self._relay_slots.intersection(part), default=part[len(part) // 2]) for part in parts}
+        self._relay_slots = {
+            min(self._relay_slots.intersection(part), default=part[int(self.relay_position * len(part))])
+            for part in parts
+        }
         self._relay_links.set_addresses(set(map(record.epoch.get_address, self._relay_slots)), now.monotonic)
 
     def _update_view(self, record: EpochRecord, now: Instant) -> None:

@@ -1,105 +1,90 @@
-"""The subscriber's state machine: follows an output across workers and fences its results. Performs no I/O."""
+"""The subscriber's state machine: follows one pipeline's outputs across workers. Performs no I/O.
 
-import dataclasses
+The subscriptions share the epochs, the catalog and the links. Each has its own queue, so none delays another.
+"""
+
 import math
-from collections import deque
 from collections.abc import Sequence
 
-from ridethrough.client.delivery import ResultSelector
 from ridethrough.client.follower import EpochFollower
-from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.result import PipelineView, Result
+from ridethrough.client.output_links import OutputLinks
+from ridethrough.client.subscription import Subscription
 from ridethrough.transport.backlog import Backlog
-from ridethrough.transport.messages import Message, Partials, Subscribe
+from ridethrough.transport.messages import Message, Partials, Pong
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.transport.pool import LinkPool
-
-MAX_QUEUED_RESULTS = 1000
-
-
-@dataclasses.dataclass(slots=True)
-class _Publisher:
-    """The only worker from which the output is accepted in one epoch."""
-
-    view: PipelineView
-    operator: int
-    incarnation: int
-    address: str
-    expiry: float = math.inf  # monotonic; set when the epoch is superseded
 
 
 class SubscriberCore:
-    def __init__(
-        self, placer_addresses: Sequence[str], pipeline: str, output: str, network: Network, min_coverage: float = 1.0
-    ) -> None:
+    def __init__(self, placer_addresses: Sequence[str], pipeline: str, network: Network) -> None:
+        self.pipeline = pipeline
         self.follower = EpochFollower(placer_addresses, pipeline, network)
-        self.results: deque[Result] = deque()  # the consumer removes them from the left
-        self._subscription = Subscribe(pipeline, output)
-        self._min_coverage = min_coverage
-        self._selector = ResultSelector(output, min_coverage)
-        self._links = LinkPool(network, self._send_subscription)
-        self._view: PipelineView | None = None
-        self._publishers: dict[bytes, _Publisher] = {}  # by epoch digest
+        self.subscriptions: list[Subscription] = []
+        self._links = OutputLinks(pipeline, self.follower, network)
         self._backlog: Backlog[Partials] = Backlog()
+        self._pending: dict[Subscription, None] = {}  # those with a window that is not yet released
+        self._link_update_time = math.inf
+        self._renewed_outputs: set[str] = set()  # of the subscriptions added since the links were updated
+
+    def add_subscription(self, output: str, min_coverage: float = 1.0) -> Subscription:
+        """Like `remove_subscription`, this takes effect on the links in the next call of `advance`."""
+        subscription = Subscription(output, min_coverage)
+        if self.follower.view is not None:
+            subscription.adopt_view(self.follower.view, -math.inf)
+        self.subscriptions.append(subscription)
+        self._renewed_outputs.add(output)
+        self._link_update_time = -math.inf
+        return subscription
+
+    def remove_subscription(self, subscription: Subscription) -> None:
+        self.subscriptions.remove(subscription)
+        self._pending.pop(subscription, None)
+        self._link_update_time = -math.inf
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, Partials):
             self._accept_partials(message, now)
             return
+        if isinstance(message, Pong):
+            self._links.record_pong(link, message, now.monotonic)
+            return
+        previous_view = self.follower.view
         self.follower.handle_message(link, message, now)
-        if self.follower.view is not None and self.follower.view is not self._view:
-            self._adopt_view(self.follower.view, now)
+        if self.follower.view is not None and self.follower.view is not previous_view:
+            for subscription in self.subscriptions:
+                subscription.adopt_view(self.follower.view, now.monotonic)
+            self._link_update_time = -math.inf
+            for partials in self._backlog.take_messages():
+                self._accept_partials(partials, now)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self.follower.handle_close(link, now)
         self._links.handle_close(link, now.monotonic)
 
     def advance(self, now: Instant) -> float:
-        results, release_time = self._selector.collect_results(now.wall)
-        self.results.extend(results)
-        while len(self.results) > MAX_QUEUED_RESULTS:
-            dropped = self.results.popleft()
-            skipped_count = dropped.skipped_windows + 1 + self.results[0].skipped_windows
-            self.results[0] = dataclasses.replace(self.results[0], skipped_windows=skipped_count)
-        self._publishers = {key: value for key, value in self._publishers.items() if value.expiry > now.monotonic}
-        self._links.set_addresses({publisher.address for publisher in self._publishers.values()}, now.monotonic)
+        release_times = {subscription: subscription.release_results(now.wall) for subscription in self._pending}
+        self._pending = {subscription: None for subscription, time in release_times.items() if time < math.inf}
+        if now.monotonic >= self._link_update_time:
+            self._update_links(now.monotonic)
         return min(
-            now.monotonic + max(release_time - now.wall, 1e-4),
+            now.monotonic + max(min(release_times.values(), default=math.inf) - now.wall, 1e-4),
+            self._link_update_time,
             self.follower.advance(now),
             self._links.advance(now.monotonic),
         )
 
-    def _send_subscription(self, address: str, link: Link) -> None:
-        self.follower.send_watch(address, link)
-        link.send(self._subscription)
-
-    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
-        layout, epoch, output = view.layout, view.record.epoch, self._subscription.output
-        if self._view is not None and self._view.layout.window_ms != layout.window_ms:  # undeployed and deployed again
-            self._selector, self._publishers = ResultSelector(output, self._min_coverage), {}
-        self._view = view
-        for publisher in self._publishers.values():
-            publisher.expiry = min(publisher.expiry, now.monotonic + (layout.window_ms + layout.deadline_ms) / 1000)
-        operator, spare_addresses = layout.outputs.get(output), set()
-        if operator is None:
-            self.follower.error = InvalidInputError(
-                f"pipeline {view.deployment.name!r} has no output {output!r} (outputs: {', '.join(layout.outputs)})"
-            )
-        elif (slot := epoch.operator_slots.item(view.deployment.operator_offset + operator)) != UNASSIGNED:
-            publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
-            self._publishers[view.record.digest] = publisher
-            fallback_slot = epoch.apply_fallback().item(view.deployment.operator_offset + operator)
-            spare_addresses = {epoch.get_address(fallback_slot)}
-        self._links.set_spare_addresses(spare_addresses, now.monotonic)
-        for message in self._backlog.take_messages():
-            self._accept_partials(message, now)
+    def _update_links(self, now: float) -> None:
+        self._link_update_time = min((item.expire_publishers(now) for item in self.subscriptions), default=math.inf)
+        publishers: dict[str, set[str]] = {}
+        for subscription in self.subscriptions:
+            publishers.setdefault(subscription.output, set()).update(subscription.list_publisher_addresses())
+        spares = {subscription.output: subscription.spare_addresses for subscription in self.subscriptions}
+        self._links.set_addresses(publishers, spares, self._renewed_outputs, now)
+        self._renewed_outputs = set()
 
     def _accept_partials(self, message: Partials, now: Instant) -> None:
-        publisher = self._publishers.get(message.epoch_digest)
-        if self._view is None or message.epoch > self._view.record.epoch.number:
+        if self.follower.view is None or message.epoch > self.follower.view.record.epoch.number:
             self._backlog.add_message(message, now.monotonic)
-        elif publisher is not None and publisher.incarnation == message.incarnation:
-            for partial in message.partials:
-                if partial.operator == publisher.operator:
-                    self._selector.add_candidate(publisher.view, message.window, partial)
+            return
+        for subscription in self.subscriptions:
+            if subscription.accept_partials(message):
+                self._pending[subscription] = None

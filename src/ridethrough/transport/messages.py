@@ -40,6 +40,7 @@ class Ping(Message, frozen=True):
 class Pong(Message, frozen=True):
     accepts_compression: bool = False  # the receiver of the ping can read `Compressed`
     accepts_prefixes: bool = False  # it can read `PrefixBatch` and `SuffixBatch`
+    accepts_extra_outputs: bool = False  # it serves `Subscribe.extra_outputs`
 
 
 class Compressed(Message, frozen=True):
@@ -207,8 +208,12 @@ class Partials(Message, frozen=True):
 
 
 class Subscribe(Message, frozen=True):
+    """Replaces the link's previous subscription."""
+
     pipeline: str
     output: str
+    extra_outputs: tuple[str, ...] = ()
+    renewed_outputs: tuple[str, ...] | None = None  # whose open windows are sent again; None for all
 
 
 class Checkpoint(Message, frozen=True):

@@ -16,7 +16,6 @@ MAX_CHECKPOINT_INTERVAL_MS = 10_000
 # the replay is over, and one after another, so that they do not fill that cluster's uplink.
 LARGE_TRANSFER_SPACING = 0.25
 TRANSFER_PHASE_COUNT = 3
-MAX_TRANSFER_DELAY = ACTIVATION_PERIOD + (TRANSFER_PHASE_COUNT - 1) * LARGE_TRANSFER_SPACING
 
 _Key = tuple[bytes, str]  # schema digest and operator name
 

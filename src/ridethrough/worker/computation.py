@@ -3,6 +3,7 @@
 import heapq
 import logging
 import math
+from collections.abc import Container
 from dataclasses import dataclass, field
 
 import msgspec
@@ -64,10 +65,10 @@ class Computation:
     def is_complete(self, index: int) -> bool:
         return index in self._states and self._states[index].stage == Stage.COMPLETE
 
-    def mark_for_resend(self, address: str | None = None, output_name: str | None = None) -> None:
-        """Emit again whatever was sent to the worker at `address` or to the subscribers of `output_name`."""
+    def mark_for_resend(self, address: str | None = None, output_names: Container[str] = ()) -> None:
+        """Emit again whatever was sent to the worker at `address` or to the subscribers of `output_names`."""
         for index, operator in self.assignment.operators.items():
-            is_selected = address in operator.consumer_addresses if address else operator.output_name == output_name
+            is_selected = address in operator.consumer_addresses if address else operator.output_name in output_names
             if is_selected and index in self._states:
                 self._mark_changed(index).emit_time = -math.inf
 

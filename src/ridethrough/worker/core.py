@@ -82,7 +82,7 @@ class WorkerCore:
                 if len(message.readings) >= messages.MIN_ACKNOWLEDGED_BYTES:
                     link.send(messages.BatchAcknowledgement(message.window, self._compute_timer_delay(now)))
             case messages.Ping():
-                link.send(messages.Pong(accepts_compression=True, accepts_prefixes=True))
+                link.send(messages.Pong(accepts_compression=True, accepts_prefixes=True, accepts_extra_outputs=True))
             case messages.Pong():
                 self._dataflow.links.record_pong(link)
             case messages.ReportAcknowledgement():

@@ -14,7 +14,16 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.layout import Layout, OperatorSpec
 from ridethrough.model.pipeline import ANOMALY_KIND
 from ridethrough.transport.backlog import Backlog
-from ridethrough.transport.messages import Batch, Checkpoint, Partial, Partials, PrefixBatch, Subscribe, SuffixBatch
+from ridethrough.transport.messages import (
+    ACTIVATION_PERIOD,
+    Batch,
+    Checkpoint,
+    Partial,
+    Partials,
+    PrefixBatch,
+    Subscribe,
+    SuffixBatch,
+)
 from ridethrough.transport.node import Instant, Link, Network, ProtocolError
 from ridethrough.transport.pool import LinkPool
 from ridethrough.worker.assignment import (
@@ -26,7 +35,7 @@ from ridethrough.worker.assignment import (
     limit_draining,
     list_fallback_addresses,
 )
-from ridethrough.worker.baselines import MAX_TRANSFER_DELAY, BaselineStore
+from ridethrough.worker.baselines import BaselineStore
 from ridethrough.worker.computation import Computation
 from ridethrough.worker.readings import WindowReadings, decode_batch
 
@@ -37,7 +46,6 @@ MAX_DRAINING_EPOCHS = 2
 DRAINING_DELAY_SHARE = 0.3
 SPARE_LINK_SPREAD = 1.5  # seconds
 TRANSFER_TIMEOUT = 3.4  # seconds for connecting and sending one checkpoint
-LINK_CLEANUP_DELAY = MAX_TRANSFER_DELAY + TRANSFER_TIMEOUT  # after an epoch
 
 
 def _remove_means(partial: Partial) -> Partial:
@@ -53,7 +61,7 @@ class Dataflow:
         self._epoch = 0
         self._capacity_share = 0.0
         self._link_cleanup_time = math.inf
-        self._receivers: set[str] = set()  # the addresses of recent checkpoint transfers
+        self._transfer_deadlines: dict[str, float] = {}  # by the address of a checkpoint's receiver
         self._layouts: dict[bytes, Layout] = {}  # by schema digest
         self._assignments: dict[tuple[bytes, str], Assignment] = {}  # by epoch digest and pipeline, oldest first
         self._readings: dict[tuple[bytes, int], WindowReadings] = {}  # by schema digest and window
@@ -62,7 +70,7 @@ class Dataflow:
         self._unlearned: deque[tuple[Computation, int, OperatorSpec]] = deque()
         self._backlog: Backlog[Batch | Partials] = Backlog()
         self._baselines = BaselineStore()
-        self._subscribers: dict[Link, Subscribe] = {}
+        self._subscribers: dict[Link, tuple[str, set[str]]] = {}  # the pipeline and its subscribed outputs
 
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         self._epoch = record.epoch.number
@@ -88,7 +96,8 @@ class Dataflow:
         # Workers start at different times, because a thousand of them may connect to the same cluster.
         spare_time = now.monotonic + self._incarnation % 1000 / 1000 * SPARE_LINK_SPREAD
         self.links.set_spare_addresses(list_fallback_addresses(record, slot), spare_time)
-        self._link_cleanup_time = now.monotonic + LINK_CLEANUP_DELAY
+        # Closing would take CPU time from the activation. A further epoch must not postpone it.
+        self._link_cleanup_time = min(self._link_cleanup_time, now.monotonic + ACTIVATION_PERIOD)
         self._baselines.schedule_transfers(record, self._incarnation, now.monotonic)
         for assignment in current:
             assignment.activation_time = now.monotonic
@@ -131,10 +140,12 @@ class Dataflow:
         self._baselines.store_checkpoint(checkpoint)
 
     def add_subscriber(self, link: Link, subscription: Subscribe) -> None:
-        self._subscribers[link] = subscription
+        outputs = {subscription.output, *subscription.extra_outputs}
+        self._subscribers[link] = subscription.pipeline, outputs
+        renewed_outputs = outputs if subscription.renewed_outputs is None else set(subscription.renewed_outputs)
         for computation in self._computations.values():
             if computation.assignment.pipeline == subscription.pipeline:
-                computation.mark_for_resend(output_name=subscription.output)
+                computation.mark_for_resend(output_names=renewed_outputs)
                 self._pending[computation] = -math.inf
 
     def handle_close(self, link: Link, now: Instant) -> None:
@@ -144,7 +155,7 @@ class Dataflow:
     def advance(self, now: Instant) -> float:
         """Send the partials that are due and return the time of the next call."""
         for address, checkpoint in self._baselines.collect_transfers(now.monotonic):
-            self._receivers.add(address)
+            self._transfer_deadlines[address] = now.monotonic + TRANSFER_TIMEOUT
             self._send_checkpoint(address, checkpoint, now)
         next_time = min(self.links.advance(now.monotonic), self._baselines.next_transfer_time)
         if not (self._pending or self._unlearned):
@@ -180,14 +191,19 @@ class Dataflow:
                     self._queue_learning(computation, is_due=False)
             if layout.find_first_open_window(now.wall) > assignment.last_window:
                 del self._assignments[assignment_key]
-                self.links.retain_addresses(self._list_addresses(list(self._assignments.values())) | self._receivers)
-        if now.monotonic >= self._link_cleanup_time:
-            self._link_cleanup_time, self._receivers = math.inf, set()
-            self.links.retain_addresses(self._list_addresses(list(self._assignments.values())))
+                self._link_cleanup_time = now.monotonic
+        if now.monotonic >= min([self._link_cleanup_time, *self._transfer_deadlines.values()]):
+            self._close_unused_links(now.monotonic)
 
     @property
     def is_idle(self) -> bool:
         return not self._assignments
+
+    def _close_unused_links(self, now: float) -> None:
+        self._link_cleanup_time = math.inf
+        self._transfer_deadlines = {key: time for key, time in self._transfer_deadlines.items() if time > now}
+        addresses = self._list_addresses(list(self._assignments.values()))
+        self.links.retain_addresses(addresses.union(self._transfer_deadlines))
 
     def _accept_deferred_batch(self, batch: Batch, now: Instant) -> None:
         try:
@@ -226,8 +242,8 @@ class Dataflow:
             for address, uses_source_means in operator.consumer_addresses.items():
                 by_address.setdefault(address, []).append(partial if uses_source_means else _remove_means(partial))
             if operator.output_name is not None and partial.summary.covered:
-                for link, subscription in self._subscribers.items():
-                    if (subscription.pipeline, subscription.output) == (assignment.pipeline, operator.output_name):
+                for link, (pipeline, outputs) in self._subscribers.items():
+                    if pipeline == assignment.pipeline and operator.output_name in outputs:
                         link.send(Partials(*header, [_remove_means(partial)]))
         for address, partials in by_address.items():
             self.links.send_monitored(address, Partials(*header, partials), now.monotonic)

@@ -134,7 +134,8 @@ class Monitor:
         for pipeline in self._trackers.keys() - self._networks.keys():
             network = self._networks[pipeline] = TcpNetwork(self._config, self._link_type, Role.READER)
             network.failure.add_done_callback(self._handle_failure)
-            network.start(PipelineMonitor(self._placer_address, pipeline, self._trackers[pipeline], network))
+            monitor = PipelineMonitor(self._placer_address, pipeline, self._trackers[pipeline], network)
+            network.start(ClientDriver(network, monitor, monitor.follower))
 
     def _handle_failure(self, future: "asyncio.Future[None]") -> None:
         if not future.cancelled():

@@ -1,0 +1,44 @@
+"""The bound on a worker's outgoing data links. journal/descriptors.md derives it."""
+
+import numpy as np
+
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.transport.messages import Checkpoint
+from ridethrough.worker.dataflow import MAX_DRAINING_EPOCHS, TRANSFER_TIMEOUT
+from tests.dataplane import WINDOW, DataPlane
+from tests.epochs import RecordingLink, make_view
+from tests.pipelines import make_pipeline
+
+WORKER_COUNT = 30
+STEP_SECONDS = 0.125
+
+
+def run_epoch(plane, seconds, slots, **fields):
+    """Return the slots to which worker 0 is connected after `seconds`."""
+    plane.assign_operators(slots, relay_slots=np.zeros(0, np.int32), checkpoint_slots={}, **fields)
+    for _ in range(round(seconds / STEP_SECONDS)):
+        plane.run_at(plane.now.monotonic + STEP_SECONDS)
+    return plane.list_connected_slots(plane.workers["localhost:0"])
+
+
+def test_an_idle_worker_keeps_only_the_links_of_the_current_fallback():
+    plane = DataPlane(make_pipeline(), WORKER_COUNT)
+    for slot in range(2, 10):
+        fallback_slots = np.array([0, UNASSIGNED, slot, slot], np.int32)
+        assert run_epoch(plane, 2, [1, 1, 1, 1], fallback_slots=fallback_slots) == [slot]
+
+
+def test_frequent_epochs_leave_only_the_links_of_the_draining_ones():
+    plane = DataPlane(make_pipeline(), WORKER_COUNT)
+    link_counts = [len(run_epoch(plane, 0.25, [0, 0, slot, slot])) for slot in range(1, WORKER_COUNT)]
+    assert max(link_counts) <= 1 + MAX_DRAINING_EPOCHS + 2  # two more epochs fit in one activation period
+    assert run_epoch(plane, 2.25, [0, 0, 1, 1]) == [1]
+
+
+def test_further_epochs_do_not_keep_the_link_of_a_checkpoint_transfer_open():
+    plane = DataPlane(make_pipeline(), WORKER_COUNT, filter_message=lambda message: None)
+    checkpoint = Checkpoint(make_view(plane.state).layout.schema_digest, "classifier", 1, WINDOW, 1, WINDOW + 60, b"")
+    plane.workers["localhost:0"].handle_message(RecordingLink(), checkpoint, plane.now)
+    for slot in range(1, 12):
+        connected_slots = run_epoch(plane, 1, [1, 1, 1, slot])
+    assert connected_slots == list(range(12 - int(TRANSFER_TIMEOUT), 12))
