@@ -45,7 +45,7 @@ class ProducerCore:
 
     @property
     def has_unsent_windows(self) -> bool:
-        return self.sealer.has_sealed_windows or self._router.next_cutoff_time < math.inf
+        return self.sealer.has_sealed_windows or self._router.queue.next_cutoff_time < math.inf
 
     def ping_receivers(self) -> None:
         self._router.ping_receivers()
@@ -87,12 +87,12 @@ class ProducerCore:
                 self._router.add_prefix(prefix)
                 self._router.send_windows(self.view, now)
         seal_time = self._next_seal_time if self.sealer.has_sealed_windows else math.inf
-        next_time = min(next_time, self._router.next_cutoff_time, self._router.admission.advance(now.monotonic))
+        next_time = min(next_time, self._router.queue.next_cutoff_time, self._router.admission.advance(now.monotonic))
         return min(next_time, seal_time, self._next_maintenance_time, self._next_prefix_time)
 
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
-        self._router.discard_windows(view.layout.find_first_open_window(now.wall))
+        self._router.queue.discard_windows(view.layout.find_first_open_window(now.wall))
         sources = self.sealer.list_observed_sources()
         if self._linked != (view, len(sources)):
             self._linked = (view, len(sources))
@@ -107,7 +107,7 @@ class ProducerCore:
             if previous is None or buffer_format != (previous.metrics, previous.window_ms, previous.column_count):
                 replaced = self.sealer if previous else None
                 self.sealer = WindowSealer(layout, *self._time_limits, self.counters, replaced)
-                self._router.discard_windows(math.inf)
+                self._router.queue.discard_windows(math.inf)
             known = self.source_indices
             own_indices = [known.setdefault(name, len(known)) for name in view.catalog.source_names]
             self._pipeline_indices = np.full(len(known), -1)
