@@ -95,7 +95,8 @@ class WindowSealer:
             raise RidethroughError(
                 f"{buffered_count} unsealed readings plus {len(sources)} exceed the limit of {MAX_BUFFERED_READINGS}"
             )
-        report, is_valid = self._check_readings(sources, timestamps, values, wall_time)
+        earliest = int(timestamps.min()) if len(timestamps) else 0
+        report, is_valid = self._check_readings(sources, timestamps, values, earliest, wall_time)
         if is_valid is not None:
             sources, timestamps, values = sources[is_valid], timestamps[is_valid], values[is_valid]
         self._counters.accepted += report.accepted
@@ -105,13 +106,15 @@ class WindowSealer:
         self._counters.removed += report.removed
         if not len(sources):
             return report
+        if is_valid is not None:  # the earliest reading may have been refused
+            earliest = int(timestamps.min())
         starts = find_run_starts(sources)
         if len(starts) > len(self._sealed_until):  # sources are interleaved
             order = sort_stably(sources, len(self._sealed_until))
             sources, timestamps, values = sources[order], timestamps[order], values[order]
             starts = find_run_starts(sources)
         run_sources = sources[starts]
-        earliest, latest = int(timestamps.min()), np.maximum.reduceat(timestamps, starts)
+        latest = np.maximum.reduceat(timestamps, starts)
         first_window, last_window = earliest // self._window_ns, int(latest.max()) // self._window_ns
         if first_window == last_window:
             self._buffer_readings(first_window, sources, timestamps, values, metric)
@@ -194,13 +197,13 @@ class WindowSealer:
         return sealed
 
     def _check_readings(
-        self, sources: IntArray, timestamps: IntArray, values: FloatArray, wall_time: float
+        self, sources: IntArray, timestamps: IntArray, values: FloatArray, min_timestamp: int, wall_time: float
     ) -> tuple[SendReport, BoolArray | None]:
         """Return the report, and the mask of valid readings unless all are valid."""
         earliest = self.layout.find_first_open_window(wall_time) * self._window_ns
         latest = int(wall_time * 1e9) + self._lead_ns
         is_finite = np.isfinite(values)
-        is_current = max(earliest, self._max_sealed_until) <= timestamps.min(initial=latest)
+        is_current = max(earliest, self._max_sealed_until) <= min_timestamp
         if is_current and timestamps.max(initial=0) <= latest and self._is_removed is None and is_finite.all():
             return SendReport(len(sources), 0, 0, 0, NO_INDICES), None
         is_future = timestamps > latest
