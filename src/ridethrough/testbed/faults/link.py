@@ -25,9 +25,14 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         Traffic.HEARTBEATS,
     ),
     messages.ReportAcknowledgement: Traffic.HEARTBEATS,
-    **dict.fromkeys((messages.Batch, messages.PrefixBatch, messages.SuffixBatch), Traffic.DATA),
-    **dict.fromkeys((messages.Partials, messages.Checkpoint, messages.Ping, messages.Pong), Traffic.DATA),
+    **dict.fromkeys(
+        (messages.Batch, messages.Partials, messages.Checkpoint, messages.Ping, messages.Pong), Traffic.DATA
+    ),
 }
+
+
+def _classify_message(message: messages.Message) -> Traffic | None:
+    return next((_MESSAGE_TRAFFIC[base] for base in type(message).__mro__ if base in _MESSAGE_TRAFFIC), None)
 
 
 class PartitionableLink(TcpLink):
@@ -54,7 +59,7 @@ class PartitionableLink(TcpLink):
         return await super().connect_socket(host, port)
 
     def send(self, message: messages.Message) -> None:
-        if (self._held_messages or self.table.has_partitions()) and type(message) in _MESSAGE_TRAFFIC:
+        if (self._held_messages or self.table.has_partitions()) and _classify_message(message) is not None:
             self._held_messages.append(message)
             self._release_messages()
         else:
@@ -99,7 +104,7 @@ class PartitionableLink(TcpLink):
         dropped = self.table.find_dropped_traffic(self.node_id, self._peer_id)
         pending, self._held_messages = self._held_messages, []
         for message in pending:
-            if _MESSAGE_TRAFFIC[type(message)] in dropped:
+            if _classify_message(message) in dropped:
                 self._held_messages.append(message)
                 self._schedule_poll()
             else:
