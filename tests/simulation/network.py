@@ -6,7 +6,8 @@ from functools import partial
 from types import SimpleNamespace
 
 from ridethrough.transport import framing, messages
-from ridethrough.transport.tcp import CONNECT_TIMEOUT, KEEPALIVE_IDLE_S, UNACKNOWLEDGED_TIMEOUT_MS
+from ridethrough.transport.node import CONNECT_TIMEOUT
+from ridethrough.transport.tcp import KEEPALIVE_IDLE_S, UNACKNOWLEDGED_TIMEOUT_MS
 from tests.simulation.scheduler import Process
 
 # These are immutable and make up most of the traffic, so only some schedules encode them.

@@ -7,8 +7,8 @@ import math
 from collections.abc import Iterable
 
 from ridethrough.placer.detector import MAJORITY_GRACE_PERIOD, STARTUP_GRACE_PERIOD
+from ridethrough.transport.node import CONNECT_TIMEOUT
 from ridethrough.transport.pool import MAX_BACKOFF
-from ridethrough.transport.tcp import CONNECT_TIMEOUT
 
 REGISTRATION_ALLOWANCE = 0.25
 # Once one worker has reconnected after an outage, every running worker has within this time.

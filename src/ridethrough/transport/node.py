@@ -4,6 +4,8 @@ from typing import NamedTuple, Protocol
 
 from ridethrough.transport.messages import Message
 
+CONNECT_TIMEOUT = 2.5  # seconds after which `Network.connect` reports an unreachable peer
+
 
 class Instant(NamedTuple):
     monotonic: float  # seconds; for timeouts

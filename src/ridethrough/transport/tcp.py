@@ -17,12 +17,11 @@ from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.transport import framing
 from ridethrough.transport.compression import DeltaCodec
 from ridethrough.transport.messages import PROTOCOL_VERSION, Compressed, Hello, Message, Ping, Pong, Refusal
-from ridethrough.transport.node import Instant, Node, ProtocolError
+from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, ProtocolError
 from ridethrough.transport.tls import check_encryption, create_client_context, create_server_context
 
 logger = logging.getLogger(__name__)
 
-CONNECT_TIMEOUT = 2.5
 # Every worker connects at once to a placer that starts. If the handshakes in its queue timed out and were retried,
 # it would complete none of them. Keepalive detects an unreachable peer meanwhile. See journal/separate-machines.md.
 HANDSHAKE_TIMEOUT = 60.0
