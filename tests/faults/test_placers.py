@@ -1,5 +1,7 @@
 """Failures of placers and of their etcd members."""
 
+import asyncio
+
 import psutil
 import pytest
 
@@ -141,3 +143,21 @@ async def test_a_full_size_solve_causes_no_election_and_no_false_detection(tmp_p
     assert [epoch.cause for epoch in outcome.list_epochs(0, 12) if epoch.solve_seconds] == ["deploy: torvane"]
     assert "rebalance" in [epoch.cause for epoch in outcome.list_epochs(14)]
     assert outcome.compute_loss(0, 11) == outcome.compute_loss(19) == 0
+
+
+async def test_a_slow_placer_does_not_succeed_a_crashed_leader(tmp_path):
+    async def crash_leader(client, run):
+        leader = (await client.admin.get_status()).leader
+        slow_placers = [f"placer:{index}" for index in range(5) if index != leader][:2]  # a low index is preferred
+        await apply_action(run, Action.SLOW, *slow_placers, delay_ms=300)
+        await asyncio.sleep(3)
+        await apply_action(run, Action.CRASH, f"placer:{leader}", "root:machine")
+        await asyncio.sleep(5)
+        await apply_action(run, Action.RESET, *slow_placers)
+        return slow_placers
+
+    outcome = await run_script(tmp_path, crash_leader)
+    _, crash, reset = outcome.report.steps
+    commit = outcome.list_log_entries("committed an epoch", crash.time - outcome.report.start_time)[0]
+    assert commit["cause"].startswith("failure")
+    assert commit["time"] < reset.time and commit["node"] not in outcome.probe_result

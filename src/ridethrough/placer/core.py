@@ -212,6 +212,10 @@ class PlacerCore:
     def _run_tick(self, now: Instant) -> None:
         self.detector.advance(now)
         previous_leader = self.election.leader
+        if self._clock.is_slow:  # a commit takes many iterations of the event loop
+            self._is_exposed, self._demotion_end_time = True, now.monotonic + DEMOTION_PERIOD
+            if self._has_unexposed_peer():
+                self.election.resign()
         peer_timeout = 2 * HEARTBEAT_INTERVAL + self.detector.probe_timeout
         if self._tasks.is_running("load") or self._tasks.is_running("prepare"):
             self._busy_time = now.monotonic
