@@ -7,6 +7,10 @@ are judged. A quantity is bounded if its peak in the last third of the run is cl
 
 etcd's memory rises by 10 MB for a few seconds while a member rejoins, and a sample hits that interval by chance. So the
 limit applies to its exact peak and to its median instead. `sampled_peak_excesses` reports the sampled peaks' verdict.
+
+A worker that receives the root, or becomes its fallback, needs a link from each of about 50 senders. So the limit
+applies to its `other_descriptors`: all but the links between workers that the recorded epochs require.
+`total_descriptor_excesses` reports the verdict on the totals. See journal/descriptors.md.
 """
 
 import argparse
@@ -25,15 +29,22 @@ import psutil
 from msgspec.structs import replace
 
 from benchmarks.fault_campaign import PLACER_COUNT, draw_timeline, play_faults, summarize_run
+from benchmarks.required_links import RequiredLinks
+from ridethrough.model.epoch import decode_epoch
+from ridethrough.model.graph import build_graph
+from ridethrough.model.pipeline import Pipeline
 from ridethrough.model.scenario import Action
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
+from ridethrough.testbed.history.files import read_history
+from ridethrough.testbed.history.records import EpochObserved
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
 from ridethrough.testbed.workload import make_grid_workload
 
 SAMPLE_INTERVAL = 10.0
 MAX_GROWTH = 1.1
-ALLOWANCES = {"memory_mb": 4, "peak_memory_mb": 4, "descriptors": 16, "store_mb": 4}  # on top of MAX_GROWTH
+# On top of MAX_GROWTH.
+ALLOWANCES = {"memory_mb": 4, "peak_memory_mb": 4, "descriptors": 16, "other_descriptors": 16, "store_mb": 4}
 Sample = dict[tuple[str, str, int], float]  # by kind of process, quantity, and process ID or placer index
 
 
@@ -65,16 +76,31 @@ def measure_resources(cluster: LocalCluster, process_ids: dict[str, int]) -> Sam
     return sample
 
 
-async def collect_samples(cluster: LocalCluster, end_time: float, samples_path: Path) -> list[Sample]:
-    """Also append each sample to `samples_path`, as a line of JSON."""
-    samples = []
+async def collect_samples(cluster: LocalCluster, end_time: float, samples_path: Path) -> None:
+    """Write each sample to `samples_path`, as a line of JSON."""
+    samples_path.write_text("")
     while time.time() + SAMPLE_INTERVAL < end_time:
         await asyncio.sleep(SAMPLE_INTERVAL)
         process_ids = (await cluster.get_process_status()).process_ids
-        samples.append(await asyncio.to_thread(measure_resources, cluster, process_ids))
-        record = {"time": time.time(), "process_ids": process_ids, "values": list(samples[-1].items())}
+        sample = await asyncio.to_thread(measure_resources, cluster, process_ids)
+        record = {"time": time.time(), "process_ids": process_ids, "values": list(sample.items())}
         with samples_path.open("a") as file:
             print(json.dumps(record), file=file)
+
+
+def read_samples(directory: Path, pipeline: Pipeline) -> list[Sample]:
+    """Return the samples of the run in `directory`, with each worker's `other_descriptors`."""
+    observations = [record for record in read_history(directory / "history") if isinstance(record, EpochObserved)]
+    required = RequiredLinks([(item.time, decode_epoch(item.data)) for item in observations], build_graph(pipeline))
+    samples = []
+    for record in map(json.loads, (directory / "samples.jsonl").read_text().splitlines()):
+        sample = {tuple(key): value for key, value in record["values"]}
+        for name, process_id in record["process_ids"].items():
+            if (descriptor_count := sample.get(("worker", "descriptors", process_id))) is not None:
+                cluster_name, index = name.removeprefix("worker:").rsplit("/", 1)
+                link_count = required.count_links(cluster_name, int(index), record["time"])
+                sample["worker", "other_descriptors", process_id] = descriptor_count - link_count
+        samples.append(sample)
     return samples
 
 
@@ -85,10 +111,10 @@ def check_growth(key: tuple[str, str, int], statistic: str, thirds: list[float])
     return []
 
 
-def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[str], list[str]]:
-    """Return each quantity's peaks and medians in each third, the failures, and excesses of etcd's sampled peaks."""
+def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[str], dict[str, list[str]]]:
+    """Return each quantity's peaks and medians in each third, the failures, and the replaced rules' verdicts."""
     peaks, medians = defaultdict(list), defaultdict(list)
-    failures, sampled_peak_excesses = [], []
+    failures, excesses = [], {"sampled_peak_excesses": [], "total_descriptor_excesses": []}
     for key in sorted(set(samples[0]).intersection(*samples)):
         name = " ".join(key[:2])
         thirds = np.array_split([sample[key] for sample in samples], 3)
@@ -96,8 +122,10 @@ def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[st
         medians[name].append([float(np.median(part)) for part in thirds])
         peak_excesses = check_growth(key, "peaks", peaks[name][-1])
         if name == "etcd memory_mb":
-            sampled_peak_excesses += peak_excesses
+            excesses["sampled_peak_excesses"] += peak_excesses
             failures += check_growth(key, "medians", medians[name][-1])
+        elif name == "worker descriptors":
+            excesses["total_descriptor_excesses"] += peak_excesses
         else:
             failures += peak_excesses
     table = {
@@ -109,7 +137,7 @@ def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[st
         }
         for name, rows in peaks.items()
     }
-    return table, failures, sampled_peak_excesses
+    return table, failures, excesses
 
 
 async def run_soak(arguments: argparse.Namespace, directory: Path) -> dict:
@@ -128,12 +156,12 @@ async def run_soak(arguments: argparse.Namespace, directory: Path) -> dict:
     )
     async with ScenarioRun(pipeline, inventory, options) as run:
         sampling = collect_samples(run.cluster, time.time() + timeline[-1].at_s, directory / "samples.jsonl")
-        (report, failures), samples = await asyncio.gather(play_faults(run, timeline), sampling)
-    resources, growth_failures, sampled_peak_excesses = summarize_resources(samples)
+        (report, failures), _ = await asyncio.gather(play_faults(run, timeline), sampling)
+    resources, growth_failures, excesses = summarize_resources(read_samples(directory, pipeline))
     return summarize_run(report, failures + growth_failures) | {
         "readings_per_second": round(report.readings_per_second),
         "complete_share": report.complete_share,
-        "sampled_peak_excesses": sampled_peak_excesses,
+        **excesses,
         "resources": resources,
     }
 

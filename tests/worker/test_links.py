@@ -1,8 +1,11 @@
 """The bound on a worker's outgoing data links. journal/descriptors.md derives it."""
 
 import numpy as np
+import pytest
 
+from benchmarks.required_links import list_epoch_links
 from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.graph import build_graph
 from ridethrough.transport.messages import Checkpoint
 from ridethrough.worker.dataflow import MAX_DRAINING_EPOCHS, TRANSFER_TIMEOUT
 from tests.dataplane import WINDOW, DataPlane
@@ -42,3 +45,15 @@ def test_further_epochs_do_not_keep_the_link_of_a_checkpoint_transfer_open():
     for slot in range(1, 12):
         connected_slots = run_epoch(plane, 1, [1, 1, 1, slot])
     assert connected_slots == list(range(12 - int(TRANSFER_TIMEOUT), 12))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_workers_hold_exactly_the_links_that_a_stable_epoch_requires(seed):
+    pipeline, generator = make_pipeline(40), np.random.default_rng(seed)
+    plane, operator_count = DataPlane(pipeline, WORKER_COUNT), len(pipeline.operators)
+    for seconds in [*generator.choice([0.125, 0.5, 1], 10).tolist(), 2.5]:
+        slots, fallback_slots = generator.integers(UNASSIGNED, WORKER_COUNT, (2, operator_count), np.int32)
+        run_epoch(plane, seconds, slots, fallback_slots=fallback_slots)
+    workers = enumerate(plane.workers.values())
+    links = [(slot, peer) for slot, worker in workers for peer in plane.list_connected_slots(worker)]
+    assert links and links == sorted(list_epoch_links(plane.record.epoch, build_graph(pipeline)))
