@@ -99,3 +99,25 @@ were cut. The injector recorded only complete partitions, so the checker counted
 A link is cut if heartbeats are dropped in either direction. A majority exists if one voting placer has links to enough
 others, which need no links to each other. That is the least that the election and Raft require, so the checker is as strict
 as before whenever a commit is possible. A history without the new field is judged as before.
+
+## A majority whose commits reach no client
+
+Campaign seed 100 reported a repair after 11.7 s at b6b0d7d. Three placers were behind one outbound partition. They heard every
+worker, and their log has the repair 0.06 s after the crash, but no epoch could leave their side for 14 s. The checker took a
+client's first sighting as the commit time, so the report was false: the promise is about the commit.
+
+| Option | Verdict |
+|---|---|
+| Count that time as without a majority | Rejected: these placers can commit, so a late repair would pass |
+| Set `is_subscriber_down` | Rejected: it also suspends the check for coverage through down workers |
+| Read the placers' logs | Rejected: the checker judges only what clients receive |
+| Record the placers without a path to the subscriber | Chosen |
+
+A path may lead through a worker or other placers. While no possible leader has one, the time counts up to the epoch's own
+creation time, as for a subscriber that is cut off, and again from the heal until the sighting. With those placers marked, the
+longest repair in that history is 0.6 s. What no client can show is a delay between an epoch's creation and its commit, within
+the partition.
+
+The subscriber misses all but the last of those epochs, and any missed epoch used to count as a possible repair, so an unrelated
+one would have hidden a late repair. A missed epoch now counts only if its cause in `history` can include the down workers. That
+is also stricter for a subscriber that is cut off. The verdicts and times of 36 earlier campaign histories are unchanged.

@@ -32,7 +32,8 @@ from ridethrough.model.scenario import (
 from ridethrough.model.status import Health
 from ridethrough.testbed import targets
 from ridethrough.testbed.control import ActionRequest, DataDirectory, send_request
-from ridethrough.testbed.topology import EXTERNAL_CLIENT_ID, NodeSpec
+from ridethrough.testbed.faults.table import read_fault_state
+from ridethrough.testbed.topology import EXTERNAL_CLIENT_ID, NodeKind, NodeSpec
 
 if TYPE_CHECKING:
     from ridethrough.client.connection import Client
@@ -51,6 +52,7 @@ class Injection(msgspec.Struct, frozen=True):
     nodes: list[NodeSpec]
     down_nodes: list[NodeSpec]  # every node of this host that is now stopped, paused or cut off
     cut_placer_links: tuple[tuple[int, int], ...]  # pairs of placer indices
+    unobserved_placers: tuple[int, ...] = ()  # indices of the placers whose epochs cannot reach the subscriber
 
 
 class PreparedEvent(msgspec.Struct, frozen=True):
@@ -82,6 +84,7 @@ class Injector:
         self._epochs: deque[Epoch] = deque(maxlen=_RETAINED_EPOCH_COUNT)
         self._has_epoch = asyncio.Event()
         self._resolved_targets: dict[str, list[str]] = {}
+        self._unobserved_placers: tuple[int, ...] = ()
         self._weights: tuple[str, dict[str, dict[int, float]]] | None = None
         if pipeline is not None:
             self.set_pipeline(pipeline)
@@ -129,6 +132,8 @@ class Injector:
         reply = await send_request(self._directory, msgspec.structs.replace(prepared.request, not_before=not_before))
         nodes = self._topology.nodes
         self._resolved_targets |= prepared.targets
+        if event.action in (Action.PARTITION, Action.HEAL):
+            self._unobserved_placers = self._list_unobserved_placers()
         return Injection(
             action=event.action,
             targets={text: self._resolved_targets.get(text, [text]) for text in event.all_targets},
@@ -137,7 +142,18 @@ class Injector:
             nodes=[nodes[node_id] for node_id in sorted(reply.node_ids - {EXTERNAL_CLIENT_ID})],
             down_nodes=[nodes[node_id] for node_id in reply.down_node_ids],
             cut_placer_links=reply.cut_placer_links,
+            unobserved_placers=self._unobserved_placers,
         )
+
+    def _list_unobserved_placers(self) -> tuple[int, ...]:
+        placer_ids, worker_ids, subscriber_ids = (
+            [node.id for node in self._topology.list_nodes(kind)]
+            for kind in (NodeKind.PLACER, NodeKind.WORKER, NodeKind.SUBSCRIBER)
+        )
+        if not subscriber_ids:
+            return ()
+        state = read_fault_state(self._directory.faults_path)
+        return state.list_unobserved_placers(placer_ids, worker_ids, subscriber_ids[0])
 
     async def resolve_target(self, text: str, epoch_time: float = math.inf) -> list[str]:
         """Return the static targets that `text` stands for."""

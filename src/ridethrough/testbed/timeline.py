@@ -83,6 +83,7 @@ class TimelinePlayer:
         self._observer = writer.name.rpartition("-")[0]  # the same after a host rejoins
         self._down_nodes: list[NodeSpec] = []
         self._cut_placer_links: tuple[tuple[int, int], ...] = ()
+        self._unobserved_placers: tuple[int, ...] = ()
         self._drained_targets: dict[str, list[str]] = {}
         self._admin_lock = asyncio.Lock()
         self._step_indices = itertools.count()
@@ -124,6 +125,7 @@ class TimelinePlayer:
             self._report_failure(index, event, due_time, error)
             return
         self._down_nodes, self._cut_placer_links = injection.down_nodes, injection.cut_placer_links
+        self._unobserved_placers = injection.unobserved_placers
         targets = list(itertools.chain.from_iterable(injection.targets.values()))
         self._record_fault(event, injection.time)
         self._report_step(Step(index, event.action, targets, injection.time, injection.spread_seconds))
@@ -189,6 +191,7 @@ class TimelinePlayer:
                 is_subscriber_down=any(node.kind is NodeKind.SUBSCRIBER for node in self._down_nodes),
                 has_lost_disk=event.disk is not Disk.INTACT,
                 cut_placer_links=self._cut_placer_links,
+                unobserved_placers=self._unobserved_placers,
             )
         )
 

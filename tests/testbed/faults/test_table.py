@@ -54,3 +54,20 @@ def test_partial_partition_separates_no_sides():
 )
 def test_placer_link_is_cut_if_heartbeats_are_dropped_in_either_direction(partition, expected):
     assert FaultState([partition]).list_cut_links([1, 4, 7]) == expected
+
+
+@pytest.mark.parametrize(
+    ("partition", "expected"),
+    [
+        (Partition(GROUP), (0, 1)),
+        (Partition(GROUP, direction=Direction.OUTBOUND), (0, 1)),
+        (Partition(GROUP, direction=Direction.INBOUND), ()),
+        (Partition(GROUP, traffic=Traffic.HEARTBEATS), ()),
+        (Partition(GROUP, frozenset({2, 3, 4})), (0, 1)),
+        (Partition(GROUP, frozenset({2, 3})), ()),
+        (Partition(GROUP, frozenset({2, 4})), ()),
+        (Partition(GROUP, frozenset({3, 4})), ()),
+    ],
+)
+def test_placer_is_unobserved_only_without_any_path_to_the_subscriber(partition, expected):
+    assert FaultState([partition]).list_unobserved_placers([0, 1, 2], worker_ids=[3], subscriber_id=4) == expected

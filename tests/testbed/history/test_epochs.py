@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.model.status import Health
+from ridethrough.model.encoding import compute_digest
+from ridethrough.model.epoch import decode_epoch
+from ridethrough.model.status import Health, HistoryEntry
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.checker import check_history
 from ridethrough.testbed.history.observation import describe_pipeline
@@ -192,6 +194,72 @@ def test_a_missing_repair_is_reported_once_the_subscriber_has_returned():
     restart = records.FaultApplied(START + 20, "restart", "a", True)
     assert list_promises(*make_subscriber_outage(START + 1, START + 25), CRASH, restart) == ["failover"]
     assert list_promises(*make_subscriber_outage(START + 1, START + 99), CRASH, restart) == []
+
+
+def make_outbound_partition(placers=(1, 2, 4)):
+    """Return a partition from 1 to 25 s in which `placers` reach only each other."""
+    cut_links = tuple((placer, peer) for placer in placers for peer in range(5) if peer not in placers)
+    partition = records.FaultApplied(START + 1, "partition", "placers", False, observer="host1")
+    return (
+        replace(partition, cut_placer_links=cut_links, unobserved_placers=placers),
+        records.FaultApplied(START + 25, "heal", "placers", True, observer="host1"),
+    )
+
+
+def make_listing(*observations):
+    entries = []
+    for observed in observations:
+        epoch = decode_epoch(observed.data)
+        digests = compute_digest(observed.data).hex(), epoch.previous_digest.hex()
+        entries.append(HistoryEntry(epoch.number, *digests, epoch.cause, epoch.detected_ms, epoch.created_ms, [], 0, 0))
+    return records.HistoryListed(START + 26, entries)
+
+
+@pytest.mark.parametrize(
+    ("detected_s", "created_s", "expected"),
+    [(3, 4, []), (3, 11.4, []), (3, 11.6, ["failover"]), (3, 13.1, ["failover"] * 2), (25, 25.2, ["failover"])],
+)
+def test_an_epoch_of_an_unobserved_majority_is_judged_by_its_own_times(detected_s, created_s, expected):
+    repair = replace(make_repair(START + created_s, START + detected_s), time=START + 25.5)
+    assert list_promises(*make_outbound_partition(), CRASH, repair) == expected
+
+
+def test_an_unobserved_majority_must_commit_a_repair_and_deliver_it_after_the_heal():
+    assert list_promises(*make_outbound_partition(), CRASH) == ["failover"]
+    restart = records.FaultApplied(START + 20, "restart", "a", True)
+    assert list_promises(*make_outbound_partition(), CRASH, restart) == ["failover"]
+    repair = replace(make_repair(START + 4), time=START + 34)
+    assert list_promises(*make_outbound_partition(), CRASH, repair) == ["failover"]
+
+
+def test_an_unobserved_minority_excuses_no_late_delivery():
+    repair = replace(make_repair(START + 4), time=START + 13)
+    assert list_promises(*make_outbound_partition((1, 2)), CRASH, repair) == ["failover"]
+
+
+@pytest.mark.parametrize("outage", [make_outbound_partition(), make_subscriber_outage(START + 1, START + 25)])
+@pytest.mark.parametrize(
+    ("cause", "expected"),
+    [
+        ("failure: a", []),
+        ("failure: b, a/0", []),
+        ("failure: b and 1 more", []),
+        ("failure: a/1", ["failover"]),
+        ("join: b/1", ["failover"]),
+        ("rebalance", ["failover"]),
+    ],
+)
+def test_a_missed_epoch_is_the_repair_only_if_its_cause_can_include_the_down_workers(outage, cause, expected):
+    missed = make_epoch(FIRST_EPOCH, START + 3, cause=cause)
+    later = replace(make_epoch(missed, START + 20, slots=(3, 2, 4, 5), down_slots=(0, 1)), time=START + 25.5)
+    assert list_promises(*outage, CRASH, later, make_listing(missed, later)) == expected
+
+
+@pytest.mark.parametrize(("created_s", "expected"), [(1.5, []), (13, ["failover"])])
+def test_an_unobserved_move_to_a_down_worker_is_judged_at_its_creation(created_s, expected):
+    crash = records.FaultApplied(START + 2, "crash", "worker:a/1", False, ("a/1",))
+    move = replace(make_epoch(FIRST_EPOCH, START + created_s, slots=(1, 2, 4, 5)), time=START + 25.5)
+    assert list_promises(*make_outbound_partition(), crash, move) == expected
 
 
 def test_a_brief_subscriber_outage_does_not_restart_the_limit():

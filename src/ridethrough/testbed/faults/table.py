@@ -7,7 +7,7 @@ same instant. While nothing changes, a lookup costs one memory read.
 import asyncio
 import mmap
 from collections.abc import Callable, Sequence
-from itertools import combinations
+from itertools import combinations, pairwise
 from pathlib import Path
 
 import msgspec
@@ -55,6 +55,25 @@ class FaultState(msgspec.Struct):
             if any(item.is_dropped(node_id, peer_id) or item.is_dropped(peer_id, node_id) for item in partitions)
         )
 
+    def list_unobserved_placers(
+        self, placer_ids: Sequence[int], worker_ids: Sequence[int], subscriber_id: int
+    ) -> tuple[int, ...]:
+        """Return the indices of `placer_ids` whose epochs cannot reach the subscriber, even through other nodes."""
+        partitions = [partition for partition in self.partitions if partition.traffic is Traffic.ALL]
+
+        def is_delivered(*path: int) -> bool:
+            return not any(partition.is_dropped(*hop) for hop in pairwise(path) for partition in partitions)
+
+        observed_ids = {
+            placer_id
+            for placer_id in placer_ids
+            if is_delivered(placer_id, subscriber_id)
+            or any(is_delivered(placer_id, worker_id, subscriber_id) for worker_id in worker_ids)
+        }
+        for _ in placer_ids:
+            observed_ids = {source for source in placer_ids if any(is_delivered(source, peer) for peer in observed_ids)}
+        return tuple(index for index, placer_id in enumerate(placer_ids) if placer_id not in observed_ids)
+
     def heal_target(self, target: str, node_ids: frozenset[int]) -> None:
         """End the partitions of `target`. If it has none, remove its nodes from the partitions of other targets."""
         has_partition = any(target in partition.groups for partition in self.partitions)
@@ -64,6 +83,10 @@ class FaultState(msgspec.Struct):
             else:
                 partition.groups.update({name: group - node_ids for name, group in partition.groups.items()})
         self.partitions = [partition for partition in self.partitions if any(partition.groups.values())]
+
+
+def read_fault_state(path: Path) -> FaultState:
+    return msgspec.json.decode(path.read_bytes(), type=FaultState)
 
 
 class FaultTable:
@@ -86,7 +109,7 @@ class FaultTable:
     def has_partitions(self) -> bool:
         if self._shared_generation[0] != self._generation:
             self._generation = self._shared_generation[0]
-            self._state = msgspec.json.decode(self._path.read_bytes(), type=FaultState)
+            self._state = read_fault_state(self._path)
             self._dropped_traffic.clear()
             if self.on_change is not None:
                 self.on_change(self._state)

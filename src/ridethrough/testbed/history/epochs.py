@@ -108,6 +108,8 @@ def check_capacity(history: History, epoch: Epoch) -> Iterator[Violation]:
 def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epoch) -> Iterator[Violation]:
     """A new epoch must not move an operator to a worker that has been down for `COMMIT_TIMEOUT`."""
     time = history.get_commit_time(epoch.number)
+    if not outages.are_commits_observed(time - COMMIT_TIMEOUT, time):
+        time = _find_min_commit_time(history, outages, epoch.number)
     start = time - COMMIT_TIMEOUT
     down_workers, previous = outages.find_down_workers(start, time), history.epochs.get(epoch.number - 1)
     if previous is None or not down_workers or not outages.is_repairable(start, time):
@@ -141,15 +143,34 @@ def measure_repair_delay(
 ) -> tuple[float, bool]:
     """Return the seconds with a majority for which `fault` left operators down, and whether an epoch ended that."""
     repair_time, is_repaired = _find_repair_time(history, fault, end_time)
-    number = history.find_highest_number(fault.record.time)  # advances to the first epoch that may be the repair
-    while (epoch := history.epochs.get(number)) and any(
-        fault.return_times[worker] >= repair_time for worker in fault.return_times.keys() & list_operator_workers(epoch)
-    ):
-        number += 1
+    down_workers = {worker for worker, return_time in fault.return_times.items() if return_time >= repair_time}
+    number = _find_earliest_repair(history, history.find_highest_number(fault.record.time), down_workers)
     min_commit_time = _find_min_commit_time(history, outages, number)
-    if history.get_commit_time(number) == math.inf and outages.is_observed(end_time - COMMIT_TIMEOUT, end_time):
+    if history.get_commit_time(number) == math.inf and outages.are_commits_observed(
+        end_time - COMMIT_TIMEOUT, end_time
+    ):
         min_commit_time = end_time
     return outages.measure_repairable_time(fault.record.time, repair_time, min_commit_time), is_repaired
+
+
+def _find_earliest_repair(history: History, number: int, down_workers: set[str]) -> int:
+    """Return the first epoch from `number` on that may have no operator on `down_workers`.
+
+    An epoch that the subscriber missed is judged by its cause, which names the workers and clusters that it changes.
+    """
+    assigned_workers: set[str] = set()
+    while True:
+        cause = history.listed_causes.get(number, "")
+        if epoch := history.epochs.get(number):
+            assigned_workers = down_workers.intersection(list_operator_workers(epoch))
+        elif ": " in cause and not cause.endswith(" more"):
+            names = set(cause.partition(": ")[2].split(", "))
+            assigned_workers = {name for name in assigned_workers if names.isdisjoint((name, name.rpartition("/")[0]))}
+        elif cause != "rebalance":
+            return number
+        if not assigned_workers:
+            return number
+        number += 1
 
 
 def _find_min_commit_time(history: History, outages: OutageTimeline, number: int) -> float:

@@ -25,6 +25,7 @@ class _State(NamedTuple):
     has_majority: bool = True
     is_observed: bool = True  # the subscriber is up and on the majority side
     has_shifted_clock: bool = False
+    are_commits_observed: bool = True  # `is_observed`, and a placer that could lead has a path to the subscriber
 
 
 class OutageTimeline:
@@ -51,9 +52,12 @@ class OutageTimeline:
             down_placers = {placer for item in latest.values() for placer in item.down_placers}
             voters = set(range(placer_count)) - self._update_placers(record, down_placers)
             cut_links = {frozenset(link) for item in latest.values() for link in item.cut_placer_links}
-            has_majority = 2 * _count_connected_voters(voters, cut_links) > placer_count
+            leaders = _find_possible_leaders(voters, cut_links, placer_count)
+            unobserved_placers = {placer for item in latest.values() for placer in item.unobserved_placers}
             is_observed = not any(item.is_subscriber_down for item in latest.values())
-            self._states.append(_State(record.time, down_workers, has_majority, is_observed, bool(shifted_targets)))
+            are_commits_observed = is_observed and not (leaders and leaders <= unobserved_placers)
+            flags = bool(leaders), is_observed, bool(shifted_targets), are_commits_observed
+            self._states.append(_State(record.time, down_workers, *flags))
 
     def _update_clocks(self, record: FaultApplied, shifted_targets: set[str]) -> None:
         if record.action == Action.SHIFT_CLOCK:
@@ -101,34 +105,35 @@ class OutageTimeline:
     def has_shifted_clock(self, start: float, end: float) -> bool:
         """Return whether an epoch that the subscriber first saw in the interval may have a shifted clock's times."""
         index = bisect_right(self._states, start, key=lambda state: state.start_time) - 1
-        while not self._states[index].is_observed:
+        while not self._states[index].are_commits_observed:
             start, index = self._states[index].start_time, index - 1
         return any(state.has_shifted_clock for state in self._find_states(start, end))
 
     def find_last_clock_jump(self, time: float) -> float:
         return self._clock_jump_times[bisect_right(self._clock_jump_times, time) - 1]
 
-    def is_observed(self, start: float, end: float) -> bool:
-        return all(state.is_observed for state in self._find_states(start, end))
+    def are_commits_observed(self, start: float, end: float) -> bool:
+        return all(state.are_commits_observed for state in self._find_states(start, end))
 
     def is_repairable(self, start: float, end: float) -> bool:
         return all(map(self._allows_repair, self._find_states(start, end)))
 
     def find_down_workers(self, start: float, end: float) -> frozenset[str]:
         """Return the workers that were down, and unreachable from the subscriber, for the whole interval."""
-        if not self.is_observed(start, end):
+        states = self._find_states(start, end)
+        if not all(state.is_observed for state in states):
             return frozenset()
-        return reduce(frozenset.intersection, (state.down_workers for state in self._find_states(start, end)))
+        return reduce(frozenset.intersection, (state.down_workers for state in states))
 
     def measure_repairable_time(self, start: float, end: float, min_commit_time: float) -> float:
         """Return the seconds of the interval in which a placer majority and a worker were up.
 
-        After `min_commit_time`, time in which the subscriber was cut off is omitted: it may have missed the commit.
+        After `min_commit_time`, time in which no commit could reach the subscriber is omitted.
         """
         states = self._find_states(start, end)
         bounds = pairwise([start, *(state.start_time for state in states[1:]), max(start, end)])
         return math.fsum(
-            max((state_end if state.is_observed else min(state_end, min_commit_time)) - state_start, 0.0)
+            max((state_end if state.are_commits_observed else min(state_end, min_commit_time)) - state_start, 0.0)
             for state, (state_start, state_end) in zip(states, bounds, strict=True)
             if self._allows_repair(state)
         )
@@ -137,9 +142,10 @@ class OutageTimeline:
         return state.has_majority and len(state.down_workers) < self._worker_count
 
 
-def _count_connected_voters(voters: set[int], cut_links: set[frozenset[int]]) -> int:
-    """Return the most votes that one of `voters` can collect. A leader's peers need no links to each other."""
-    return max((sum(frozenset((leader, peer)) not in cut_links for peer in voters) for leader in voters), default=0)
+def _find_possible_leaders(voters: set[int], cut_links: set[frozenset[int]], placer_count: int) -> set[int]:
+    """Return the `voters` that can collect a majority of the votes. A leader's peers need no links to each other."""
+    vote_counts = {leader: sum(frozenset((leader, peer)) not in cut_links for peer in voters) for leader in voters}
+    return {leader for leader, vote_count in vote_counts.items() if 2 * vote_count > placer_count}
 
 
 def _select_ready_polls(polls: Iterable[HealthPolled]) -> Iterator[HealthPolled]:

@@ -137,6 +137,7 @@ class FaultApplied(_Record, frozen=True):
     is_subscriber_down: bool = False  # it cannot see commits, and on the minority side it reaches down workers
     has_lost_disk: bool = False  # the placers that this record restarts have an empty or old disk
     cut_placer_links: tuple[tuple[int, int], ...] = ()  # pairs of placers that cannot exchange heartbeats both ways
+    unobserved_placers: tuple[int, ...] = ()  # partitions leave their epochs no path to the subscriber
 
 
 Record = (
