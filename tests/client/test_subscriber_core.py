@@ -93,6 +93,18 @@ def test_a_later_subscription_makes_the_worker_resend_only_its_own_output():
     assert [message.partials[0].operator for message in plane.list_delivered(Partials)] == [2]
 
 
+@pytest.mark.parametrize("options", [{}, {"filter_message": remove_extra_outputs}])
+@pytest.mark.parametrize("slot", [1, 2])
+def test_an_output_is_added_to_the_link_of_the_worker_to_which_it_moves(options, slot):
+    plane, _, subscriptions = start_subscriber(**options)
+    plane.assign_operators([0, 0, 1, 2])
+    plane.run_at(0)
+    assert [message.extra_outputs for message in plane.list_delivered(Subscribe)] == [(), ()]
+    plane.assign_operators([1, 2, slot, slot])  # the leaves move too, so the previous epoch has no readings
+    send_window(plane)
+    assert list(map(list_results, subscriptions)) == [[("root", 1)], [("classifier", 1)]]
+
+
 def test_an_unknown_output_fails_only_its_own_subscription():
     plane, subscriber, [unknown, root] = start_subscriber(["absent", "root"])
     assign_outputs(plane, 1)

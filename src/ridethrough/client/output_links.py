@@ -1,7 +1,7 @@
-"""A subscriber's links: one to each worker, for all outputs of the pipeline. Performs no I/O.
+"""A subscriber's links: one to each worker, for all outputs that it publishes or may take over. Performs no I/O.
 
 A worker of an earlier release ignores `Subscribe.extra_outputs`. Once its `Pong` shows that, it gets a dedicated link
-for each of those outputs that it may publish.
+for each of those outputs.
 """
 
 from collections.abc import Mapping, Set
@@ -19,42 +19,41 @@ class OutputLinks:
         self._pipeline = pipeline
         self._follower = follower
         self._network = network
-        self._shared_links = LinkPool(network, self._handle_open)
+        self._shared_links = LinkPool(network, self._open_shared_link)
         self._dedicated_links: dict[str, LinkPool] = {}  # by output
         self._single_output_addresses: set[str] = set()
         self._spare_addresses: set[str] = set()
-        self._addresses: dict[str, Set[str]] = {}  # by output, spares included
+        self._outputs: dict[str, list[str]] = {}  # by address, sorted
 
     def set_addresses(
         self, publishers: Mapping[str, Set[str]], spares: Mapping[str, Set[str]], renewed_outputs: Set[str], now: float
     ) -> None:
         """Keep links to exactly these workers. Both mappings have every subscribed output as a key.
 
-        The workers send the open windows of `renewed_outputs` again, as they do for every output on a new link.
+        The workers send the open windows of `renewed_outputs` again, as they do for an output that is new on a link.
         """
-        is_changed = bool(renewed_outputs) or publishers.keys() != self._addresses.keys()
-        stale_links = set(self._shared_links.list_links() if is_changed else ())
-        self._addresses = {output: publishers[output] | spares[output] for output in sorted(publishers)}
-        publisher_addresses, spare_addresses = set(chain(*publishers.values())), set(chain(*spares.values()))
+        previous, self._outputs = self._outputs, {}
+        for output in sorted(publishers):
+            for address in sorted(publishers[output] | spares[output]):
+                self._outputs.setdefault(address, []).append(output)
+        for address, outputs in self._outputs.items():
+            unchanged_outputs = set(previous.get(address, ())).difference(renewed_outputs)
+            if outputs != previous.get(address) or len(unchanged_outputs) < len(outputs):
+                self._send_subscription(address, unchanged_outputs)
+        spare_addresses = set(chain(*spares.values()))
         if spare_addresses != self._spare_addresses:  # the call postpones the spares that are not yet open
             self._spare_addresses = spare_addresses
             self._shared_links.set_spare_addresses(spare_addresses, now)
-        self._shared_links.set_addresses(publisher_addresses, now)
-        self._single_output_addresses &= publisher_addresses | spare_addresses
+        self._shared_links.set_addresses(set(chain(*publishers.values())), now)
+        self._single_output_addresses.intersection_update(self._outputs)
         self._update_dedicated_links(now)
-        for link in self._shared_links.list_links():
-            if link in stale_links:
-                self._subscribe_outputs(link, tuple(sorted(renewed_outputs)))
-        for output, pool in self._dedicated_links.items():
-            if output in renewed_outputs:
-                pool.broadcast(Subscribe(self._pipeline, output))
+        for output in sorted(self._dedicated_links.keys() & renewed_outputs):
+            self._dedicated_links[output].broadcast(Subscribe(self._pipeline, output))
 
     def record_pong(self, link: Link, pong: Pong, now: float) -> None:
-        if (address := self._shared_links.get_address(link)) is not None:
-            if pong.accepts_extra_outputs:
-                self._single_output_addresses.discard(address)
-            else:
-                self._single_output_addresses.add(address)
+        address = self._shared_links.get_address(link)
+        if address is not None and pong.accepts_extra_outputs == (address in self._single_output_addresses):
+            self._single_output_addresses ^= {address}
             self._update_dedicated_links(now)
 
     def handle_close(self, link: Link, now: float) -> None:
@@ -67,24 +66,30 @@ class OutputLinks:
     def _list_pools(self) -> list[LinkPool]:
         return [self._shared_links, *self._dedicated_links.values()]
 
-    def _handle_open(self, address: str, link: Link) -> None:
+    def _open_shared_link(self, address: str, link: Link) -> None:
         self._follower.send_watch(address, link)
-        self._subscribe_outputs(link)
+        self._send_subscription(address, set())
 
-    def _subscribe_outputs(self, link: Link, renewed_outputs: tuple[str, ...] | None = None) -> None:
-        output, *extra_outputs = self._addresses
-        link.send(Subscribe(self._pipeline, output, tuple(extra_outputs), renewed_outputs))
-        if extra_outputs:
-            link.send(Ping())
-
-    def _subscribe_output(self, output: str, address: str, link: Link) -> None:
+    def _open_dedicated_link(self, output: str, address: str, link: Link) -> None:
         link.send(Subscribe(self._pipeline, output))
 
+    def _send_subscription(self, address: str, unchanged_outputs: Set[str]) -> None:
+        """Do nothing if `address` has no link at present."""
+        outputs = tuple(self._outputs[address])
+        renewed_outputs = tuple(output for output in outputs if output not in unchanged_outputs)
+        self._shared_links.send(address, Subscribe(self._pipeline, outputs[0], outputs[1:], renewed_outputs))
+        if len(outputs) > 1:
+            self._shared_links.send(address, Ping())
+
     def _update_dedicated_links(self, now: float) -> None:
+        addresses: dict[str, set[str]] = {}
+        for address in sorted(self._single_output_addresses):
+            for output in self._outputs[address][1:]:
+                addresses.setdefault(output, set()).add(address)
         previous, self._dedicated_links = self._dedicated_links, {}
-        for output in list(self._addresses)[1:] if self._single_output_addresses else ():
-            pool = previous.pop(output, None) or LinkPool(self._network, partial(self._subscribe_output, output))
-            pool.set_addresses(self._addresses[output] & self._single_output_addresses, now)
+        for output in addresses:
+            pool = previous.pop(output, None) or LinkPool(self._network, partial(self._open_dedicated_link, output))
+            pool.set_addresses(addresses[output], now)
             self._dedicated_links[output] = pool
         for pool in previous.values():
             pool.retain_addresses(())
