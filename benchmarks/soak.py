@@ -9,8 +9,9 @@ etcd's memory rises by 10 MB for a few seconds while a member rejoins, and a sam
 limit applies to its exact peak and to its median instead. `sampled_peak_excesses` reports the sampled peaks' verdict.
 
 A worker that receives the root, or becomes its fallback, needs a link from each of about 50 senders. So the limit
-applies to its `other_descriptors`: all but the links between workers that the recorded epochs require.
-`total_descriptor_excesses` reports the verdict on the totals. See journal/descriptors.md.
+applies to its `other_descriptors`: all but the links between workers that the recorded epochs require. Their mean
+over all workers gets no allowance. `total_descriptor_excesses` reports the verdict on the totals.
+See journal/descriptors.md.
 """
 
 import argparse
@@ -137,6 +138,11 @@ def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[st
         }
         for name, rows in peaks.items()
     }
+    # A leak in the worker's code affects every worker, whereas an assignment only moves links between them.
+    if (row := table.get("worker other_descriptors")) and row["process_count"] > 1:
+        *earlier_peaks, last_peak = row["mean_peaks"]
+        if last_peak > MAX_GROWTH * max(earlier_peaks):
+            failures.append(f"other_descriptors of the workers are still growing: mean peaks {row['mean_peaks']}")
     return table, failures, excesses
 
 

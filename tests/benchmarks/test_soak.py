@@ -90,3 +90,12 @@ def test_an_early_assignment_does_not_hide_a_descriptor_leak(tmp_path):
 def test_links_that_outlive_their_epoch_fail(tmp_path):
     counts = [30] * 150 + [30 + LEAF_COUNT] * 2 + [30] * 28
     assert summarize_descriptors(tmp_path, counts, {0: 1, 1495: 0, 1507: 1}) == (1, 1)
+
+
+@pytest.mark.parametrize(("leaking_count", "failure_count"), [(1, 0), (10, 1)])
+def test_a_small_descriptor_leak_fails_if_every_worker_has_it(leaking_count, failure_count):
+    samples = [
+        {("worker", "other_descriptors", index): 30 + leak * (index < leaking_count) for index in range(10)}
+        for leak in (0, 0, 4)
+    ]
+    assert len(summarize_resources(samples)[1]) == failure_count
