@@ -146,13 +146,3 @@ def test_startup_grace_period_elapses_while_the_store_has_no_quorum(epoch_time, 
     detector = make_restarted_detector(epoch_time)
     detector.advance(Instant(epoch_time, 0))
     assert (4 in detector.get_votes().failed) == is_failure_expected
-
-
-@pytest.mark.parametrize(
-    ("peer_votes", "time", "is_failure_expected"), [({4}, 0.8, True), ({4}, 0.7, False), ({1, 2, 3, 4}, 0.8, False)]
-)
-def test_vote_of_a_peer_that_hears_most_workers_shortens_the_grace_period(peer_votes, time, is_failure_expected):
-    detector = make_restarted_detector(0.5)
-    detector.confirm_failures(frozenset(peer_votes), time)
-    detector.advance(Instant(time, 0))
-    assert (4 in detector.get_votes().failed) == is_failure_expected

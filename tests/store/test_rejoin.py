@@ -66,6 +66,24 @@ async def test_undetectable_rollback_loses_to_the_most_recent_log(cluster):
     assert await store.get("head") == b"2"
 
 
+async def test_undetectable_rollback_loses_to_a_member_that_is_still_loading(cluster, monkeypatch):
+    """Every placer loads for longer than `cold_start_timeout_ms`."""
+    run_supervisor = EtcdSupervisor.run
+
+    async def load_and_run(supervisor):
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(supervisor.begin_wait(), 6)
+        await run_supervisor(supervisor)
+
+    store = await lose_one_replica(cluster, "rolled-back")
+    monkeypatch.setattr(EtcdSupervisor, "run", load_and_run)
+    cluster.start(2, 3, 4)
+    await asyncio.sleep(2)
+    cluster.start(0, 1)
+    await cluster.wait_for_state("voter", *cluster.indices)
+    assert await store.get("head") == b"2"
+
+
 async def test_member_that_crashes_during_a_cold_start_finds_its_partners(cluster, monkeypatch):
     """Neither timeout can expire, so the members must see each other while etcd serves no client."""
     monkeypatch.setattr("ridethrough.store.supervisor._COLD_START_TIMEOUT", 600)

@@ -8,7 +8,6 @@ from ridethrough.store.cold_start import DiskReport
 from ridethrough.store.cold_start_wait import ColdStartWait
 from ridethrough.store.discovery import PeerDiscovery, announce_report
 from ridethrough.store.etcd_api import cancel_tasks
-from tests.polling import wait_until
 from tests.store.cluster import EtcdCluster, write_wrapper
 
 pytestmark = pytest.mark.cluster
@@ -72,28 +71,9 @@ async def test_wait_is_repeated_only_if_the_most_recent_log_has_left(tmp_path, c
         tasks = [start_discovery(cluster, 2, 600_000)]
         for index in (0, 1):
             report = DiskReport(index, POSITION, True, is_starting=True, compared_position=compared_position)
-            config = cluster.get_config(index)
-            tasks.append(asyncio.create_task(announce_report(config, cluster.api, report, ColdStartWait(config))))
+            tasks.append(asyncio.create_task(announce_report(cluster.get_config(index), cluster.api, report)))
         try:
             await asyncio.wait(tasks[:1], timeout=20 if is_start_expected else 1.5)
             assert tasks[0].done() == is_start_expected
         finally:
             await cancel_tasks(tasks)
-
-
-async def test_running_voters_keep_the_wait_of_a_crashed_member_until_they_have_a_leader(cluster):
-    await cluster.open_store(timeout=20).put("key", b"value")
-    await cluster.crash(2, 3, 4)
-    cluster.config_options["cold_start_timeout_ms"] = 600_000
-    cluster.start(2)
-    await asyncio.sleep(5)
-    await cluster.crash(2)
-    cluster.config_options["cold_start_timeout_ms"] = 4000
-    cluster.start(2)
-    async with asyncio.timeout(3.9):
-        await wait_until(lambda: cluster.get_statuses()[2].state in ("starting", "voter"))
-    await cluster.open_store(timeout=20).put("key", b"next value")
-    await cluster.crash(2)
-    cluster.start(2)
-    await asyncio.sleep(3)
-    assert cluster.get_statuses()[2].state == "waiting"

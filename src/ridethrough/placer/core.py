@@ -246,8 +246,6 @@ class PlacerCore:
             self._run_slow_tick(agreed, now)
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
-        for peer in self.election.peers.values():
-            self.detector.confirm_failures(peer.votes.failed, now.monotonic)
         self._quarantine.record_outage(agreed.failed | self.detector.get_votes().failed, now.monotonic)
         self._quarantine.remove_expired(now.monotonic)
         self.membership.update_joins(agreed.joined, self.detector.get_identity, now.monotonic)

@@ -18,7 +18,6 @@ from ridethrough.transport.node import Instant, Link
 STARTUP_GRACE_PERIOD = 5.0  # for workers to reconnect to a placer that has just started
 GRACE_EXTENSION = 1.0  # after each of them, because thousands of handshakes take longer than the period
 MAJORITY_GRACE_PERIOD = 1.25  # replaces both once most have connected; it exceeds the longest reconnection backoff
-CONFIRMED_GRACE_PERIOD = 0.25  # replaces that for a worker that another placer already votes failed
 MEMBER_POLL_INTERVAL = 0.1
 CANDIDATE_POLL_INTERVAL = 0.25  # for workers that the epoch does not name
 MAX_POLL_RATE = 1000  # probes per second
@@ -139,14 +138,6 @@ class FailureDetector:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
 
-    def confirm_failures(self, failed: frozenset[int], now: float) -> None:
-        """Shorten the grace period of the members in another placer's vote, unless that placer hears few workers."""
-        is_due = self._registration_time + CONFIRMED_GRACE_PERIOD <= now < self._grace_end_time
-        if is_due and self._has_most_members() and 2 * len(failed) < len(self.members):
-            for incarnation in (failed & self.members) - self._failed:
-                if (worker := self._workers[incarnation]).identity is None and not worker.report_count:
-                    self._set_alive(worker, False)
-
     def record_leave(self, link: Link) -> None:
         if worker := self._workers_by_link.get(link):
             worker.is_leaving = True
@@ -200,11 +191,8 @@ class FailureDetector:
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
 
-    def _has_most_members(self) -> bool:
-        return 0 < len(self.members) < 2 * len(self._workers_by_link)
-
     def _extend_grace_period(self) -> None:
-        if self._has_most_members():
+        if 0 < len(self.members) < 2 * len(self._workers_by_link):
             self._grace_end_time = self._registration_time + MAJORITY_GRACE_PERIOD
         else:
             self._grace_end_time = max(self._grace_end_time, self._registration_time + GRACE_EXTENSION)

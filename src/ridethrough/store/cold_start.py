@@ -15,15 +15,8 @@ from msgspec.structs import replace
 from ridethrough.store.history import LogHistory, Position, is_bootstrap_position
 
 
-class WaitProgress(msgspec.Struct, frozen=True):
-    """How long absent members have been waited for during an outage, and the most recent log that was present."""
-
-    waited_ms: int = 0
-    latest_position: Position = (0, 0)
-
-
 class DiskReport(msgspec.Struct, frozen=True):
-    """What a member without a quorum tells the others: its `DiskState`, and its cold start's progress."""
+    """What a member whose etcd serves no client tells the others: its `DiskState`, and its cold start's progress."""
 
     index: int
     position: Position | None
@@ -36,7 +29,6 @@ class DiskReport(msgspec.Struct, frozen=True):
     waited_ms: int = 0
     # The most recent log in the comparison that selected this starting member, if its wait had timed out.
     compared_position: Position | None = None
-    progress: WaitProgress = WaitProgress()  # unlike `waited_ms`, it is kept while the wait is interrupted
     is_loading: bool = False  # the placer cannot start etcd yet, so the report counts only towards the wait
 
     @property

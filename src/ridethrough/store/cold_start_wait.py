@@ -1,99 +1,74 @@
 """Decides when a cold start has waited long enough for absent members. Performs no I/O and reads no clock.
 
-The members share one wait per outage. It advances while the present members could start, and each member remembers it,
-so that a crash of the others interrupts the wait but does not repeat it. See journal/placer-restarts.md.
+The wait begins when the present members could start, including those whose placers are still loading. While a peer is
+loading, only the time since the others could start without it counts. See journal/placer-restarts.md.
 """
 
 import logging
 import math
 
-from msgspec.structs import replace
-
-from ridethrough.store.cold_start import ColdStartPlan, DiskReport, WaitProgress, plan_cold_start
+from ridethrough.store.cold_start import ColdStartPlan, DiskReport, plan_cold_start
 from ridethrough.store.config import EtcdConfig
 
 _logger = logging.getLogger(__name__)
 
 # A peer is silent while it launches etcd, so its last response must outlive the other members' decisions.
-OBSERVATION_LIFETIME = 2.0
-PROBE_LIFETIME = 1.5  # a peer counts as absent only if a probe of it ended this recently
-PROGRESS_LIFETIME = 30.0  # of an interrupted wait; a member that is cut off cannot see the outage end
+_OBSERVATION_LIFETIME = 2.0
 
 
 class ColdStartWait:
     def __init__(self, config: EtcdConfig) -> None:
+        self.waited_ms = 0  # since the members that are not loading could start
         self._config = config
         # By member index: when it last responded, and its report.
         self._observations: dict[int, tuple[float, DiskReport]] = {}
-        self._probe_times = {index: -math.inf for index in range(len(config.members)) if index != config.index}
+        self._unprobed_indices = set(config.peer_indices)
         self._conflicting_indices: set[int] = set()
-        self._start_time = math.inf  # infinite while the wait is interrupted
-        self._evaluation_time = self._progress_time = -math.inf
-        self._progress = WaitProgress()
+        self._presence_time = self._readiness_time = math.inf  # when the wait began, with and without loading members
+        self._loading_time = math.inf  # of the last evaluation while the local member was loading
 
     def list_reports(self) -> list[DiskReport]:
+        """Return each peer's last report, however old."""
         return [report for _, report in self._observations.values()]
 
     def record_report(self, report: DiskReport, now: float) -> None:
-        if report.index in self._probe_times:
+        if report.index in self._config.peer_indices:
             self._observations[report.index] = (now, report)
-            if report.waited_ms > self._get_progress(now).waited_ms and report.progress.waited_ms:
-                self._progress, self._progress_time = report.progress, now
 
-    def record_probe(self, index: int, now: float) -> None:
-        self._probe_times[index] = now
-
-    def record_quorum(self) -> None:
-        """End the outage: the quorum may acknowledge writes, for whose replicas the next cold start must wait."""
-        self._observations.clear()
-        self._probe_times = dict.fromkeys(self._probe_times, -math.inf)
-        self._start_time, self._progress = math.inf, WaitProgress()
-
-    def annotate_report(self, report: DiskReport, now: float) -> DiskReport:
-        """Return the local member's `report` with the state of the wait."""
-        progress = self._get_progress(now)
-        is_waiting = self._is_advancing(now) and not (report.is_starting or report.is_running)
-        return replace(report, waited_ms=progress.waited_ms if is_waiting else 0, progress=progress)
+    def record_probe(self, index: int) -> None:
+        self._unprobed_indices.discard(index)
 
     def evaluate_reports(self, local_report: DiskReport, now: float) -> ColdStartPlan | None:
         """Advance the wait, and return the plan if the local member may start now."""
-        config = self._config
-        observations = [(seen, peer) for seen, peer in self._observations.values() if now - seen < OBSERVATION_LIFETIME]
-        peers = [peer for _, peer in observations]
-        expected_plan = plan_cold_start([local_report, *peers], config.index, len(config.members), has_timed_out=True)
-        self._log_conflicts(expected_plan)
-        self._advance_wait(expected_plan, observations, now)
-        reports = [local_report, *(peer for peer in peers if not peer.is_loading)]
-        plan = plan_cold_start(reports, config.index, len(config.members), has_timed_out=True)
-        # A member with a more recent log gets a second timeout to finish loading. It may be in a crash loop.
-        timeout_ms = config.cold_start_timeout_ms * (2 if plan.latest_position < expected_plan.latest_position else 1)
+        if now - self._loading_time > _OBSERVATION_LIFETIME:  # no peer was heard while the placer compiled its solver
+            self._presence_time, self._unprobed_indices = math.inf, set(self._config.peer_indices)
+        self._loading_time = now if local_report.is_loading else math.inf
+        observations = [item for item in self._observations.values() if now - item[0] < _OBSERVATION_LIFETIME]
+        reports = [local_report, *(peer for _, peer in observations)]
+        is_quorum_present = self._plan_start(reports, has_timed_out=True).voter_indices
+        self._presence_time = min(now, self._presence_time) if is_quorum_present else math.inf
+        if local_report.is_loading:
+            return None
+        reports = [report for report in reports if not report.is_loading]
+        plan = self._plan_start(reports, has_timed_out=True)
+        self._log_conflicts(plan)
+        # The members share one wait, so that a restart of one of them does not repeat it.
+        start_times = [seen - peer.waited_ms / 1000 for seen, peer in observations if peer.waited_ms]
+        self._readiness_time = min(now, self._readiness_time, *start_times) if plan.voter_indices else math.inf
+        self.waited_ms = int(1000 * max(0, now - self._readiness_time))
+        is_peer_loading = any(report.is_loading for report in self.list_reports())
+        start_time = self._readiness_time if is_peer_loading else min(self._readiness_time, self._presence_time)
         # A starting member has finished its wait. That holds for this plan too, unless the most recent log has left.
-        has_timed_out = 1000 * (now - self._start_time) >= timeout_ms or any(
+        has_timed_out = 1000 * (now - start_time) >= self._config.cold_start_timeout_ms or any(
             report.compared_position is not None and report.compared_position <= plan.latest_position
             for report in reports
         )
-        if not has_timed_out or any(now - time > PROBE_LIFETIME for time in self._probe_times.values()):
-            plan = plan_cold_start(reports, config.index, len(config.members), has_timed_out=False)
-        return plan if config.index in plan.voter_indices and not local_report.is_loading else None
+        if not has_timed_out or self._unprobed_indices:
+            plan = self._plan_start(reports, has_timed_out=False)
+        return plan if local_report.index in plan.voter_indices else None
 
-    def _advance_wait(self, plan: ColdStartPlan, observations: list[tuple[float, DiskReport]], now: float) -> None:
-        start_times = [self._start_time if self._is_advancing(now) else now]
-        start_times += [seen - peer.waited_ms / 1000 for seen, peer in observations if peer.waited_ms]
-        start_times += [
-            now - progress.waited_ms / 1000
-            for progress in (self._get_progress(now), *(peer.progress for _, peer in observations))
-            if progress.latest_position <= plan.latest_position  # otherwise nobody has waited for that log
-        ]
-        self._start_time, self._evaluation_time = min(start_times) if plan.voter_indices else math.inf, now
-        if plan.voter_indices:
-            self._progress = WaitProgress(int(1000 * (now - self._start_time)), plan.latest_position)
-            self._progress_time = now
-
-    def _is_advancing(self, now: float) -> bool:
-        return self._start_time < math.inf and now - self._evaluation_time < OBSERVATION_LIFETIME
-
-    def _get_progress(self, now: float) -> WaitProgress:
-        return self._progress if now - self._progress_time < PROGRESS_LIFETIME else WaitProgress()
+    def _plan_start(self, reports: list[DiskReport], has_timed_out: bool) -> ColdStartPlan:
+        return plan_cold_start(reports, self._config.index, len(self._config.members), has_timed_out)
 
     def _log_conflicts(self, plan: ColdStartPlan) -> None:
         if not plan.conflicting_indices <= self._conflicting_indices:

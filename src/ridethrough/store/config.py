@@ -70,6 +70,10 @@ class EtcdConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
         return self.members[self.index]
 
     @property
+    def peer_indices(self) -> list[int]:
+        return [index for index in range(len(self.members)) if index != self.index]
+
+    @property
     def endpoints(self) -> list[str]:
         """The client URLs, starting with the local member's."""
         return [member.client_url for member in (*self.members[self.index :], *self.members[: self.index])]

@@ -3,7 +3,6 @@
 etcd serves no client until it has a quorum, and it votes as soon as it runs. So the supervisor itself serves the
 report, on the member's client URL and with the same mutual TLS, and releases the port before it starts etcd. From
 then until etcd serves, it sends the report to its peers, which would otherwise wait for it as for an absent member.
-A voter without a leader does the same, to keep the wait's progress for members that restart.
 """
 
 import asyncio
@@ -11,7 +10,6 @@ import contextlib
 import ssl
 import time
 from collections.abc import AsyncIterator
-from typing import NoReturn
 from urllib.parse import urlsplit
 
 import msgspec
@@ -23,18 +21,21 @@ from ridethrough.store.cold_start_wait import ColdStartWait
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, create_ssl_context
 from ridethrough.store.history import LogHistory, TermRange
-from ridethrough.store.maintenance import MemberStatus, fetch_status
+from ridethrough.store.maintenance import MemberStatus
 
 # A supervisor answers etcd's status method with {"disk": DiskReport}, so one request identifies either server.
 _STATUS_METHOD = "maintenance/status"
 _PROBE_INTERVAL = 0.1
 _PROBE_TIMEOUT = 1.0
-_LEADER_POLL_INTERVAL = 0.5
 
 
 class _Message(msgspec.Struct, omit_defaults=True):
     disk: DiskReport | None = None
     loading_disk: DiskReport | None = None  # a separate field, because a peer may not know `is_loading`
+
+
+def _encode_report(report: DiskReport) -> bytes:
+    return msgspec.json.encode(_Message(loading_disk=report) if report.is_loading else _Message(disk=report))
 
 
 async def confirm_quorum(api: EtcdApi, endpoint: str) -> None:
@@ -62,55 +63,17 @@ async def find_quorum(api: EtcdApi, endpoints: list[str]) -> str:
     raise StoreUnavailableError(f"none of {endpoints} has a quorum")
 
 
-async def announce_report(config: EtcdConfig, api: EtcdApi, report: DiskReport, wait: ColdStartWait) -> None:
-    """Send `report` to every peer until cancelled, and record their responses in `wait`."""
+async def announce_report(config: EtcdConfig, api: EtcdApi, report: DiskReport) -> None:
+    """Send `report` to every peer until cancelled."""
+    request = _encode_report(report)
 
     async def send_reports(endpoint: str) -> None:
         while True:
-            with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):
-                await _send_report(api, endpoint, report, wait)
+            with contextlib.suppress(StoreUnavailableError):
+                await api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
             await asyncio.sleep(_PROBE_INTERVAL)
 
     await asyncio.gather(*map(send_reports, config.endpoints[1:]))
-
-
-async def follow_outages(config: EtcdConfig, api: EtcdApi, wait: ColdStartWait) -> NoReturn:
-    """Announce the running local voter whenever it has no leader, and reset `wait` whenever it has had one."""
-    previous_report = None
-    while True:
-        announcements = []
-        with contextlib.suppress(StoreUnavailableError):
-            status = await fetch_status(api, config.local_member.client_url)
-            report = _convert_status(config.index, status)
-            if status.leader or report != previous_report:
-                wait.record_quorum()
-            if not status.leader:
-                announcements.append(asyncio.create_task(announce_report(config, api, report, wait)))
-            previous_report = report
-        try:
-            await asyncio.sleep(_LEADER_POLL_INTERVAL)
-        finally:
-            await cancel_tasks(announcements)
-
-
-async def _send_report(api: EtcdApi, endpoint: str, report: DiskReport, wait: ColdStartWait) -> MemberStatus | None:
-    """Return the peer's status if its etcd responds. If its supervisor does, record the peer's report in `wait`."""
-    response = await api.call_method(endpoint, _STATUS_METHOD, _encode_report(report, wait), timeout=_PROBE_TIMEOUT)
-    if _record_message(msgspec.convert(response, _Message), wait):
-        return None
-    return msgspec.convert(response, MemberStatus, strict=False)
-
-
-def _encode_report(report: DiskReport, wait: ColdStartWait) -> bytes:
-    report = wait.annotate_report(report, time.monotonic())
-    return msgspec.json.encode(_Message(loading_disk=report) if report.is_loading else _Message(disk=report))
-
-
-def _record_message(message: _Message, wait: ColdStartWait) -> bool:
-    """Return whether `message` holds a report."""
-    if report := message.disk or message.loading_disk:
-        wait.record_report(report, time.monotonic())
-    return report is not None
 
 
 def _convert_status(index: int, status: MemberStatus) -> DiskReport:
@@ -134,9 +97,8 @@ class PeerDiscovery:
         """Return the client URL of a member of a live quorum, or a plan that starts the local member from its disk."""
         async with self._exchange_reports():
             while not (result := self._quorum_endpoint or self._wait.evaluate_reports(self._report, time.monotonic())):
+                self._report = msgspec.structs.replace(self._report, waited_ms=self._wait.waited_ms)
                 await asyncio.sleep(_PROBE_INTERVAL / 4)
-        if self._quorum_endpoint:
-            self._wait.record_quorum()
         return self._quorum_endpoint or result
 
     @contextlib.asynccontextmanager
@@ -151,8 +113,7 @@ class PeerDiscovery:
         probes = []
         try:
             await web.TCPSite(runner, address.hostname, address.port, ssl_context=context).start()
-            peer_indices = set(range(len(config.members))) - {config.index}
-            probes = [asyncio.create_task(self._poll_peer(index)) for index in peer_indices]
+            probes = [asyncio.create_task(self._poll_peer(index)) for index in config.peer_indices]
             yield
         finally:
             self._has_finished = True
@@ -164,13 +125,19 @@ class PeerDiscovery:
     async def _handle_request(self, request: web.Request) -> web.Response:
         if request.match_info["method"] == _STATUS_METHOD and not self._has_finished:
             with contextlib.suppress(msgspec.DecodeError, ConnectionError):
-                if _record_message(msgspec.json.decode(await request.read(), type=_Message), self._wait):
-                    return web.json_response(body=_encode_report(self._report, self._wait))
+                if self._record_message(msgspec.json.decode(await request.read(), type=_Message)):
+                    return web.json_response(body=_encode_report(self._report))
         response = web.Response(status=503, text="etcd is stopped and waits for its peers")
         # The server's shutdown misses a connection that is in its TLS handshake, and a client would reuse it forever.
         if self._has_finished:
             response.force_close()
         return response
+
+    def _record_message(self, message: _Message) -> bool:
+        """Return whether `message` holds a report."""
+        if report := message.disk or message.loading_disk:
+            self._wait.record_report(report, time.monotonic())
+        return report is not None
 
     def _may_join_cluster(self, cluster_id: int) -> bool:
         """Another cluster needs a majority of `members`: after a restore to more placers, a minority can be live."""
@@ -181,11 +148,14 @@ class PeerDiscovery:
     async def _poll_peer(self, index: int) -> None:
         endpoint = self._config.members[index].client_url
         while True:
+            request = _encode_report(self._report)
             with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):
-                if status := await _send_report(self._api, endpoint, self._report, self._wait):
+                response = await self._api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
+                if not self._record_message(msgspec.convert(response, _Message)):
+                    status = msgspec.convert(response, MemberStatus, strict=False)
                     self._wait.record_report(_convert_status(index, status), time.monotonic())
                     if status.leader and not status.is_learner and self._may_join_cluster(status.header.cluster_id):
                         await confirm_quorum(self._api, endpoint)
                         self._quorum_endpoint = self._quorum_endpoint or endpoint
-            self._wait.record_probe(index, time.monotonic())
+            self._wait.record_probe(index)
             await asyncio.sleep(_PROBE_INTERVAL)

@@ -21,7 +21,7 @@ from ridethrough.store.cold_start import ColdStartPlan, DiskReport
 from ridethrough.store.cold_start_wait import ColdStartWait
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.directory import MemberDirectory, mark_bootstrap
-from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum, follow_outages
+from ridethrough.store.discovery import PeerDiscovery, announce_report, find_quorum
 from ridethrough.store.election import TransferBackoff, detect_livelock, extend_timeouts
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, retry_call, run_with_watchdog
 from ridethrough.store.history import LogHistory, is_bootstrap_position
@@ -85,7 +85,7 @@ class EtcdSupervisor:
         self._membership = Membership(config, self._api)
         self._status = EtcdStatus("external" if config.external else "stopped")
         self._start_report = DiskReport(config.index, None, False)  # sent from the launch of etcd until it serves
-        self._wait = ColdStartWait(config)
+        self._wait = ColdStartWait(config)  # for the next start of etcd
         self._start_timeout_factor = 1
         self._resume_attempt_count = 0  # since etcd last served or was cold-started
         self._disk_excluded_until = 0.0
@@ -95,11 +95,15 @@ class EtcdSupervisor:
         return self._status
 
     async def begin_wait(self) -> None:
-        """Take part in a cold start's wait, without starting etcd. `run` continues it, on any event loop."""
+        """Wait for absent members until cancelled, without starting etcd. `run` continues this, on any event loop."""
+        if self._config.external:
+            return
+        report = msgspec.structs.replace(await self._read_report(), is_loading=True)
         try:
-            if not self._config.external and (report := await self._read_report()).is_sealed:
-                report = msgspec.structs.replace(report, is_loading=True)
+            while True:
                 await PeerDiscovery(self._config, self._api, report, self._wait).wait_for_peers()
+                self._wait = ColdStartWait(self._config)  # A quorum is live.
+                await asyncio.sleep(_MONITOR_INTERVAL)
         finally:
             await self._api.close()
 
@@ -144,8 +148,9 @@ class EtcdSupervisor:
         await asyncio.to_thread(self._directory.bootstrap_if_marked, self._config)
         exclusion_seconds = self._disk_excluded_until - time.monotonic()
         report = DiskReport(self._config.index, None, False) if exclusion_seconds > 0 else await self._read_report()
+        wait, self._wait = self._wait, ColdStartWait(self._config)
         async with asyncio.timeout(exclusion_seconds if exclusion_seconds > 0 else None):
-            result = await PeerDiscovery(self._config, self._api, report, self._wait).wait_for_peers()
+            result = await PeerDiscovery(self._config, self._api, report, wait).wait_for_peers()
         compared_position = None
         has_bootstrap_log = is_bootstrap_position(report.position)
         if isinstance(result, ColdStartPlan):
@@ -228,7 +233,6 @@ class EtcdSupervisor:
         try:
             status = await run_with_watchdog(self._wait_until_serving(), self._expire_start_timeout(timeout))
             self._resume_attempt_count = 0
-            self._wait.record_quorum()
             async with asyncio.timeout(timeout):  # The member may now be part of a quorum, which a restart would end.
                 await retry_call(lambda: self._membership.promote_member(status.header.member_id))
         except TimeoutError:
@@ -239,11 +243,7 @@ class EtcdSupervisor:
         self._start_timeout_factor = 1
         await asyncio.to_thread(self._directory.write_seal, "voter")
         self._set_state("voter")
-        outage_follower = asyncio.create_task(follow_outages(self._config, self._api, self._wait))
-        try:
-            await run_with_watchdog(self._maintain_voter(), watch_divergence(self._config, self._api))
-        finally:
-            await cancel_tasks([outage_follower])
+        await run_with_watchdog(self._maintain_voter(), watch_divergence(self._config, self._api))
         self._start_timeout_factor = 4  # The disk may be slow.
         # The log's position is unknown. The lowest one never lets more than a quorum start.
         history = LogHistory(status.header.cluster_id)
@@ -294,7 +294,7 @@ class EtcdSupervisor:
 
     async def _wait_until_serving(self) -> MemberStatus:
         """etcd serves clients only once it has applied an entry of its own, and so all entries before that."""
-        announcement = asyncio.create_task(announce_report(self._config, self._api, self._start_report, self._wait))
+        announcement = asyncio.create_task(announce_report(self._config, self._api, self._start_report))
         try:
             return await retry_call(lambda: fetch_status(self._api, self._endpoint))
         finally:

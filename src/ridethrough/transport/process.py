@@ -92,11 +92,15 @@ def set_parent_death_signal() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
 
 
-def run_process(node_name: str, serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
-    """Run `serve(shutdown)` with logs on standard error. SIGTERM and SIGINT set `shutdown`."""
+def configure_logging(node_name: str) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+
+
+def run_process(node_name: str, serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
+    """Run `serve(shutdown)` with logs on standard error. SIGTERM and SIGINT set `shutdown`."""
+    configure_logging(node_name)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if hard_limit != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
