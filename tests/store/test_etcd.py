@@ -79,3 +79,25 @@ async def test_lost_requests_release_their_connections(cluster):
             cluster.find_process(1).resume()
     finally:
         await store.close()
+
+
+@pytest.mark.parametrize(("method", "path"), [("get", "/v3/kv/range"), ("put", "/v3/kv/put")])
+async def test_a_slow_chunk_is_requested_only_a_few_times(single_member, method, path):
+    paths, is_released, chunk = [], asyncio.Event(), bytes(400_000)
+
+    async def hold_request(request, handler):
+        paths.append(request.url.path)
+        if request.url.path == path:
+            await is_released.wait()
+        return await handler(request)
+
+    store = single_member.open_store(timeout=20, middlewares=[hold_request])
+    await store.compare_and_swap("chunk", None, chunk)
+    paths.clear()
+    call = asyncio.create_task(store.get("chunk") if method == "get" else store.put("chunk", chunk))
+    await asyncio.sleep(1)
+    request_count, poll_count = paths.count(path), paths.count("/v3/maintenance/status")
+    is_released.set()
+    await call
+    assert 1 < request_count <= 4
+    assert 0 < poll_count <= 25

@@ -3,7 +3,7 @@
 A member forwards a write to the Raft leader once. If that leader is dead, the request hangs for seconds although a new
 leader exists much sooner. Every `Store` call is idempotent, so a slow request is sent again while it is still in
 flight, and the first response wins: to each member in turn on a timer, and to the nearest member as soon as it reports
-a new leader. See journal/store-failover.md.
+a new leader. See journal/store-failover.md and journal/cpu-starvation.md.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ import statistics
 from base64 import b64decode
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
@@ -23,10 +23,23 @@ from ridethrough.store.config import EtcdTls
 from ridethrough.store.etcd_api import EtcdApi, Response, cancel_tasks
 from ridethrough.store.maintenance import fetch_status
 
-_LEADER_POLL_INTERVAL = 0.004
 _FAILED_POLL_INTERVAL = 0.1
-_MIN_HEDGE_DELAY = 0.02
 _HEDGE_DELAY_PER_BYTE = 1.5e-7
+
+
+class _Pacing(NamedTuple):
+    """Times are in seconds."""
+
+    min_hedge_delay: float
+    elapsed_share: float  # the hedge delay is at least this share of the call's age
+    poll_delay: float  # until the first poll for a new leader
+    min_poll_interval: float
+
+
+# A repair waits for one small compare-and-swap. Other calls may carry a whole chunk, and on a host that is short of CPU
+# time, their copies and polls delay the first attempt until the call times out.
+_URGENT_PACING = _Pacing(min_hedge_delay=0.02, elapsed_share=0.125, poll_delay=0.02, min_poll_interval=0.004)
+_BULK_PACING = _Pacing(min_hedge_delay=0.4, elapsed_share=0.5, poll_delay=0.1, min_poll_interval=0.05)
 
 
 class EtcdStore:
@@ -84,7 +97,7 @@ class EtcdStore:
             ],
             "failure": [{"request_range": {"key": key.encode()}}],
         }
-        response = await self._call_hedged("kv/txn", request)
+        response = await self._call_hedged("kv/txn", request, _URGENT_PACING)
         return value if response.get("succeeded") else _extract_value(response["responses"][0]["response_range"])
 
     async def close(self) -> None:
@@ -95,15 +108,15 @@ class EtcdStore:
         others.sort(key=lambda endpoint: endpoint != self._preferred_endpoint)
         return itertools.cycle([nearest, *others])
 
-    def _compute_hedge_delay(self, byte_count: int, elapsed: float) -> float:
+    def _compute_hedge_delay(self, pacing: _Pacing, byte_count: int, elapsed: float) -> float:
         """Return the time until the next attempt. It grows with `elapsed`, so a slow cluster is not overloaded."""
-        expected_latency = max(_MIN_HEDGE_DELAY, 1.5 * statistics.median_low(self._latencies))
-        return max(expected_latency + byte_count * _HEDGE_DELAY_PER_BYTE, elapsed / 8)
+        expected_latency = max(pacing.min_hedge_delay, 1.5 * statistics.median_low(self._latencies))
+        return max(expected_latency + byte_count * _HEDGE_DELAY_PER_BYTE, elapsed * pacing.elapsed_share)
 
-    async def _wait_for_new_leader(self, term: int, start_time: float) -> int:
+    async def _wait_for_new_leader(self, term: int, start_time: float, min_interval: float) -> int:
         """Return the nearest member's term once it has a leader in another term than `term`."""
         while True:
-            interval = max(_LEADER_POLL_INTERVAL, (asyncio.get_running_loop().time() - start_time) / 24)
+            interval = max(min_interval, (asyncio.get_running_loop().time() - start_time) / 24)
             try:
                 status = await fetch_status(self._api, self._endpoints[0])
                 if status.leader and status.raft_term != term:
@@ -112,11 +125,11 @@ class EtcdStore:
                 interval = _FAILED_POLL_INTERVAL
             await asyncio.sleep(interval)
 
-    async def _call_hedged(self, method: str, request: Mapping[str, Any]) -> Response:
+    async def _call_hedged(self, method: str, request: Mapping[str, Any], pacing: _Pacing = _BULK_PACING) -> Response:
         body = msgspec.json.encode(request)
         get_time = asyncio.get_running_loop().time
         start_time = next_attempt_time = get_time()
-        deadline = start_time + self._timeout
+        deadline, poll_time = start_time + self._timeout, start_time + pacing.poll_delay
         endpoints = self._iterate_endpoints()
         # The endpoint and the start time of each attempt in flight, oldest first.
         attempts: dict[asyncio.Task[Response], tuple[str, float]] = {}
@@ -138,12 +151,13 @@ class EtcdStore:
             if self._preferred_endpoint != self._endpoints[0]:
                 start_attempt(next(endpoints))  # The nearest member is tried too, so that it can be preferred again.
             while (now := get_time()) < deadline:
+                if now >= poll_time:
+                    poll_time, interval = deadline, pacing.min_poll_interval
+                    tasks.add(election := asyncio.create_task(self._wait_for_new_leader(term, start_time, interval)))
                 if now >= next_attempt_time:
-                    if election is None and next_attempt_time > start_time:
-                        tasks.add(election := asyncio.create_task(self._wait_for_new_leader(term, start_time)))
                     start_attempt(next(endpoints))
-                    next_attempt_time = now + self._compute_hedge_delay(len(body), now - start_time)
-                delay = min(next_attempt_time, deadline) - now
+                    next_attempt_time = now + self._compute_hedge_delay(pacing, len(body), now - start_time)
+                delay = min(next_attempt_time, poll_time, deadline) - now
                 if not tasks:
                     await asyncio.sleep(delay)
                     continue
@@ -158,15 +172,18 @@ class EtcdStore:
                             other_time < attempt_time for _, other_time in attempts.values()
                         ):
                             next_attempt_time = now  # The newest attempt failed, so nothing is gained by waiting.
+                        elif not attempts:
+                            retry_delay = self._compute_hedge_delay(_URGENT_PACING, len(body), now - start_time)
+                            next_attempt_time = min(next_attempt_time, attempt_time + retry_delay)
                         continue
                     self._latencies.append(get_time() - attempt_time - len(body) * _HEDGE_DELAY_PER_BYTE)
                     self._preferred_endpoint = endpoint
                     self._term = int(response.get("header", {}).get("raft_term", 0))
                     return response
                 if election is not None and election in finished:
-                    term, election = election.result(), None
+                    term, election, poll_time = election.result(), None, get_time() + pacing.poll_delay
                     start_attempt(self._endpoints[0])
-                    next_attempt_time = get_time() + self._compute_hedge_delay(len(body), 0)
+                    next_attempt_time = get_time() + self._compute_hedge_delay(pacing, len(body), 0)
         finally:
             await cancel_tasks({*tasks, *attempts})
         cause = f"last error: {errors[-1]}" if errors else "no member responded"
