@@ -19,7 +19,7 @@ class ObservedCluster:
         self.detector = FailureDetector(PlacerSettings())
         self.now = Instant(0.0, 1000.0)
         self.links = {identity.incarnation: RecordingLink() for identity in list_identities(INVENTORY)}
-        self.clock_offsets = {}
+        self.clock_offsets, self.extra_interval = {}, 0.0
         self.detector.set_epoch(make_state(inventory=INVENTORY).epoch, self.now)
         for identity in list_identities(INVENTORY):
             self.detector.register_worker(self.links[identity.incarnation], identity, self.now)
@@ -33,7 +33,8 @@ class ObservedCluster:
             for incarnation in running:
                 link, wall_time = self.links[incarnation], self.now.wall + self.clock_offsets.get(incarnation, 0)
                 if incarnation in RELAYS:
-                    self.detector.record_report(link, RelayReport(2, wall_time, reported or running), self.now)
+                    report = RelayReport(2, wall_time, reported or running, extra_interval=self.extra_interval)
+                    self.detector.record_report(link, report, self.now)
                 while link.messages:
                     self.detector.record_probe_reply(
                         link, ProbeReply(link.messages.pop(0).sequence, 2, wall_time), self.now
@@ -48,6 +49,26 @@ def test_a_silent_cluster_fails_within_150_ms_and_recovers():
     assert cluster.run_workers(0.15, running=()) == {1, 2, 3, 4}
     cluster.run_workers(0.01)
     assert cluster.run_workers(1.0) == set()
+
+
+def test_a_report_with_an_extra_interval_delays_the_probe_until_that_is_missed():
+    cluster = ObservedCluster()
+    detector, start = cluster.detector, cluster.now
+    detector.record_report(cluster.links[1], RelayReport(2, start.wall, (1, 2, 3, 4), extra_interval=0.075), start)
+    for elapsed, expected_suspects in ((0.15, set()), (0.161, {1, 2, 3, 4})):
+        detector.advance(Instant(start.monotonic + elapsed, start.wall + elapsed))
+        assert detector.suspects | detector.get_votes().failed == expected_suspects
+    assert cluster.links[1].messages[-1].accepts_extra_interval
+
+
+def test_starved_relays_extend_the_probe_timeout_until_they_recover():
+    cluster = ObservedCluster()
+    cluster.extra_interval = 0.075
+    cluster.run_workers(0.1)
+    assert cluster.detector.probe_timeout > 0.15
+    cluster.extra_interval = 0.0
+    cluster.run_workers(0.1)
+    assert cluster.run_workers(0.15, running=()) == {1, 2, 3, 4}
 
 
 def test_closed_links_need_no_timeout():

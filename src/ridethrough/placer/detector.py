@@ -56,6 +56,7 @@ class FailureDetector:
         self._reports: dict[Link, tuple[int, ...]] = {}
         self._report_deadlines: dict[Link, float] = {}  # oldest report first
         self._report_timeout = 0.1
+        self._starved_relays: set[Link] = set()  # whose last report had an extra interval
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
         self._failed: set[int] = set()
@@ -111,6 +112,7 @@ class FailureDetector:
         previous, self.members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
         self._epoch, self._relay_addresses = epoch, {}
         self._silent_clusters.intersection_update(epoch.cluster_names)
+        self._starved_relays.intersection_update(map(self.get_link, epoch.incarnations[epoch.relay_slots].tolist()))
         self._timeout.record_epoch(now.monotonic)
         self._next_vote_time = 0.0
         if not previous and now.monotonic < self._grace_end_time:
@@ -148,6 +150,8 @@ class FailureDetector:
             self._report_deadlines.pop(link, None)
             is_activating = self._timeout.is_activating(now.monotonic)  # probes would add to the workers' load
             extension = min(self._report_timeout, MAX_REPORT_EXTENSION) if is_activating else 0
+            (self._starved_relays.add if report.extra_interval else self._starved_relays.discard)(link)
+            extension += MISSED_REPORT_FACTOR * report.extra_interval
             self._report_deadlines[link] = now.monotonic + self._report_timeout + extension
             if report.incarnations != self._reports.get(link):
                 self._replace_report(link, report.incarnations, now)
@@ -168,6 +172,7 @@ class FailureDetector:
             self._schedule_check(worker, now.monotonic + max(interval, polled_count / MAX_POLL_RATE))
 
     def handle_close(self, link: Link, now: Instant) -> None:
+        self._starved_relays.discard(link)
         if self._report_deadlines.pop(link, None) is not None:
             self._replace_report(link, (), now)
         if worker := self._workers_by_link.pop(link, None):
@@ -204,6 +209,8 @@ class FailureDetector:
     def _sample_round_trip(self, now: Instant) -> None:
         self._next_sample_time = now.monotonic + SAMPLE_INTERVAL
         self._timeout.decay_peaks(SAMPLE_INTERVAL)
+        relay_count = len(self._epoch.relay_slots) if self._epoch else 0
+        self._timeout.starved_share = len(self._starved_relays) / max(relay_count, len(self._starved_relays), 1)
         self._sample_queue = self._sample_queue or sorted(self._workers.values(), key=lambda worker: worker.incarnation)
         if self._sample_queue and (worker := self._sample_queue.pop()).report_count and worker.probe is None:
             self._send_probe(worker, now)
@@ -256,7 +263,8 @@ class FailureDetector:
             self._relay_addresses[cluster] = epoch.list_relay_addresses(cluster) if epoch else ()
         self._probe_count += 1
         worker.probe, worker.has_timed_out = (self._probe_count, now), False
-        worker.link.send(Probe(self._probe_count, epoch.number if epoch else 0, self._relay_addresses[cluster]))
+        number, addresses = epoch.number if epoch else 0, self._relay_addresses[cluster]
+        worker.link.send(Probe(self._probe_count, number, addresses, accepts_extra_interval=True))
 
     def _schedule_check(self, worker: _Worker, check_time: float) -> None:
         worker.check_time = check_time

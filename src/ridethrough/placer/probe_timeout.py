@@ -18,10 +18,13 @@ ACTIVATION_HALF_LIFE = 60.0
 FALSE_DETECTION_HALF_LIFE = 10.0
 FALSE_DETECTION_SPACING = 0.3  # replies within this time belong to one false detection
 OVERLOAD_PROBE_TIMEOUT = 2.0
+# The lower bound if every relay is short of CPU time. Recent round trips then understate the longest delay.
+STARVED_PROBE_TIMEOUT = 0.25
 
 
 class ProbeTimeout:
     def __init__(self, settings: PlacerSettings) -> None:
+        self.starved_share = 0.0  # of the relays
         self._settings = settings
         self._peak = settings.max_probe_timeout_s / ROUND_TRIP_FACTOR
         self._long_term_peak = SHORT_TIMEOUT / LONG_TERM_FACTOR
@@ -35,7 +38,7 @@ class ProbeTimeout:
         timeout = max(ROUND_TRIP_FACTOR * self._peak, floor, self._settings.min_probe_timeout_s)
         if self.is_activating(sent_time):
             timeout = max(2 * timeout, 2 * SHORT_TIMEOUT, ROUND_TRIP_FACTOR * self._activation_peak)
-        return min(timeout, self._get_limit())
+        return min(max(timeout, self.starved_share * STARVED_PROBE_TIMEOUT), self._get_limit())
 
     def record_epoch(self, now: float) -> None:
         self._epoch_time = now

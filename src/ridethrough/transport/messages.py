@@ -99,6 +99,7 @@ class RelayReport(Message, frozen=True):
     wall_time: float
     incarnations: tuple[int, ...]  # with a recent heartbeat, and the relay's own
     needs_acknowledgement: bool = False
+    extra_interval: float = 0.0  # seconds by which a relay on a busy host has extended `Epoch.report_interval`
 
 
 class ReportAcknowledgement(Message, frozen=True):
@@ -111,6 +112,7 @@ class Probe(Message, frozen=True):
     sequence: int
     epoch: int
     relay_addresses: tuple[str, ...]  # of the worker's cluster in `epoch`
+    accepts_extra_interval: bool = False  # the placer reads `RelayReport.extra_interval`
 
 
 class ProbeReply(Message, frozen=True):

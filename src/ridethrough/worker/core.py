@@ -90,6 +90,7 @@ class WorkerCore:
             case messages.Probe():
                 timer_delay = self._overload_monitor.mean_delay
                 link.send(messages.ProbeReply(message.sequence, self.feed.number, now.wall, timer_delay))
+                self._relay.record_probe(link, message)
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.EpochUpdate():
                 if record := self.feed.receive_update(link, message):
@@ -125,7 +126,8 @@ class WorkerCore:
 
     def _run_periodic_tasks(self, timer_delay: float, now: Instant) -> None:
         interval = IDLE_HEARTBEAT_INTERVAL if self.is_idle else HEARTBEAT_INTERVAL
-        self._next_heartbeat_time = now.find_next_multiple(interval, self._heartbeat_offset)
+        offset = 0.0 if self._relay.extra_interval else self._heartbeat_offset
+        self._next_heartbeat_time = now.find_next_multiple(interval, offset)
         self._relay_links.send(
             self._heartbeat_address, messages.Heartbeat(self._identity.incarnation, now.wall, interval)
         )
