@@ -54,6 +54,14 @@ def apply_change(base, change, specification=None, **settings):
     return proposal.build_state(proposal.repair_placement(), base.epoch.number + 1 if base else 1, 0)[0]
 
 
+def reverse_sources(state):
+    """Return the state after an update of `make_pipeline()` that changes its catalog."""
+    pipeline = make_pipeline()
+    version = compile_pipeline(msgspec.structs.replace(pipeline, sources=pipeline.sources[::-1]))
+    specification = Specification(state.specification.inventory_blob, {pipeline.name: version}, ())
+    return apply_change(state, MembershipChange(cause="deploy"), specification)
+
+
 def replace_epoch_fields(record, **fields):
     return decode_record(ENCODER.encode(msgspec.structs.replace(record.epoch, **fields)), {}, record)
 

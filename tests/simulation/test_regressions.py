@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from collections import Counter
 from itertools import permutations, product
 
 import pytest
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from ridethrough.model.errors import RidethroughError
 from ridethrough.placer.api import AdminApi
-from ridethrough.placer.log import RETAINED_EPOCH_COUNT
+from ridethrough.placer.log import RETAINED_EPOCH_COUNT, EpochLog
 from ridethrough.placer.quarantine import Quarantine
 from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.testbed.history.epochs import COMMIT_TIMEOUT
@@ -389,3 +390,25 @@ def test_an_overload_delays_a_rebalance_for_a_limited_time(final_delay, timeout)
             host.wake_delay = 0.0
 
     run_script(slow_workers, placer_count=1, cluster_sizes=(1, 1, 1, 1), utilization=1.0)
+
+
+def test_a_follower_reads_only_the_blobs_that_it_lacks_and_each_once(monkeypatch):
+    reads, read_blob = Counter(), EpochLog.read_blob
+
+    def count_read(log, digest):
+        reads[log, digest] += 1
+        return read_blob(log, digest)
+
+    def update_pipeline(cluster):
+        [leader], [previous] = cluster.list_leaders(), cluster.monitor.head.deployments
+        monkeypatch.setattr(EpochLog, "read_blob", count_read)
+        cluster.store.extra_delay = 0.1
+        pipeline = replace(workload.build_main_pipeline(cluster.schedule, 0), weight=2.0)
+        cluster.administrator.deploy_pipeline(pipeline, leader)
+        cluster.scheduler.run_for(5)
+        cluster.store.extra_delay = 0.0
+        [deployment] = cluster.monitor.head.deployments
+        assert deployment.pipeline_digest != previous.pipeline_digest
+        assert [(digest, count) for (_, digest), count in reads.items()] == [(deployment.pipeline_digest, 1)] * 4
+
+    run_script(update_pipeline, placer_count=5)

@@ -16,7 +16,7 @@ from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import LinkPool
 
 WATCHED_RELAY_COUNT = 3
-CATALOG_MISS_DELAY = 0.01  # before the next placer is asked; the one that committed an update has its catalog first
+CATALOG_MISS_DELAY = 0.01  # before a placer is asked again
 CATALOG_RETRY_INTERVAL = 0.25
 CATALOG_SECONDS_PER_SOURCE = 6e-6  # a large catalog takes longer, and each retry makes another placer send it
 
@@ -39,6 +39,7 @@ class EpochFollower:
         self._catalog: tuple[bytes, Catalog] | None = None
         self._requested_digest = b""
         self._request_count = 0
+        self._reply_deadlines: dict[str | None, float] = {}  # of each placer that was asked for that catalog
         self._retry_interval = CATALOG_RETRY_INTERVAL
         self._next_request_time = math.inf
 
@@ -55,7 +56,7 @@ class EpochFollower:
                     self._watch_relays(record, now)
                     self._update_view(record, now)
             case CatalogReply(blob=b"") if self._requested_digest:
-                self._next_request_time = min(self._next_request_time, now.monotonic + CATALOG_MISS_DELAY)
+                self._handle_catalog_miss(placer_address, now)
             case CatalogReply() if self.feed.record and compute_digest(message.blob) == self._requested_digest:
                 self._catalog = (self._requested_digest, decode_blob(message.blob, Catalog))
                 self._update_view(self.feed.record, now)
@@ -76,11 +77,25 @@ class EpochFollower:
         if now.monotonic >= self._next_request_time:
             address = self._placer_addresses[self._request_count % len(self._placer_addresses)]
             self._request_count += 1
-            self.placer_links.send(address, CatalogRequest(self._requested_digest))
-            self._next_request_time = now.monotonic + self._retry_interval
+            self._request_catalog(address, now)
+            self._next_request_time = self._reply_deadlines[address]
         return min(
             self._next_request_time, self.placer_links.advance(now.monotonic), self._relay_links.advance(now.monotonic)
         )
+
+    def _request_catalog(self, address: str, now: Instant) -> None:
+        """Ask the placer at `address`, unless its reply may still be in transit."""
+        if now.monotonic >= self._reply_deadlines.get(address, -math.inf):
+            self._reply_deadlines[address] = now.monotonic + self._retry_interval
+            self.placer_links.send(address, CatalogRequest(self._requested_digest))
+
+    def _handle_catalog_miss(self, placer_address: str | None, now: Instant) -> None:
+        """A miss means that the update is recent, and that probably only its committer has the catalog."""
+        self._reply_deadlines[placer_address] = now.monotonic
+        for address in self._placer_addresses:
+            if address not in self._reply_deadlines:
+                self._request_catalog(address, now)
+        self._next_request_time = min(self._next_request_time, now.monotonic + CATALOG_MISS_DELAY)
 
     def _watch_relays(self, record: EpochRecord, now: Instant) -> None:
         """Watch one relay in each part of the fleet. A watched relay stays selected, so a failover opens few links."""
@@ -106,5 +121,6 @@ class EpochFollower:
             self.error = None
         else:
             self._requested_digest, self._next_request_time = deployment.catalog_digest, now.monotonic
+            self._reply_deadlines = {}
             source_count = record.layouts[deployment.layout_digest].source_count
             self._retry_interval = max(CATALOG_RETRY_INTERVAL, CATALOG_SECONDS_PER_SOURCE * source_count)

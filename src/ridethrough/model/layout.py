@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from ridethrough.model.arrays import (
     BoolArray,
@@ -89,6 +90,10 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
 
     def find_leaves(self, sources: IndexArray) -> IndexArray:
         return self.run_leaves[self.run_starts.searchsorted(sources, side="right") - 1]
+
+    def expand_runs(self, run_values: NDArray[Any]) -> NDArray[Any]:
+        """Return each source's entry of `run_values`."""
+        return run_values.repeat(np.diff(self.run_starts, append=self.source_count))
 
     def find_upstream(self, operator: int, is_included: BoolArray) -> BoolArray:
         """Mark the operators that have a path to `operator` through included operators only."""

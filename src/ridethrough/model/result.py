@@ -1,5 +1,6 @@
 """What a subscriber receives for one output and window."""
 
+import array
 import math
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -9,7 +10,7 @@ import msgspec
 import numpy as np
 from pyroaring import AbstractBitMap, FrozenBitMap
 
-from ridethrough.model.arrays import FloatArray, IntArray
+from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
 from ridethrough.model.layout import Catalog, Layout
 from ridethrough.model.summary import Annotation, Moments, Summary
@@ -42,6 +43,11 @@ def build_statistics(metrics: tuple[str, ...], moments: tuple[Moments, ...]) -> 
     }
 
 
+def convert_sources(sources: IndexArray) -> "array.array[int]":
+    """Return `sources` as the one type from which a `BitMap` is built without iterating."""
+    return array.array("I", sources.astype(np.uint32).tobytes())
+
+
 def convert_bitmap(bitmap: AbstractBitMap) -> IntArray:
     return np.asarray(bitmap.to_array(), dtype=np.int64)
 
@@ -62,8 +68,8 @@ class OutputScope:
     def __init__(self, layout: Layout, catalog: Catalog, output: str) -> None:
         self.layout, self.catalog = layout, catalog
         is_upstream = layout.find_upstream(layout.outputs[output], np.ones(len(layout.levels), dtype=np.bool_))
-        sources = is_upstream[layout.find_leaves(np.arange(layout.source_count))].nonzero()[0]
-        self.sources = FrozenBitMap(sources.tolist())
+        sources = layout.expand_runs(is_upstream[layout.run_leaves]).nonzero()[0]
+        self.sources = FrozenBitMap(convert_sources(sources))
         self._total_value = catalog.source_values[sources].sum()
 
     def compute_coverage(self, covered: AbstractBitMap) -> float:

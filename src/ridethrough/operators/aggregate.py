@@ -1,6 +1,5 @@
 """The `aggregate` kind: the summaries of leaves, and their merge over disjoint inputs."""
 
-import array
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -15,15 +14,11 @@ from ridethrough.model.arrays import (
     find_run_starts,
 )
 from ridethrough.model.layout import Layout
+from ridethrough.model.result import convert_sources
 from ridethrough.model.summary import Annotation, Moments, Summary
 from ridethrough.operators.moments import COUNT, MAXIMUM, MINIMUM, SUM, SourceMoments
 
 EMPTY_BITMAP = BitMap()  # shared; the bitmaps of a summary are never modified
-
-
-def convert_sources(sources: IndexArray) -> "array.array[int]":
-    """Return `sources` as the one type from which a `BitMap` is built without iterating."""
-    return array.array("I", sources.astype(np.uint32).tobytes())
 
 
 def summarize_leaves(

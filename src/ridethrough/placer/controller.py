@@ -5,7 +5,7 @@ rejects all but one. Nothing is acknowledged or distributed before its commit.
 """
 
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from functools import partial
 from typing import Any, Protocol, TypeVar
 
@@ -22,7 +22,7 @@ from ridethrough.placer.log import EpochLog
 from ridethrough.placer.membership import MembershipChange
 from ridethrough.placer.proposal import Proposal
 from ridethrough.placer.requests import ChangeRequest, build_report
-from ridethrough.placer.specification import Specification, decode_pipeline, encode_document
+from ridethrough.placer.specification import Blob, Specification, decode_pipeline, encode_document
 from ridethrough.placer.state import State
 from ridethrough.solver.planner import Solution
 from ridethrough.store.base import Store
@@ -66,13 +66,13 @@ class Controller:
 
     async def load_record(self, record: EpochRecord) -> None:
         """Adopt a committed epoch that another node sent."""
-        self._adopt_state(State(record, await self._load_specification(record.epoch)))
+        self._adopt_state(State(record, await self._load_specification(record.epoch, record.layout_blobs)))
 
     async def load_head(self) -> None:
         head = await self.log.read_head()
         if head is not None and (self.state is None or head.number > self.state.epoch.number):
             data = await self.log.read_epoch(head)
-            specification = await self._load_specification(decode_epoch(data))
+            specification = await self._load_specification(decode_epoch(data), {})
             record = decode_record(data, specification.blobs, self.state.record if self.state else None)
             self._adopt_state(State(record, specification))
 
@@ -162,17 +162,22 @@ class Controller:
             self.state = state
             self._on_state(state)
 
-    async def _load_specification(self, epoch: Epoch) -> Specification:
+    async def _load_specification(self, epoch: Epoch, layout_blobs: Mapping[bytes, bytes]) -> Specification:
         current = self.state.specification if self.state else None
         if current and current.version == (epoch.inventory_digest, epoch.deployments, epoch.drained_targets):
             return current
+        held_blobs = {**layout_blobs, **(current.blobs if current else {})}
+
+        async def load_blob(digest: bytes) -> Blob:
+            return Blob(held_blobs[digest]) if digest in held_blobs else await self.log.read_blob(digest)
+
         pipelines = {}
         for deployment in epoch.deployments:
             version = current.pipelines.get(deployment.name) if current else None
             digests = (deployment.pipeline_digest, deployment.layout_digest, deployment.catalog_digest)
             if current is None or version is None or not all(digest in current.blobs for digest in digests):
-                blobs = [await self.log.read_blob(digest) for digest in digests]
+                blobs = [await load_blob(digest) for digest in digests]
                 version = await self._runtime.compute(partial(decode_pipeline, *blobs))
             pipelines[deployment.name] = version
-        inventory_blob = await self.log.read_blob(epoch.inventory_digest)
+        inventory_blob = await load_blob(epoch.inventory_digest)
         return await self._runtime.compute(partial(Specification, inventory_blob, pipelines, epoch.drained_targets))

@@ -144,6 +144,7 @@ class PlacerCore:
             case messages.PlacerHeartbeat():
                 previous = self.election.peers.get(message.index)
                 self.election.record_heartbeat(link, message, now.monotonic)
+                self._clock.record_heartbeat(message.index)
                 if previous is None:  # the peer may have restarted
                     self._heartbeats.connect_peers(self.config, arrival_time)
                 if previous is None or message.votes is not None or previous.heartbeat.leader != message.leader:
@@ -164,15 +165,15 @@ class PlacerCore:
                 self._distribute_epoch(record, now)
             case messages.CatalogRequest() if state := self.controller.state:
                 blobs = (version.catalog_blob for version in state.specification.pipelines.values())
-                link.send(
-                    messages.CatalogReply(next((blob.data for blob in blobs if blob.digest == message.digest), b""))
-                )
+                catalog = next((blob.data for blob in blobs if blob.digest == message.digest), b"")
+                self._updates.send_catalog(link, message.digest, catalog)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._heartbeats.links.handle_close(link, now.monotonic)
         self.detector.handle_close(link, self._clock.convert_time(now))
         self.election.handle_close(link)
         self.feed.handle_close(link)
+        self._updates.handle_close(link)
         self._request_tick()
 
     def advance(self, now: Instant) -> float:
@@ -255,11 +256,13 @@ class PlacerCore:
         state = self.controller.state
         if state is not None:
             self._check_heard_workers(state, now.monotonic)
+            is_quiet = now.monotonic >= self._epoch_time + PREPARATION_DELAY and not self._tasks.is_running("commit")
+            if is_quiet and state.epoch.number != self._prepared_epoch:
+                self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
             if state.epoch.number != self._scanned_epoch:  # on every placer, because any of them may commit
                 self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
-            if state.epoch.number != self._prepared_epoch and now.monotonic >= self._epoch_time + PREPARATION_DELAY:
-                self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
-        if state is None or self.election.is_leader or state.epoch.number < self.controller.highest_seen_epoch:
+        needs_poll = state is None or self.election.is_leader or state.epoch.number < self.controller.highest_seen_epoch
+        if needs_poll and not self._tasks.is_running("load"):  # both would read the same blobs
             self._tasks.start_task("poll", self._poll_store, now, HEAD_POLL_INTERVAL if state else TASK_RETRY_DELAY)
         if state is None or state.epoch.number >= self.controller.highest_seen_epoch:
             self._caught_up_time = now.monotonic
@@ -394,7 +397,8 @@ class PlacerCore:
         epoch, previous_members = record.epoch, self.detector.members
         self._epoch_time = now.monotonic
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, epoch.number)
-        self._updates.enqueue_epoch(epoch, self.election)
+        state = self.controller.state
+        self._updates.enqueue_epoch(epoch, self.election, state.specification.blobs if state else {})
         for incarnation in previous_members.difference(epoch.incarnations.tolist(), self._leaving_incarnations):
             if identity := self.detector.get_identity(incarnation):
                 self.membership.record_removal(identity, now.monotonic)

@@ -2,17 +2,19 @@
 
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
 from ridethrough.model.epoch import Epoch
 from ridethrough.placer.election import Election
 from ridethrough.transport.feed import EpochFeed
+from ridethrough.transport.messages import CatalogReply
 from ridethrough.transport.node import Link
 
 EAGER_UPDATE_BYTES = 32_768  # every placer pushes a smaller update to the relays; larger ones are left to the leader
 UPDATE_BYTES_PER_TICK = 512 << 10  # more would queue ahead of heartbeats and of the store's traffic
+MAX_PUSHED_CATALOG_BYTES = 8 * UPDATE_BYTES_PER_TICK  # to all watchers together, because the relays wait for them
 
 
 class UpdateQueue:
@@ -23,15 +25,19 @@ class UpdateQueue:
         self._urgent_count = 0
         # Each entry is a watcher or a relay's incarnation, with its `max_bytes`.
         self._receivers: deque[tuple[Link | int, float]] = deque()
+        self._catalog_digests: dict[str, bytes] = {}  # of the last epoch, by pipeline
+        self._queued_catalogs: dict[Link, dict[bytes, bytes]] = {}  # by digest
+        self._pushed_digests: set[tuple[Link, bytes]] = set()
 
     @property
     def is_urgent(self) -> bool:
         """Whether this placer's own share of a repair is still queued."""
         return self._urgent_count > 0
 
-    def enqueue_epoch(self, epoch: Epoch, election: Election) -> None:
+    def enqueue_epoch(self, epoch: Epoch, election: Election, blobs: Mapping[bytes, bytes]) -> None:
         """Peers come first. Each placer then starts at its own share of the receivers, so their bandwidths add up."""
         peers = [peer.link for peer in election.peers.values()]
+        self._enqueue_catalogs(epoch, [link for link in self._feed.watchers if link not in peers], blobs)
         # A cluster's relays forward to each other, so its first relay has priority and alone receives a large update.
         relays = epoch.incarnations[epoch.relay_slots]
         is_first = np.diff(epoch.find_clusters(epoch.relay_slots), prepend=-1) > 0
@@ -59,6 +65,26 @@ class UpdateQueue:
         if self._budget > 0:
             self._budget -= self._feed.send_update(link, held_number, max_bytes)
 
+    def send_catalog(self, link: Link, digest: bytes, blob: bytes) -> None:
+        """Answer a request, unless it crossed the pushed copy. The answer to its retry is never omitted."""
+        if (link, digest) in self._pushed_digests:
+            self._pushed_digests.remove((link, digest))
+        else:
+            link.send(CatalogReply(blob))
+
+    def handle_close(self, link: Link) -> None:
+        self._queued_catalogs.pop(link, None)
+        self._pushed_digests.difference_update((link, digest) for digest in self._catalog_digests.values())
+
+    def _enqueue_catalogs(self, epoch: Epoch, clients: list[Link], blobs: Mapping[bytes, bytes]) -> None:
+        """A client cannot use a pipeline update without its catalog, which at first only the committer has."""
+        digests = {deployment.name: deployment.catalog_digest for deployment in epoch.deployments}
+        changed = (digest for name, digest in digests.items() if self._catalog_digests.get(name, digest) != digest)
+        catalogs = {digest: blobs[digest] for digest in changed if digest in blobs}
+        is_pushed = 0 < len(clients) * sum(map(len, catalogs.values())) <= MAX_PUSHED_CATALOG_BYTES
+        self._queued_catalogs = dict.fromkeys(clients, catalogs) if is_pushed else {}
+        self._catalog_digests, self._pushed_digests = digests, set()
+
     def _send_queued(self) -> None:
         while self._receivers and self._budget > 0:
             receiver, max_bytes = self._receivers.popleft()
@@ -66,3 +92,7 @@ class UpdateQueue:
             link = self._get_link(receiver) if isinstance(receiver, int) else receiver
             if link is not None and (isinstance(receiver, int) or link in self._feed.watchers):
                 self.send_update(link, 0, max_bytes)
+                for digest, blob in self._queued_catalogs.pop(link, {}).items():
+                    link.send(CatalogReply(blob))
+                    self._pushed_digests.add((link, digest))
+                    self._budget -= len(blob)

@@ -105,7 +105,7 @@ def _build_version(pipeline_blob: Blob, layout_blob: Blob, catalog_blob: Blob) -
     operators = tuple(Operator(**asdict(replace(operator, sources=()))) for operator in stored.operators)
     pipeline = Pipeline(**asdict(replace(stored, sources=(), operators=operators)))
     layout = decode_blob(layout_blob.data, Layout)
-    source_leaves = layout.run_leaves.astype(np.int64).repeat(np.diff(layout.run_starts, append=layout.source_count))
+    source_leaves = layout.expand_runs(layout.run_leaves.astype(np.int64))
     graph = build_operator_graph(pipeline, source_leaves, decode_blob(catalog_blob.data, _CatalogValues).source_values)
     return PipelineVersion(graph, pipeline_blob, layout_blob, catalog_blob)
 

@@ -1,5 +1,6 @@
 """A placer's current epoch, and what it derives from it in advance of a failure."""
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -15,6 +16,7 @@ from ridethrough.solver import planner
 from ridethrough.solver.objective import compute_pipeline_losses
 
 PREPARED_REPAIR_COUNT = 8
+MAX_PREPARATION_BACKOFF = 0.5
 
 
 @dataclass(frozen=True, eq=False)
@@ -98,6 +100,7 @@ class State:
         domain_members = list(map(self.list_members, self.domains))
         for clusters, members in zip(self.domains[:PREPARED_REPAIR_COUNT], domain_members, strict=False):
             if is_current() and self.cluster_loads[clusters].any():
+                start_time, start_cpu_time = time.monotonic(), time.thread_time()
                 capacities = self.epoch.capacities.copy()
                 capacities[clusters] = 0
                 start = self.epoch.find_clusters(self.select_repair_start(capacities))
@@ -105,6 +108,12 @@ class State:
                 self.prepared_repairs[capacities.tobytes()] = repair
                 if not any(members < other for other in domain_members):
                     self.prepared_failures.add(members)
+                time.sleep(_compute_backoff(time.monotonic() - start_time, time.thread_time() - start_cpu_time))
+
+
+def _compute_backoff(elapsed_seconds: float, cpu_seconds: float) -> float:
+    """Return 0 unless the thread waited longer than it ran, which means that it also delayed more urgent work."""
+    return min(max(4 * (elapsed_seconds - 2 * cpu_seconds), 0.0), MAX_PREPARATION_BACKOFF)
 
 
 def load_layouts(specification: Specification, base: State | None) -> dict[bytes, Layout]:

@@ -40,6 +40,7 @@ class Assignment:
     leaf_groups: LeafGroups
     consumers_by_input: dict[int, list[int]]
     last_window: float = float("inf")  # once superseded: the last window that drains in this epoch
+    has_current_schema: bool = True  # otherwise a later epoch lacks its readings until the producers replay them
     activation_time: float = 0.0  # monotonic
     last_timed_out_window: int = -1
 

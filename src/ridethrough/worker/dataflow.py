@@ -82,7 +82,9 @@ class Dataflow:
                 self._capacity_share = compute_capacity_share(record, slot)
                 current = [build_assignment(record, deployment, slot) for deployment in record.epoch.deployments]
         draining = [old for old in self._assignments.values() if old.epoch >= self._epoch - MAX_DRAINING_EPOCHS]
+        schema_digests = {layout.schema_digest for layout in record.layouts.values()}
         for old in draining:
+            old.has_current_schema = old.layout.schema_digest in schema_digests
             old.last_window = min(old.last_window, now.wall * 1000 // old.layout.window_ms)
         limit_draining(current, draining, self._capacity_share)
         assignments = [assignment for assignment in (*draining, *current) if assignment.operators]
@@ -227,7 +229,7 @@ class Dataflow:
             computation = Computation(assignment, window, readings, self._baselines)
             self._computations[assignment, window] = computation
         emit_time = now.monotonic
-        if assignment.is_draining:
+        if assignment.is_draining and assignment.has_current_schema:
             emit_time += DRAINING_DELAY_SHARE * (assignment.layout.get_release_time(window) - now.wall)
         self._pending[computation] = min(self._pending.get(computation, math.inf), emit_time)
         return computation

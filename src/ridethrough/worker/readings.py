@@ -9,9 +9,9 @@ import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.layout import Layout
-from ridethrough.model.result import convert_bitmap
+from ridethrough.model.result import convert_bitmap, convert_sources
 from ridethrough.model.summary import Summary
-from ridethrough.operators.aggregate import convert_sources, merge_summaries, summarize_leaves
+from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
 from ridethrough.operators.moments import SourceMoments, SourceWindows, add_moments, concatenate_moments, reduce_sources
 from ridethrough.transport.messages import Batch, PrefixBatch, SuffixBatch
 from ridethrough.transport.node import ProtocolError

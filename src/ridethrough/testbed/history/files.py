@@ -17,6 +17,11 @@ _LENGTH = struct.Struct("<I")
 _DECODER = make_decoder(Record)
 
 
+def encode_record(record: Record) -> bytes:
+    data = zstandard.ZstdCompressor(write_checksum=True).compress(ENCODER.encode(record))
+    return _LENGTH.pack(len(data)) + data
+
+
 class HistoryWriter:
     """Appends to a new file in `directory`. `name` is unique to this writer."""
 
@@ -24,11 +29,12 @@ class HistoryWriter:
         self.name = f"{prefix}-{secrets.token_hex(4)}"
         Path(directory).mkdir(parents=True, exist_ok=True)
         self._file = (Path(directory) / f"{self.name}.history").open("xb")
-        self._compressor = zstandard.ZstdCompressor(write_checksum=True)
 
     def append(self, record: Record) -> None:
-        data = self._compressor.compress(ENCODER.encode(record))
-        self._file.write(_LENGTH.pack(len(data)) + data)
+        self.append_encoded(encode_record(record))
+
+    def append_encoded(self, data: bytes) -> None:
+        self._file.write(data)
         self._file.flush()
 
     def extend(self, records: Iterable[Record]) -> None:

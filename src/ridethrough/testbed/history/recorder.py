@@ -1,7 +1,11 @@
 """The recorder process: an ordinary client that writes every result, epoch and placer response to a history file."""
 
 import asyncio
+import multiprocessing
+import os
+import signal
 import time
+from concurrent.futures import Executor, ProcessPoolExecutor
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -14,9 +18,9 @@ from ridethrough.model.epoch import Epoch
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.status import Health
 from ridethrough.testbed.history import records
-from ridethrough.testbed.history.files import HistoryWriter
+from ridethrough.testbed.history.files import HistoryWriter, encode_record
 from ridethrough.testbed.history.observation import describe_inventory, describe_pipeline, describe_result
-from ridethrough.transport.process import run_process
+from ridethrough.transport.process import run_process, set_parent_death_signal
 from ridethrough.transport.tcp import TcpLink
 
 if TYPE_CHECKING:
@@ -24,6 +28,7 @@ if TYPE_CHECKING:
 
 POLL_INTERVAL = 0.25
 HISTORY_ENTRY_COUNT = 20
+_FETCHER_NICENESS = 10
 
 
 class RecorderConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -39,14 +44,40 @@ def run_recorder(config: RecorderConfig, link_type: type[TcpLink] = TcpLink) -> 
     async def record_history(shutdown: asyncio.Event) -> None:
         with HistoryWriter(config.history_directory, "recorder") as writer:
             async with ridethrough.connect(config.client, link_type=link_type) as client:
-                await _Recorder(config, client, writer).record_until(shutdown)
+                await _Recorder(config, client, writer, fetcher).record_until(shutdown)
 
-    run_process("recorder", record_history)
+    import ridethrough.client.admin  # before the fork, so that aiohttp is imported once
+
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as fetcher:
+        fetcher.submit(_initialize_fetcher).result()  # forks now, before there is an event loop
+        run_process("recorder", record_history)
+
+
+def _initialize_fetcher() -> None:
+    set_parent_death_signal()
+    os.nice(_FETCHER_NICENESS)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):  # sent to the process group, they must stop only the parent
+        signal.signal(signal_number, signal.SIG_IGN)
+
+
+def _fetch_pipeline(config: ClientConfig, name: str) -> tuple[bytes, bytes]:
+    """Return the digest and the encoded record of a pipeline.
+
+    This runs in another process: for 40,000 sources it takes 0.1 s of CPU time, mostly with the GIL, and results that
+    arrived on time would be recorded as late.
+    """
+
+    async def fetch_definition() -> records.PipelineDefined:
+        async with ridethrough.connect(config) as client:
+            return describe_pipeline(await client.admin.get_pipeline(name))
+
+    definition = asyncio.run(fetch_definition())
+    return definition.digest, encode_record(definition)
 
 
 class _Recorder:
-    def __init__(self, config: RecorderConfig, client: "Client", writer: HistoryWriter) -> None:
-        self._config, self._client, self._writer = config, client, writer
+    def __init__(self, config: RecorderConfig, client: "Client", writer: HistoryWriter, fetcher: Executor) -> None:
+        self._config, self._client, self._writer, self._fetcher = config, client, writer, fetcher
         self._task_group = asyncio.TaskGroup()
         self._subscriptions: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._epoch: Epoch | None = None
@@ -90,16 +121,18 @@ class _Recorder:
         while True:
             with suppress(RidethroughError):
                 if self._epoch and self._epoch.inventory_digest not in self._document_digests:
-                    self._record_document(describe_inventory(await admin.get_inventory()))
+                    inventory = describe_inventory(await admin.get_inventory())
+                    self._record_document(inventory.digest, encode_record(inventory))
                 for deployment in self._epoch.deployments if self._epoch else ():
                     if deployment.pipeline_digest not in self._document_digests:
-                        self._record_document(describe_pipeline(await admin.get_pipeline(deployment.name)))
+                        future = self._fetcher.submit(_fetch_pipeline, self._config.client, deployment.name)
+                        self._record_document(*await asyncio.wrap_future(future))
             await asyncio.sleep(POLL_INTERVAL)
 
-    def _record_document(self, definition: records.PipelineDefined | records.InventoryDefined) -> None:
-        if definition.digest not in self._document_digests:
-            self._document_digests.add(definition.digest)
-            self._writer.append(definition)
+    def _record_document(self, digest: bytes, encoded_record: bytes) -> None:
+        if digest not in self._document_digests:
+            self._document_digests.add(digest)
+            self._writer.append_encoded(encoded_record)
 
     async def _poll_health(self) -> None:
         while True:
