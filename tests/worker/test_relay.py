@@ -11,9 +11,9 @@ INTERVAL = 0.025
 
 
 class ObservedRelay:
-    def __init__(self):
+    def __init__(self, relay_count=60):
         self.relay, self.link = Relay(1), RecordingLink()
-        self.relay.set_report_interval(INTERVAL, 0.0)
+        self.relay.set_report_interval(INTERVAL, 0.0, relay_count)
 
     def send_reports(self, timer_delays, count=60, is_acknowledged=True):
         """Return the interval that the last report announces."""
@@ -37,6 +37,10 @@ def test_the_interval_is_extended_while_many_timers_are_late(timer_delays, expec
     assert all(report.incarnations == (1,) for report in observed.link.messages)
     assert observed.send_reports([0.001], count=90) == expected_interval
     assert observed.send_reports([0.001], count=30) == INTERVAL
+
+
+def test_the_interval_is_fixed_in_a_small_fleet():
+    assert ObservedRelay(relay_count=20).send_reports([0.05]) == INTERVAL
 
 
 def test_the_interval_is_fixed_while_a_placer_of_an_earlier_release_is_connected():

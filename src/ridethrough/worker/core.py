@@ -157,7 +157,8 @@ class WorkerCore:
         epoch = record.epoch
         slot = epoch.find_slot(self._identity.incarnation)
         is_relay = slot is not None and slot in epoch.relay_slots
-        self._relay.set_report_interval(epoch.report_interval if is_relay else math.inf, now.monotonic)
+        report_interval = epoch.report_interval if is_relay else math.inf
+        self._relay.set_report_interval(report_interval, now.monotonic, len(epoch.relay_slots))
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
         jitter = 1 - self._identity.incarnation % 256 / 1024
         self._placer_links.min_backoff = jitter * min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)

@@ -15,6 +15,7 @@ ACKNOWLEDGEMENT_INTERVAL = 0.04
 ACKNOWLEDGEMENT_TIMEOUT = 0.09  # after it has asked every placer
 # Many relays on a few cores can take most of the CPU time, so a relay whose timers run late reports less often. That
 # delays the detection of a silent failure. See journal/cpu-starvation.md.
+MIN_RELAYS_FOR_EXTENSION = 32  # the reports of fewer cannot be the cause
 LATE_TIMER_DELAY = 0.006
 TIMER_SAMPLE_COUNT = 32
 EXTENDING_LATE_COUNT, RENEWING_LATE_COUNT = 12, 8  # of those samples
@@ -27,7 +28,7 @@ class Relay:
         self.next_report_time = math.inf
         self.extra_interval = 0.0
         self._incarnation = incarnation
-        self._interval = math.inf
+        self._interval = self._extended_interval = math.inf
         self._are_timers_late: deque[bool] = deque(maxlen=TIMER_SAMPLE_COUNT)
         self._extension_end_time = -math.inf
         self._fixed_interval_links: set[Link] = set()  # to placers that ignore `RelayReport.extra_interval`
@@ -37,9 +38,11 @@ class Relay:
         self._is_acknowledged = True
         self._timeout = math.inf  # until the first acknowledgement
 
-    def set_report_interval(self, interval: float, now: float) -> None:
+    def set_report_interval(self, interval: float, now: float, relay_count: int = 1) -> None:
         """Start reporting, or stop if `interval` is infinite."""
-        self._interval = interval
+        self._interval = self._extended_interval = interval
+        if relay_count >= MIN_RELAYS_FOR_EXTENSION:  # a multiple, so that all relays still wake together
+            self._extended_interval *= max(int(MAX_EXTENDED_INTERVAL / interval), 1)
         self.next_report_time = now if interval < math.inf else math.inf
 
     def record_heartbeat(self, link: Link, heartbeat: Heartbeat, now: Instant) -> None:
@@ -70,7 +73,8 @@ class Relay:
         min_late_count = RENEWING_LATE_COUNT if now.monotonic < self._extension_end_time else EXTENDING_LATE_COUNT
         if sum(self._are_timers_late) >= min_late_count:
             self._extension_end_time = now.monotonic + EXTENSION_PERIOD
-        interval = self._compute_interval(now.monotonic)
+        is_extended = now.monotonic < self._extension_end_time and not self._fixed_interval_links
+        interval = self._extended_interval if is_extended else self._interval
         self.next_report_time, self.extra_interval = now.find_next_multiple(interval), interval - self._interval
         age = now.monotonic - self._request_time
         is_isolated = not self._is_acknowledged and self._placer_link is None and age > self._timeout
@@ -84,9 +88,3 @@ class Relay:
         for link in placer_links:
             needs_acknowledgement = is_request_due and self._placer_link in (None, link)
             link.send(RelayReport(epoch, now.wall, incarnations, needs_acknowledgement, self.extra_interval))
-
-    def _compute_interval(self, now: float) -> float:
-        """Return a multiple of the epoch's interval, so that relays with different intervals wake together."""
-        if now >= self._extension_end_time or self._fixed_interval_links or self._interval > MAX_EXTENDED_INTERVAL:
-            return self._interval
-        return self._interval * int(MAX_EXTENDED_INTERVAL / self._interval)
