@@ -81,3 +81,17 @@ async def test_an_invalid_option_is_named(tmp_path, option):
     process = await start_loadgen(tmp_path, PIPELINE, tmp_path / "client.toml", option)
     assert option.partition("=")[0].encode() in (await process.communicate())[1]
     assert process.returncode == 2
+
+
+@pytest.mark.cluster
+async def test_recording_a_pipeline_delays_no_result(tmp_path, config_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "import time, ridethrough.testbed.history.recorder as recorder\n"
+        "describe = recorder.describe_pipeline\n"
+        "recorder.describe_pipeline = lambda pipeline: time.sleep(5) or describe(pipeline)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    process = await start_loadgen(tmp_path, PIPELINE, config_path, "--check", "--duration=5")
+    report = json.loads((await process.communicate())[0])
+    assert report["window_count"] >= 10
+    assert (report["violations"], report["lost_coverage_seconds"]) == ([], 0)
