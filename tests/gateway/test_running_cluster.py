@@ -257,7 +257,7 @@ async def test_names_follow_a_pipeline_from_deployment_through_an_update_to_unde
 
             await wait_until(knows_new_source)
             report = await post_window(
-                gateway, "update", get_next_window_ns() + WINDOW_NS, {"a": 1, "b": 2, "c": 4, "e": 16}
+                gateway, "update", get_next_window_ns() + 2 * WINDOW_NS, {"a": 1, "b": 2, "c": 4, "e": 16}
             )
             assert (await anext(events))[0] == "gap"
             _, _, result = await anext(events)
