@@ -45,6 +45,28 @@ def test_peer_that_is_still_loading_gets_one_whole_timeout(wait, later_reports):
     assert find_start_time(wait, READY[:3] + later_reports, 5) == 8
 
 
-def test_wait_is_repeated_after_a_compilation(wait):
+def test_wait_omits_a_compilation(wait):
     assert find_start_time(wait, LOADING[:3], 0, 1) is None
-    assert find_start_time(wait, READY[:3], 20) == 23
+    assert find_start_time(wait, READY[:3], 20) == 22
+
+
+@pytest.mark.parametrize(
+    ("position", "refusal_time", "is_start_expected"),
+    [((2, 10), 0.5, True), ((2, 10), 0.4, False), ((2, 12), 0.5, False)],
+)
+def test_member_replaces_a_crashed_starting_peer_unless_that_had_the_latest_log(
+    wait, position, refusal_time, is_start_expected
+):
+    for index, peer_position in {0: (2, 11), 1: (2, 11), 3: position}.items():
+        wait.record_report(DiskReport(index, peer_position, True, is_starting=True, compared_position=(2, 11)), 0)
+    for index in range(5):
+        wait.record_probe(index)
+    wait.record_refusal(3, refusal_time)
+    assert (wait.evaluate_reports(READY[2], refusal_time) is not None) == is_start_expected
+
+
+def test_probes_during_the_load_count_towards_the_probe_timeout(wait):
+    for index in (0, 1):
+        wait.record_report(replace(READY[index], is_starting=True, compared_position=(2, 10)), 0)
+    steps = [(LOADING[2], 0), (LOADING[2], 0.75), (READY[2], 1), (READY[2], 1.25)]
+    assert [wait.evaluate_reports(*step) is not None for step in steps] == [False, False, False, True]

@@ -14,6 +14,9 @@ _logger = logging.getLogger(__name__)
 
 # A peer is silent while it launches etcd, so its last response must outlive the other members' decisions.
 _OBSERVATION_LIFETIME = 2.0
+# A starting peer has crashed if it has sent no report for this long, and its etcd does not listen either.
+_ANNOUNCEMENT_TIMEOUT = 0.5
+PROBE_TIMEOUT = 1.0
 
 
 class ColdStartWait:
@@ -25,6 +28,7 @@ class ColdStartWait:
         self._unprobed_indices = set(config.peer_indices)
         self._conflicting_indices: set[int] = set()
         self._presence_time = self._readiness_time = math.inf  # when the wait began, with and without loading members
+        self._probe_time = math.inf  # when the first probes were sent
         self._loading_time = math.inf  # of the last evaluation while the local member was loading
 
     def list_reports(self) -> list[DiskReport]:
@@ -38,12 +42,21 @@ class ColdStartWait:
     def record_probe(self, index: int) -> None:
         self._unprobed_indices.discard(index)
 
+    def record_refusal(self, index: int, now: float) -> None:
+        """Let another member replace a peer that crashed while starting, unless no other peer has its log."""
+        seen, peer = self._observations.get(index, (now, None))
+        if peer is not None and peer.is_starting and peer.position and now - seen >= _ANNOUNCEMENT_TIMEOUT:
+            others = [other for _, other in self._list_observations(now) if other.index != index and other.is_sealed]
+            if any(other.position and other.position >= peer.position for other in others):
+                del self._observations[index]
+
     def evaluate_reports(self, local_report: DiskReport, now: float) -> ColdStartPlan | None:
         """Advance the wait, and return the plan if the local member may start now."""
-        if now - self._loading_time > _OBSERVATION_LIFETIME:  # no peer was heard while the placer compiled its solver
-            self._presence_time, self._unprobed_indices = math.inf, set(self._config.peer_indices)
+        if not local_report.is_loading and self._loading_time < now:
+            self._skip_interval(now - self._loading_time)
         self._loading_time = now if local_report.is_loading else math.inf
-        observations = [item for item in self._observations.values() if now - item[0] < _OBSERVATION_LIFETIME]
+        self._probe_time = min(now, self._probe_time)
+        observations = self._list_observations(now)
         reports = [local_report, *(peer for _, peer in observations)]
         is_quorum_present = self._plan_start(reports, has_timed_out=True).voter_indices
         self._presence_time = min(now, self._presence_time) if is_quorum_present else math.inf
@@ -63,9 +76,19 @@ class ColdStartWait:
             report.compared_position is not None and report.compared_position <= plan.latest_position
             for report in reports
         )
-        if not has_timed_out or self._unprobed_indices:
+        if not has_timed_out or (self._unprobed_indices and now < self._probe_time + PROBE_TIMEOUT):
             plan = self._plan_start(reports, has_timed_out=False)
         return plan if local_report.index in plan.voter_indices else None
+
+    def _list_observations(self, now: float) -> list[tuple[float, DiskReport]]:
+        return [(seen, peer) for seen, peer in self._observations.values() if now - seen < _OBSERVATION_LIFETIME]
+
+    def _skip_interval(self, seconds: float) -> None:
+        """Omit the time between the load and the server's start, in which no peer could be heard."""
+        self._presence_time += seconds
+        self._probe_time += seconds
+        if seconds > _OBSERVATION_LIFETIME:
+            self._probe_time, self._unprobed_indices = math.inf, set(self._config.peer_indices)
 
     def _plan_start(self, reports: list[DiskReport], has_timed_out: bool) -> ColdStartPlan:
         return plan_cold_start(reports, self._config.index, len(self._config.members), has_timed_out)

@@ -7,6 +7,7 @@ then until etcd serves, it sends the report to its peers, which would otherwise 
 
 import asyncio
 import contextlib
+import errno
 import ssl
 import time
 from collections.abc import AsyncIterator
@@ -17,7 +18,7 @@ from aiohttp import web
 
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.cold_start import ColdStartPlan, DiskReport, compute_quorum
-from ridethrough.store.cold_start_wait import ColdStartWait
+from ridethrough.store.cold_start_wait import PROBE_TIMEOUT, ColdStartWait
 from ridethrough.store.config import EtcdConfig
 from ridethrough.store.etcd_api import EtcdApi, cancel_tasks, create_ssl_context
 from ridethrough.store.history import LogHistory, TermRange
@@ -26,7 +27,6 @@ from ridethrough.store.maintenance import MemberStatus
 # A supervisor answers etcd's status method with {"disk": DiskReport}, so one request identifies either server.
 _STATUS_METHOD = "maintenance/status"
 _PROBE_INTERVAL = 0.1
-_PROBE_TIMEOUT = 1.0
 
 
 class _Message(msgspec.Struct, omit_defaults=True):
@@ -40,10 +40,10 @@ def _encode_report(report: DiskReport) -> bytes:
 
 async def confirm_quorum(api: EtcdApi, endpoint: str) -> None:
     """Raise `StoreUnavailableError` unless `endpoint` is a voter that has applied all that a live quorum committed."""
-    await api.call_method(endpoint, "kv/range", {"key": b"\0", "count_only": True}, timeout=_PROBE_TIMEOUT)
+    await api.call_method(endpoint, "kv/range", {"key": b"\0", "count_only": True}, timeout=PROBE_TIMEOUT)
 
 
-async def commit_barrier(api: EtcdApi, endpoint: str, timeout: float = _PROBE_TIMEOUT) -> None:
+async def commit_barrier(api: EtcdApi, endpoint: str, timeout: float = PROBE_TIMEOUT) -> None:
     """Commit a log entry that changes nothing: the deletion of an absent key."""
     await api.call_method(endpoint, "kv/deleterange", {"key": b"\0"}, timeout=timeout)
 
@@ -70,7 +70,7 @@ async def announce_report(config: EtcdConfig, api: EtcdApi, report: DiskReport) 
     async def send_reports(endpoint: str) -> None:
         while True:
             with contextlib.suppress(StoreUnavailableError):
-                await api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
+                await api.call_method(endpoint, _STATUS_METHOD, request, timeout=PROBE_TIMEOUT)
             await asyncio.sleep(_PROBE_INTERVAL)
 
     await asyncio.gather(*map(send_reports, config.endpoints[1:]))
@@ -146,16 +146,21 @@ class PeerDiscovery:
         return is_majority or self._report.history.matches_cluster(LogHistory(cluster_id))
 
     async def _poll_peer(self, index: int) -> None:
-        endpoint = self._config.members[index].client_url
         while True:
-            request = _encode_report(self._report)
-            with contextlib.suppress(StoreUnavailableError, msgspec.ValidationError):
-                response = await self._api.call_method(endpoint, _STATUS_METHOD, request, timeout=_PROBE_TIMEOUT)
-                if not self._record_message(msgspec.convert(response, _Message)):
-                    status = msgspec.convert(response, MemberStatus, strict=False)
-                    self._wait.record_report(_convert_status(index, status), time.monotonic())
-                    if status.leader and not status.is_learner and self._may_join_cluster(status.header.cluster_id):
-                        await confirm_quorum(self._api, endpoint)
-                        self._quorum_endpoint = self._quorum_endpoint or endpoint
+            try:
+                await self._probe_peer(index)
+            except (StoreUnavailableError, msgspec.ValidationError) as error:
+                if isinstance(error.__cause__, OSError) and error.__cause__.errno == errno.ECONNREFUSED:
+                    self._wait.record_refusal(index, time.monotonic())
             self._wait.record_probe(index)
             await asyncio.sleep(_PROBE_INTERVAL)
+
+    async def _probe_peer(self, index: int) -> None:
+        endpoint, request = self._config.members[index].client_url, _encode_report(self._report)
+        response = await self._api.call_method(endpoint, _STATUS_METHOD, request, timeout=PROBE_TIMEOUT)
+        if not self._record_message(msgspec.convert(response, _Message)):
+            status = msgspec.convert(response, MemberStatus, strict=False)
+            self._wait.record_report(_convert_status(index, status), time.monotonic())
+            if status.leader and not status.is_learner and self._may_join_cluster(status.header.cluster_id):
+                await confirm_quorum(self._api, endpoint)
+                self._quorum_endpoint = self._quorum_endpoint or endpoint
