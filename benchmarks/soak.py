@@ -10,8 +10,8 @@ limit applies to its exact peak and to its median instead. `sampled_peak_excesse
 
 A worker that receives the root, or becomes its fallback, needs a link from each of about 50 senders. So the limit
 applies to its `other_descriptors`: all but the links between workers that the recorded epochs require. Their mean
-over all workers gets no allowance. `total_descriptor_excesses` reports the verdict on the totals.
-See journal/descriptors.md.
+over all workers gets no allowance. `total_descriptor_excesses` reports the verdict on the totals, which at most a
+tenth of the workers may fail. See journal/descriptors.md.
 """
 
 import argparse
@@ -43,6 +43,7 @@ from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
 from ridethrough.testbed.workload import make_grid_workload
 
 SAMPLE_INTERVAL = 10.0
+MAX_EXCESS_SHARE = 0.1  # of the workers, whose total descriptors may exceed the limit
 MAX_GROWTH = 1.1
 # On top of MAX_GROWTH.
 ALLOWANCES = {"memory_mb": 4, "peak_memory_mb": 4, "descriptors": 16, "other_descriptors": 16, "store_mb": 4}
@@ -143,6 +144,9 @@ def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[st
         *earlier_peaks, last_peak = row["mean_peaks"]
         if last_peak > MAX_GROWTH * max(earlier_peaks):
             failures.append(f"other_descriptors of the workers are still growing: mean peaks {row['mean_peaks']}")
+        # A role changes on few workers. More excesses show that the placement requires ever more links.
+        if len(excesses["total_descriptor_excesses"]) > MAX_EXCESS_SHARE * row["process_count"]:
+            failures += excesses["total_descriptor_excesses"]
     return table, failures, excesses
 
 

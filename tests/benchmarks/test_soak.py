@@ -99,3 +99,13 @@ def test_a_small_descriptor_leak_fails_if_every_worker_has_it(leaking_count, fai
         for leak in (0, 0, 4)
     ]
     assert len(summarize_resources(samples)[1]) == failure_count
+
+
+@pytest.mark.parametrize(("growing_count", "has_failures"), [(4, False), (5, True)])
+def test_required_links_fail_if_they_grow_on_more_than_a_tenth_of_the_workers(growing_count, has_failures):
+    samples = [
+        {("worker", "descriptors", index): 40 + growth * (index < growing_count) for index in range(48)}
+        | {("worker", "other_descriptors", index): 30 for index in range(48)}
+        for growth in (0, 0, 30)
+    ]
+    assert bool(summarize_resources(samples)[1]) == has_failures
