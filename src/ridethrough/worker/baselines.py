@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from ridethrough.model.epoch import FAILURE_CAUSE, UNASSIGNED, EpochRecord
 from ridethrough.model.layout import Layout
 from ridethrough.operators.anomaly import Classifier
@@ -32,7 +34,9 @@ def _list_assigned_specs(record: EpochRecord) -> Iterator[tuple[_Key, int, int]]
 class BaselineStore:
     def __init__(self) -> None:
         self._classifiers: dict[_Key, Classifier] = {}
+        # A checkpoint that was taken here has no state, which would duplicate the classifier's memory.
         self._checkpoints: dict[_Key, Checkpoint] = {}
+        self._state_sizes: dict[_Key, int] = {}
         self._receivers: dict[_Key, int] = {}  # the incarnation to which a large checkpoint was last transferred
         self._transfers: dict[_Key, tuple[float, int, str]] = {}  # the due time, and the receiver and its address
 
@@ -46,12 +50,13 @@ class BaselineStore:
         return classifier
 
     def is_checkpoint_due(self, layout: Layout, operator_name: str, window: int) -> bool:
-        previous = self._checkpoints.get((layout.schema_digest, operator_name))
+        key = (layout.schema_digest, operator_name)
+        previous = self._checkpoints.get(key)
         if previous is None:
             return True
         age = window - previous.window
         is_overdue = age * layout.window_ms >= MAX_CHECKPOINT_INTERVAL_MS
-        return is_overdue or age * CHECKPOINT_BYTES_PER_WINDOW >= len(previous.state)
+        return is_overdue or age * CHECKPOINT_BYTES_PER_WINDOW >= self._state_sizes[key]
 
     def create_checkpoint(self, layout: Layout, operator_name: str, incarnation: int) -> Checkpoint:
         classifier = self.get_classifier(layout, operator_name)
@@ -65,13 +70,14 @@ class BaselineStore:
             expiry,
             classifier.encode_state(),
         )
-        self.store_checkpoint(checkpoint)
+        self.store_checkpoint(checkpoint, keeps_state=False)
         return checkpoint
 
-    def store_checkpoint(self, checkpoint: Checkpoint) -> None:
+    def store_checkpoint(self, checkpoint: Checkpoint, keeps_state: bool = True) -> None:
         key = (checkpoint.schema_digest, checkpoint.operator_name)
         if key not in self._checkpoints or self._checkpoints[key].window_count < checkpoint.window_count:
-            self._checkpoints[key] = checkpoint
+            self._checkpoints[key] = checkpoint if keeps_state else replace(checkpoint, state=b"")
+            self._state_sizes[key] = len(checkpoint.state)
 
     def schedule_transfers(self, record: EpochRecord, incarnation: int, now: float) -> None:
         """Schedule each held checkpoint whose classifier has moved since it was taken. `incarnation` is this worker's.
@@ -83,7 +89,7 @@ class BaselineStore:
             checkpoint, receiver, due_time = self._checkpoints.get(key), epoch.incarnations.item(slot), now
             if checkpoint is None or receiver in (incarnation, checkpoint.incarnation, self._receivers.get(key)):
                 continue
-            if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
+            if self._state_sizes[key] > CHECKPOINT_BYTES_PER_WINDOW:
                 is_author_up = epoch.find_slot(checkpoint.incarnation) is not None
                 if is_author_up and checkpoint.incarnation != incarnation:
                     continue
@@ -103,6 +109,13 @@ class BaselineStore:
         for key in [key for key, (due_time, _, _) in self._transfers.items() if due_time <= now]:
             _, receiver, address = self._transfers.pop(key)
             if checkpoint := self._checkpoints.get(key):
+                if not checkpoint.state and (classifier := self._classifiers.get(key)):
+                    checkpoint = replace(
+                        checkpoint,
+                        window=classifier.window,
+                        window_count=classifier.window_count,
+                        state=classifier.encode_state(),
+                    )
                 transfers.append((address, checkpoint))
                 if len(checkpoint.state) > CHECKPOINT_BYTES_PER_WINDOW:
                     self._receivers[key] = receiver
@@ -112,4 +125,5 @@ class BaselineStore:
         if self._checkpoints or self._classifiers:
             self._checkpoints = {key: value for key, value in self._checkpoints.items() if value.expiry > wall_time}
             self._classifiers = {key: value for key, value in self._classifiers.items() if key in self._checkpoints}
+            self._state_sizes = {key: self._state_sizes[key] for key in self._checkpoints}
             self._receivers = {key: value for key, value in self._receivers.items() if key in self._checkpoints}

@@ -155,8 +155,17 @@ class Computation:
             state = self._mark_changed(consumer)
             if previous is not None:
                 state.stage_counts[previous.stage] -= previous.operator_count
-            state.inputs[partial.operator] = partial
+            state.inputs[partial.operator] = self._share_source_means(partial)
             state.stage_counts[partial.stage] += partial.operator_count
+
+    def _share_source_means(self, partial: Partial) -> Partial:
+        """Return `partial` with another epoch's copy of its source means, if they are equal."""
+        if not (means := partial.summary.source_means):
+            return partial
+        if (shared := self._readings.source_means.get(partial.operator)) != means:
+            self._readings.source_means[partial.operator] = means
+            return partial
+        return msgspec.structs.replace(partial, summary=msgspec.structs.replace(partial.summary, source_means=shared))
 
     def _get_stage(self, index: int, operator: LocalOperator, state: _OperatorState) -> Stage:
         if operator.source_count:

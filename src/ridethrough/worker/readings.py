@@ -56,6 +56,7 @@ class WindowReadings:
 
     def __init__(self, layout: Layout) -> None:
         self.layouts = {layout}  # their deadlines may differ
+        self.source_means: dict[int, bytes] = {}  # of each operator's latest partial in any epoch
         self._received = BitMap()
         self._batches: list[SourceMoments] = []
         self._raw_batches: list[SourceWindows] = []  # only if a leaf is of a user-defined kind
