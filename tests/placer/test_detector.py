@@ -65,7 +65,7 @@ def test_starved_relays_extend_the_probe_timeout_until_they_recover():
     cluster = ObservedCluster()
     cluster.extra_interval = 0.075
     cluster.run_workers(0.1)
-    assert cluster.detector.probe_timeout > 0.15
+    assert cluster.detector.probe_timeout > 0.15 and cluster.detector.is_fleet_starved
     cluster.extra_interval = 0.0
     cluster.run_workers(0.1)
     assert cluster.run_workers(0.15, running=()) == {1, 2, 3, 4}

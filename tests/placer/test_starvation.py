@@ -1,12 +1,18 @@
 """A placer's behavior when it is short of CPU time. See journal/cpu-starvation.md."""
 
+import asyncio
 import itertools
 from types import SimpleNamespace
 
 import pytest
 
 from ridethrough.placer.clock import ObserverClock
+from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.controller import Controller
+from ridethrough.placer.membership import MembershipChange
+from ridethrough.placer.requests import create_drain_request
 from ridethrough.placer.state import MAX_PREPARATION_BACKOFF
+from ridethrough.store.sqlite import SqliteStore
 from ridethrough.transport.node import Instant
 from tests.epochs import make_state
 
@@ -30,3 +36,25 @@ def test_preparing_repairs_backs_off_only_if_it_waits_for_the_cpu(monkeypatch, e
     state.prepare_repairs(lambda: True)
     assert set(backoffs) == {expected_backoff}
     assert state.prepared_repairs
+
+
+@pytest.mark.parametrize(
+    ("is_starved", "phase", "expected_delays"),
+    [(True, 0.9, [0.35]), (True, 0.1, [0.15]), (True, 0.3, []), (False, 0.9, [])],
+)
+async def test_only_a_planned_change_on_a_starved_fleet_avoids_the_window_end(
+    tmp_path, monkeypatch, is_starved, phase, expected_delays
+):
+    state, delays = make_state(), []
+    runtime = SimpleNamespace(compute=asyncio.to_thread, read_clock=lambda: Instant(0, 1000 + phase))
+    monkeypatch.setattr("ridethrough.placer.controller.time", SimpleNamespace(sleep=delays.append))
+    store = SqliteStore(tmp_path / "store.sqlite")
+    try:
+        controller = Controller(store, runtime, PlacerSettings(), lambda _: None)
+        controller.state, controller.has_heard_workers, controller.is_fleet_starved = state, True, is_starved
+        await controller.apply_membership(MembershipChange(failed=[1]))
+        await controller.apply_request(create_drain_request(f"worker:{state.epoch.cluster_names[-1]}/0"))
+    finally:
+        await store.close()
+    assert controller.state.epoch.number == state.epoch.number + 2
+    assert delays == pytest.approx(expected_delays)

@@ -5,6 +5,7 @@ rejects all but one. Nothing is acknowledged or distributed before its commit.
 """
 
 import logging
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from functools import partial
 from typing import Any, Protocol, TypeVar
@@ -18,7 +19,7 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.status import ChangeReport, HistoryEntry
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.log import EpochLog
+from ridethrough.placer.log import EpochLog, SwapHook
 from ridethrough.placer.membership import MembershipChange
 from ridethrough.placer.proposal import Proposal
 from ridethrough.placer.requests import ChangeRequest, build_report
@@ -33,6 +34,9 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 MAX_COMMIT_ATTEMPTS = 8
+# A fleet that is short of CPU time cannot both activate an epoch and finish a window by its deadline, so a planned
+# change is not committed this close to a window's end. See journal/cpu-starvation.md.
+SECONDS_BEFORE_WINDOW_END, SECONDS_AFTER_WINDOW_END = 0.6, 0.25
 
 
 class Runtime(Protocol):
@@ -54,6 +58,7 @@ class Controller:
         self.highest_seen_epoch = 0  # on any placer or worker; the next epoch's number is above it
         # After a start, only the workers can reveal that the store was restored to an earlier epoch.
         self.has_heard_workers = False
+        self.is_fleet_starved = False
         self.last_commit_seconds: float | None = None  # from detection to commit, for this placer's latest repair
         self._runtime = runtime
         self._settings = settings
@@ -136,17 +141,30 @@ class Controller:
 
     async def _commit_placement(self, base: State, proposal: Proposal, placement: IntArray | Solution) -> State | None:
         wall_time = self._runtime.read_clock().wall
-        return await self._commit_state(base, partial(proposal.build_state, placement, wall_time=wall_time))
+        build_state = partial(proposal.build_state, placement, wall_time=wall_time)
+        return await self._commit_state(base, build_state, before_swap=partial(self._avoid_window_end, base))
+
+    async def _avoid_window_end(self, base: State) -> None:
+        if self.is_fleet_starved and base.record.layouts:
+            window_seconds = max(base.record.layouts.values(), key=lambda layout: layout.source_count).window_ms / 1000
+            avoided_seconds = SECONDS_BEFORE_WINDOW_END + SECONDS_AFTER_WINDOW_END
+            elapsed_seconds = (self._runtime.read_clock().wall + SECONDS_BEFORE_WINDOW_END) % window_seconds
+            if elapsed_seconds < avoided_seconds < window_seconds:
+                await self._runtime.compute(partial(time.sleep, avoided_seconds - elapsed_seconds))
 
     async def _commit_state(
-        self, base: State | None, build_state: Callable[[int], tuple[State, HistoryEntry]], is_inline: bool = False
+        self,
+        base: State | None,
+        build_state: Callable[[int], tuple[State, HistoryEntry]],
+        is_inline: bool = False,
+        before_swap: SwapHook | None = None,
     ) -> State | None:
         """Return the committed state, or None if another epoch superseded `base`."""
         if self.state is not base:
             return None
         number = max(base.epoch.number if base else 0, self.highest_seen_epoch) + 1
         state, entry = build_state(number) if is_inline else await self._runtime.compute(partial(build_state, number))
-        if not await self.log.commit_epoch(base, state, entry):
+        if not await self.log.commit_epoch(base, state, entry, before_swap):
             await self.load_head()
             return None
         commit_seconds = None

@@ -249,6 +249,7 @@ class PlacerCore:
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
         self._quarantine.record_outage(agreed.failed | self.detector.get_votes().failed, now.monotonic)
         self._quarantine.remove_expired(now.monotonic)
+        self.controller.is_fleet_starved = self.detector.is_fleet_starved
         self.membership.update_joins(agreed.joined, self.detector.get_identity, now.monotonic)
         if not self.membership.has_unknown_candidates:
             self._registered_time = now.monotonic

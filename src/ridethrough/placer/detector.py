@@ -77,6 +77,10 @@ class FailureDetector:
         return self._timeout.get_timeout()
 
     @property
+    def is_fleet_starved(self) -> bool:
+        return self._timeout.starved_share > 0.5
+
+    @property
     def next_report_deadline(self) -> float:
         return next(iter(self._report_deadlines.values()), math.inf)
 

@@ -7,7 +7,7 @@ commit, so a blob that was written after the base epoch was read still exists if
 
 import itertools
 import logging
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -27,6 +27,8 @@ CHUNK_BYTES = 400_000
 RETAINED_EPOCH_COUNT = 16
 RETAINED_HISTORY_COUNT = 5000
 MAX_DELETES_PER_COMMIT = 100  # etcd's default limit is 128 operations in a transaction
+
+SwapHook = Callable[[], Awaitable[None]]  # awaited once the chunks are stored
 
 
 class MissingDataError(RidethroughError):
@@ -87,12 +89,14 @@ class EpochLog:
                 history[key] = msgspec.json.decode(decompress(value), type=HistoryEntry)
         return [history[key] for key in keys if key in history]
 
-    async def commit_epoch(self, base: State | None, state: State, entry: HistoryEntry) -> bool:
+    async def commit_epoch(
+        self, base: State | None, state: State, entry: HistoryEntry, before_swap: SwapHook | None = None
+    ) -> bool:
         """Return whether `state` became the head. After `StoreUnavailableError` the outcome is unknown."""
         stored_blobs = base.specification.blobs if base else {}
         expected = _get_head(base.record).encode() if base else None
         head = _get_head(state.record).encode()
-        actual = await self._swap_head(expected, state, entry, stored_blobs)
+        actual = await self._swap_head(expected, state, entry, stored_blobs, before_swap)
         if actual != head and base is not None and (actual is None or _decode_head(actual).number <= base.epoch.number):
             # `base` was committed, so a store that is behind it has been restored from a backup.
             logger.warning("the store is behind a committed epoch", extra={"epoch": base.epoch.number})
@@ -111,7 +115,12 @@ class EpochLog:
         ]
 
     async def _swap_head(
-        self, expected: bytes | None, state: State, entry: HistoryEntry, stored_blobs: Mapping[bytes, bytes]
+        self,
+        expected: bytes | None,
+        state: State,
+        entry: HistoryEntry,
+        stored_blobs: Mapping[bytes, bytes],
+        before_swap: SwapHook | None = None,
     ) -> bytes | None:
         head, blobs = _get_head(state.record).encode(), state.specification.blobs
         chunks: dict[str, bytes] = {}
@@ -122,6 +131,8 @@ class EpochLog:
         puts = dict([chunks.popitem(), (f"history/{entry.epoch:020d}", compress(msgspec.json.encode(entry)))])
         for key, value in chunks.items():
             await self._store.put(key, value)
+        if before_swap is not None:
+            await before_swap()
         garbage, self._garbage_keys = self._garbage_keys, self._garbage_keys[MAX_DELETES_PER_COMMIT:]
         deletes = _exclude_blobs(garbage[:MAX_DELETES_PER_COMMIT], {**stored_blobs, **blobs})
         return await self._store.compare_and_swap(HEAD_KEY, expected, head, puts, deletes)
