@@ -61,6 +61,15 @@ def test_a_report_with_an_extra_interval_delays_the_probe_until_that_is_missed()
     assert cluster.links[1].messages[-1].accepts_extra_interval
 
 
+def test_a_starved_relay_does_not_delay_the_expiry_of_another_report():
+    cluster = ObservedCluster()
+    detector, start = cluster.detector, cluster.now
+    detector.record_report(cluster.links[1], RelayReport(2, start.wall, (1, 3), extra_interval=0.1), start)
+    detector.record_report(cluster.links[2], RelayReport(2, start.wall, (2, 4)), start)
+    detector.advance(Instant(start.monotonic + 0.041, start.wall + 0.041))
+    assert detector.suspects | detector.get_votes().failed == {2, 4}
+
+
 def test_starved_relays_extend_the_probe_timeout_until_they_recover():
     cluster = ObservedCluster()
     cluster.extra_interval = 0.075

@@ -54,7 +54,8 @@ class FailureDetector:
         self._workers: dict[int, _Worker] = {}
         self._workers_by_link: dict[Link, _Worker] = {}
         self._reports: dict[Link, tuple[int, ...]] = {}
-        self._report_deadlines: dict[Link, float] = {}  # oldest report first
+        # Of the reports without and with an extra interval, oldest first.
+        self._report_deadlines: tuple[dict[Link, float], dict[Link, float]] = ({}, {})
         self._report_timeout = 0.1
         self._starved_relays: set[Link] = set()  # whose last report had an extra interval
         self._checks: list[tuple[float, int]] = []
@@ -82,7 +83,7 @@ class FailureDetector:
 
     @property
     def next_report_deadline(self) -> float:
-        return next(iter(self._report_deadlines.values()), math.inf)
+        return min(next(iter(deadlines.values()), math.inf) for deadlines in self._report_deadlines)
 
     @property
     def vote_interval(self) -> float:
@@ -151,12 +152,13 @@ class FailureDetector:
 
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
         if abs(report.wall_time - now.wall) <= MAX_CLOCK_OFFSET:
-            self._report_deadlines.pop(link, None)
+            self._report_deadlines[0].pop(link, None)
+            self._report_deadlines[1].pop(link, None)
             is_activating = self._timeout.is_activating(now.monotonic)  # probes would add to the workers' load
             extension = min(self._report_timeout, MAX_REPORT_EXTENSION) if is_activating else 0
             (self._starved_relays.add if report.extra_interval else self._starved_relays.discard)(link)
             extension += MISSED_REPORT_FACTOR * report.extra_interval
-            self._report_deadlines[link] = now.monotonic + self._report_timeout + extension
+            self._report_deadlines[bool(report.extra_interval)][link] = now.monotonic + self._report_timeout + extension
             if report.incarnations != self._reports.get(link):
                 self._replace_report(link, report.incarnations, now)
             if report.incarnations and (relay := self._workers_by_link.get(link)):
@@ -177,7 +179,7 @@ class FailureDetector:
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._starved_relays.discard(link)
-        if self._report_deadlines.pop(link, None) is not None:
+        if any(deadlines.pop(link, None) is not None for deadlines in self._report_deadlines):
             self._replace_report(link, (), now)
         if worker := self._workers_by_link.pop(link, None):
             worker.link = worker.probe = None
@@ -185,12 +187,13 @@ class FailureDetector:
 
     def advance(self, now: Instant) -> None:
         self._time = now.monotonic
-        while self._report_deadlines:
-            link, deadline = next(iter(self._report_deadlines.items()))
-            if deadline > now.monotonic:
-                break
-            del self._report_deadlines[link]
-            self._replace_report(link, (), now)
+        for deadlines in self._report_deadlines:
+            while deadlines:
+                link, deadline = next(iter(deadlines.items()))
+                if deadline > now.monotonic:
+                    break
+                del deadlines[link]
+                self._replace_report(link, (), now)
         while self._checks and self._checks[0][0] <= now.monotonic:
             check_time, incarnation = heapq.heappop(self._checks)
             worker = self._workers.get(incarnation)
