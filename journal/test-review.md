@@ -204,3 +204,22 @@ more for under 10 s, which equals the tolerance. Samples are 10 s apart, so two 
 | True peaks, and also the median of each third | Not measured; at most that of true peaks | Accepted |
 
 The memory between rejoins rose by about 0.4 MB/min in the two 30-minute runs, so none of these rules shows a plateau.
+
+## The soak's limit on a worker's descriptors
+
+Reviewed by a model that wrote neither the system nor [the replacement](descriptors.md). The original was wrong: it failed a
+worker for links that its epoch requires. One had peaks of 41, 32 and 64 descriptors, of which 28, 25 and 29 were other ones.
+
+| Injected leak | Original | Replacement |
+|---|---|---|
+| One descriptor per epoch, in a real 9-minute soak | 26 of 48 workers fail | 47, and the mean |
+| Unused links stay open from 400 s on, in the same soak | 33 of 48 | 48, and the mean |
+| Added to one worker's recorded samples: the smallest ramp that fails (median, worst) | 109, 151 | 73, 90 |
+| The same, as a step in the last third | 32, 55 | 21, 35 |
+
+The last two rows are from 161 samples of seed 42. On 31 samples of the previous release, whose clients' links add noise, the
+medians were 47 against 59 for the ramp, and 21 against 18 for the step.
+
+As first proposed, the rule ignored any growth of the required links, although the original had found such a defect: the epoch
+without workers put 12 workers over the limit. It was accepted once a run also fails if more than a tenth of the workers exceed the
+original limit. That share was chosen before the final runs. Required links that grow on fewer workers no longer fail a run.
