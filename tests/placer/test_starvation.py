@@ -43,11 +43,16 @@ def test_preparing_repairs_backs_off_only_if_it_waits_for_the_cpu(monkeypatch, e
     [(True, 0.9, [0.35]), (True, 0.1, [0.15]), (True, 0.3, []), (False, 0.9, [])],
 )
 async def test_only_a_planned_change_on_a_starved_fleet_avoids_the_window_end(
-    tmp_path, monkeypatch, is_starved, phase, expected_delays
+    tmp_path, is_starved, phase, expected_delays
 ):
     state, delays = make_state(), []
-    runtime = SimpleNamespace(compute=asyncio.to_thread, read_clock=lambda: Instant(0, 1000 + phase))
-    monkeypatch.setattr("ridethrough.placer.controller.time", SimpleNamespace(sleep=delays.append))
+
+    async def record_delay(seconds):
+        delays.append(seconds)
+
+    runtime = SimpleNamespace(
+        compute=asyncio.to_thread, sleep=record_delay, read_clock=lambda: Instant(0, 1000 + phase)
+    )
     store = SqliteStore(tmp_path / "store.sqlite")
     try:
         controller = Controller(store, runtime, PlacerSettings(), lambda _: None)

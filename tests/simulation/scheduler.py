@@ -91,6 +91,9 @@ class Process:
         await sleep(generator.uniform(0.02, 0.15) if generator.random() < 0.02 else generator.uniform(0, 0.002))
         return function()
 
+    async def sleep(self, seconds):
+        await sleep(seconds)
+
     def request_wake(self, time):
         time += (self._phase - time) % self._quantum + self.host.wake_delay
         if time < self._wake_time - 1e-9:

@@ -5,7 +5,6 @@ rejects all but one. Nothing is acknowledged or distributed before its commit.
 """
 
 import logging
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from functools import partial
 from typing import Any, Protocol, TypeVar
@@ -45,6 +44,8 @@ class Runtime(Protocol):
 
     def compute(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
         """Run CPU-bound work outside the event loop."""
+
+    def sleep(self, seconds: float) -> Awaitable[None]: ...
 
     def read_clock(self) -> Instant: ...
 
@@ -150,7 +151,7 @@ class Controller:
             avoided_seconds = SECONDS_BEFORE_WINDOW_END + SECONDS_AFTER_WINDOW_END
             elapsed_seconds = (self._runtime.read_clock().wall + SECONDS_BEFORE_WINDOW_END) % window_seconds
             if elapsed_seconds < avoided_seconds < window_seconds:
-                await self._runtime.compute(partial(time.sleep, avoided_seconds - elapsed_seconds))
+                await self._runtime.sleep(avoided_seconds - elapsed_seconds)
 
     async def _commit_state(
         self,

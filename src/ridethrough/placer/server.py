@@ -55,6 +55,9 @@ class AsyncioRuntime:
     def compute(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function)
 
+    def sleep(self, seconds: float) -> Awaitable[None]:
+        return asyncio.sleep(seconds)
+
     def read_clock(self) -> Instant:
         return read_clock()
 
