@@ -65,6 +65,16 @@ def test_member_replaces_a_crashed_starting_peer_unless_that_had_the_latest_log(
     assert (wait.evaluate_reports(READY[2], refusal_time) is not None) == is_start_expected
 
 
+def test_silent_starting_peer_is_not_replaced_if_only_one_other_has_the_latest_log(wait):
+    """If the peer is merely slow, three of the four members could elect a leader without that log."""
+    for index, position in {0: (2, 11), 1: (2, 10), 3: (2, 10)}.items():
+        wait.record_report(DiskReport(index, position, True, is_starting=True, compared_position=(2, 11)), 0)
+    for index in range(5):
+        wait.record_probe(index)
+    wait.record_refusal(3, 1)
+    assert wait.evaluate_reports(READY[2], 1) is None
+
+
 def test_probes_during_the_load_count_towards_the_probe_timeout(wait):
     for index in (0, 1):
         wait.record_report(replace(READY[index], is_starting=True, compared_position=(2, 10)), 0)

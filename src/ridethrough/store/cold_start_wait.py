@@ -43,11 +43,12 @@ class ColdStartWait:
         self._unprobed_indices.discard(index)
 
     def record_refusal(self, index: int, now: float) -> None:
-        """Let another member replace a peer that crashed while starting, unless no other peer has its log."""
+        """Let another member replace a peer that crashed while starting, if two peers have the most recent log."""
         seen, peer = self._observations.get(index, (now, None))
         if peer is not None and peer.is_starting and peer.position and now - seen >= _ANNOUNCEMENT_TIMEOUT:
             others = [other for _, other in self._list_observations(now) if other.index != index and other.is_sealed]
-            if any(other.position and other.position >= peer.position for other in others):
+            positions = [peer.position, *(other.position for other in others if other.position)]
+            if positions.count(max(positions)) > 1:  # if the peer still runs, every quorum includes one of them
                 del self._observations[index]
 
     def evaluate_reports(self, local_report: DiskReport, now: float) -> ColdStartPlan | None:
