@@ -51,3 +51,13 @@ def test_a_worker_keeps_no_copy_of_its_own_checkpoint_and_still_transfers_it():
     store.schedule_transfers(view.record, 999, 0)
     [(_, checkpoint)] = store.collect_transfers(0)
     assert checkpoint == store.create_checkpoint(view.layout, spec.name, 999)
+
+
+def test_a_classifier_retains_no_superseded_source_means():
+    layout = make_view(make_state()).layout
+    spec = layout.specs[layout.outputs["classifier"]]
+    classifier = BaselineStore().get_classifier(layout, spec.name)
+    classifier.learn_window(spec, {0: make_summary(1)}, 0)
+    with assert_retained_bytes_below(0.5 * MEANS_BYTES):
+        for mean in range(5):
+            classifier.classify_window(spec, {0: make_summary(mean)}, keep_source_means=False)

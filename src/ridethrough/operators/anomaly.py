@@ -98,8 +98,9 @@ class Classifier:
         self.window_count = 0
         self._metric_count = metric_count
         self._baselines: dict[str, list[Baseline]] = {}
-        # By input name and source means: several epochs and windows are scored alternately.
-        self._score_cache: dict[tuple[str, bytes], list[float | None]] = {}
+        # Several epochs and windows are scored alternately. The key is the input's name and the 64-bit SipHash of its
+        # source means, because the means themselves would keep every superseded partial in memory.
+        self._score_cache: dict[tuple[str, int], list[float | None]] = {}
 
     def encode_state(self) -> bytes:
         return ENCODER.encode(self._baselines)
@@ -168,7 +169,7 @@ class Classifier:
     def _score_input(self, spec: OperatorSpec, operator: int, summary: Summary) -> list[float | None]:
         if not summary.source_means:
             return []
-        key = (spec.input_names.get(operator, spec.name), summary.source_means)
+        key = (spec.input_names.get(operator, spec.name), hash(summary.source_means))
         if key not in self._score_cache:
             warmup_windows = spec.parameters.get("warmup_windows", DEFAULT_WARMUP_WINDOWS)
             sources, means = self._read_source_means(summary)
