@@ -106,3 +106,25 @@ No soak reached etcd's plateau. The 62-minute run ended at 1,466 entries. With a
 
 With the whole testbed on two virtual CPUs, `full_size_solve` took a median 2.3 s from detection to commit with `GOGC=10`, against
 0.55 s with 25, and exceeded 10 s more often (fault-tests.md). That is not worth 7 MB.
+
+## The plateau in the whole system
+
+Four full-size soaks also sampled the members' Go metrics. In two of them, a second client overwrote one key with 10 KB about ten
+times per second, to turn the Raft log over. Each cell has the median RSS and, in parentheses, the live heap (`next_gc` / 1.25), in
+MB, over the five minutes before that time.
+
+| Seed, and seconds between faults | Extra writes | 10 min | 20 | 30 | 40 | 50 | 60 | Entries |
+|---|---|---|---|---|---|---|---|---|
+| 41, 12 | No | 57 (41) | 64 (42) | 66 (43) | | | | 832 |
+| 41, 2 | No | 70 (43) | 78 (46) | 86 (48) | | | | 2,705 |
+| 3, 3 | From minute 8 | 75 (49) | 127 (87) | 138 (88) | | | | 10,997 |
+| 42, 12, on the 32-core machine | Yes | 99 (71) | 137 (91) | 139 (91) | 147 (92) | 148 (93) | | 27,569 |
+
+The live heap stops growing when the log reaches 5,500 entries, and the database stays at 3 MB and the goroutines at about 170. RSS
+rose by another 11 MB after that, and was level for the last 15 minutes of seed 42; its highest sample was 161 MB. A default soak
+writes 28 entries per minute, of about 6 KB, so it would need over three hours to fill the log, and cannot show a plateau.
+
+| Option to keep less | Why it was not built |
+|---|---|
+| Store epochs as deltas | It would save at most the 30 MB of a full log. An old placer could not read them in a rolling upgrade |
+| Push large entries out with tiny ones | It adds an fsync for each, and a member that was briefly paused would need a snapshot |
