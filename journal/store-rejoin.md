@@ -164,7 +164,7 @@ The rejected options were not built. A member probes each peer once, for at most
 
 Seed 9 now passes, in 5.0 and 5.8 s from the injection in two runs. Seeds 5, 7 and 11 took 5.3, 4.8 and 7.9 s, against 8.7,
 9.6 and 8.6 s before. The new seeds 21 to 25 took at most 7.5 s. These are single runs, three at a time on eight cores, and
-the two changes were not measured separately.
+the two changes were not measured separately. The seed later failed on slower machines: [placer-restarts.md](placer-restarts.md).
 
 ## Known costs
 
