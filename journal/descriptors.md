@@ -97,3 +97,19 @@ The growth of the worker that takes them over, across a domain's pause and two m
 
 Neither A nor C gains anything alone, because the cache and the computations refer to the same copies. The soak's limit is about
 8.3 MB, and is unchanged. A worker keeps its freed heap on purpose, so its memory is the peak of its largest role so far.
+
+At full load the gain is smaller. The same three workers of seed 41 gained 10.3, 9.4 and 12.3 MB within 30 s before, and 7.9, 8.6
+and 9.6 MB after. **A worker that first receives all five classifiers in the last third can still fail the soak.**
+
+## Soak runs
+
+| Code | Seed | Minutes | Most descriptors on a worker | Verdict |
+|---|---|---|---|---|
+| b6b0d7d | 41 | 6, at twice the fault rate | 128 | **Descriptors of four workers, memory of one** |
+| b6b0d7d | 41, 73 | 30 | 135, 151 | Both pass: a seed does not fix the timing |
+| First version of the links | 41 | 30 | 106 | **Memory of one worker** |
+| Final links | 41, 73, 101 | 30 | 101, 90, 98 | All pass |
+| Final links | 102 | 8 | | Stopped, to free its VM |
+| Final links and memory | 41 | The first 27 of 30 | 107 | Within the resource limits, by less than 1 MB on one worker |
+
+No run with the new links exceeded the original rule on descriptors. [store-memory.md](store-memory.md) has three longer runs.

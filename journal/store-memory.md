@@ -116,13 +116,20 @@ MB, over the five minutes before that time.
 | Seed, and seconds between faults | Extra writes | 10 min | 20 | 30 | 40 | 50 | 60 | Entries |
 |---|---|---|---|---|---|---|---|---|
 | 41, 12 | No | 57 (41) | 64 (42) | 66 (43) | | | | 832 |
-| 41, 2 | No | 70 (43) | 78 (46) | 86 (48) | | | | 2,705 |
-| 3, 3 | From minute 8 | 75 (49) | 127 (87) | 138 (88) | | | | 10,997 |
+| 41, 2 | No | 70 (43) | 78 (46) | 86 (48) | 92 (51) | 97 (54) | 102 (57) | 5,192 |
+| 3, 3 | From minute 8 | 75 (49) | 127 (87) | 138 (88) | 143 (87) | 148 (91) | 149 (89) | 24,242 |
 | 42, 12, on the 32-core machine | Yes | 99 (71) | 137 (91) | 139 (91) | 147 (92) | 148 (93) | | 27,569 |
 
 The live heap stops growing when the log reaches 5,500 entries, and the database stays at 3 MB and the goroutines at about 170. RSS
-rose by another 11 MB after that, and was level for the last 15 minutes of seed 42; its highest sample was 161 MB. A default soak
+rose by another 11 MB after that, and was level for the last 15 minutes of both runs; its highest sample was 169 MB. A default soak
 writes 28 entries per minute, of about 6 KB, so it would need over three hours to fill the log, and cannot show a plateau.
+
+Seed 42 passed. Both 60-minute runs used b6b0d7d without a bytecode cache, and **failed**:
+
+- Seed 3, on one placer's disk use of 132, 198 and 263 MB. The extra writes filled 64 MB WAL segments; another placer had reached
+  262 MB in the second third.
+- Seed 41, with 1,764 faults, on one worker's descriptors and memory ([descriptors.md](descriptors.md)), and on four violations of
+  the 10 s limit. Epoch 1332 was committed 13.9 s after its detection. These were not traced.
 
 | Option to keep less | Why it was not built |
 |---|---|
