@@ -145,9 +145,13 @@ class Computation:
         if self._batch_count < self._readings.batch_count and self.assignment.leaf_groups.members:
             summaries = self._readings.summarize_groups(self.assignment.leaf_groups)
             for index, summary in summaries.items():
-                if summary is not self._leaf_summaries.get(index) and index in self.assignment.operators:
-                    self._mark_changed(index)
-            self._batch_count, self._leaf_summaries = self._readings.batch_count, summaries
+                previous = self._leaf_summaries.get(index)
+                # A draining group may have lost leaves, and must not replace its partial with a smaller one.
+                if summary is not previous and (previous is None or len(summary.covered) >= len(previous.covered)):
+                    self._leaf_summaries[index] = summary
+                    if index in self.assignment.operators:
+                        self._mark_changed(index)
+            self._batch_count = self._readings.batch_count
 
     def _set_input(self, consumer: int, partial: Partial) -> None:
         previous = self._states[consumer].inputs.get(partial.operator) if consumer in self._states else None
