@@ -8,6 +8,7 @@ from ridethrough.transport.messages import Batch, Partials, Stage, Subscribe
 from ridethrough.transport.node import Instant
 from ridethrough.worker.assignment import build_assignment, limit_draining
 from ridethrough.worker.dataflow import Dataflow
+from ridethrough.worker.fusion import LeafGroups
 from tests.dataplane import DataPlane
 from tests.epochs import RecordingLink, RecordingNetwork, make_state, make_view
 from tests.pipelines import make_inventory, make_pipeline
@@ -24,7 +25,7 @@ def view():
     return make_view(make_state(pipeline, make_inventory(1, 1)))
 
 
-def compute_root_partial(view, batches):
+def compute_root_partial(view, batches, after_step=lambda dataflow: None):
     """Send one reading of 2 ** source for each source of each batch, and return the root's last partial."""
     dataflow, subscriber = Dataflow(1, RecordingNetwork()), RecordingLink()
     dataflow.activate_epoch(view.record, 0, Instant(0, WINDOW))
@@ -37,6 +38,7 @@ def compute_root_partial(view, batches):
             dataflow.accept_batch(Batch(view.layout.schema_digest, WINDOW, *columns, (2.0**sources).tobytes()), now)
         dataflow.expire_windows(now)
         dataflow.advance(now)
+        after_step(dataflow)
     return subscriber.messages[-1].partials[0]
 
 
@@ -114,3 +116,13 @@ def test_a_failed_worker_cuts_exactly_the_sources_whose_path_crosses_it(seed):
     assert (partial.stage, partial.summary.moments[0][1]) == (Stage.COMPLETE, 2**leaf_count - 1)
     partial = run_window(pipeline, slots, failed_slot=2).get_root_partial()
     assert (list(partial.summary.covered) if partial else []) == list(filter(is_connected, range(leaf_count)))
+
+
+def test_a_group_that_loses_leaves_does_not_replace_its_partial_with_a_smaller_one(view):
+    def remove_leaves(dataflow):
+        """As `limit_draining` does."""
+        (assignment,) = dataflow._assignments.values()
+        assignment.leaf_groups = LeafGroups(view.layout, {0: [0], 1: [1], 3: [3]})
+
+    partial = compute_root_partial(view, [[0, 4, 5, 8, 9], [2]], remove_leaves)
+    assert list(partial.summary.covered) == [0, 2, 4, 5, 8, 9]
