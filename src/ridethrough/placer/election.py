@@ -13,6 +13,9 @@ from ridethrough.transport.node import Link
 MAX_PEER_TIMEOUT = 0.5
 GAP_FACTOR = 2.5
 GAP_HALF_LIFE = 2.0
+# A peer whose event loop keeps stalling sends its heartbeats in short bursts, and times out between them. It still
+# counts towards the majority and the votes, or two such peers might never count at the same time.
+MAX_BURST_SECONDS, MAX_STALL_SECONDS, STALL_FACTOR = 0.1, 2.0, 1.5
 
 
 @dataclass(slots=True)
@@ -21,6 +24,12 @@ class Peer:
     heartbeat: PlacerHeartbeat
     heard_at: float
     votes: Votes
+    burst_time: float = -math.inf  # of its first heartbeat after its last timeout
+    stall_seconds: float = 0.0  # before that heartbeat, if the previous ones were a short burst too
+
+    @property
+    def is_burst_short(self) -> bool:
+        return self.heard_at - self.burst_time <= MAX_BURST_SECONDS
 
 
 class Election:
@@ -28,6 +37,8 @@ class Election:
         self.leader: int | None = None
         self.has_majority = False
         self.peers: dict[int, Peer] = {}  # those heard recently
+        self._voters: dict[int, Peer] = {}  # `peers`, and those that are between two bursts
+        self._known_peers: dict[int, Peer] = {}  # every connected peer
         self._index = index
         self._placer_count = placer_count
         self._term = 0  # of `leader`
@@ -50,14 +61,19 @@ class Election:
             gap, self._arrivals[heartbeat.index] = now - self._arrivals.get(heartbeat.index, now), now
             if self._get_peak_gap(now) < gap < 2 * MAX_PEER_TIMEOUT:  # a longer one was an outage
                 self._peak_gap = (min(gap, MAX_PEER_TIMEOUT / GAP_FACTOR), now)
-            previous = self.peers.get(heartbeat.index)
-            votes = heartbeat.votes or (previous.votes if previous else Votes())
-            self.peers[heartbeat.index] = Peer(link, heartbeat, now, votes)
+            voter = self._voters.get(heartbeat.index)
+            peer = Peer(link, heartbeat, now, heartbeat.votes or (voter.votes if voter else Votes()))
+            if previous := self.peers.get(heartbeat.index):
+                peer.burst_time, peer.stall_seconds = previous.burst_time, previous.stall_seconds
+            elif (previous := self._known_peers.get(heartbeat.index)) and gap <= MAX_STALL_SECONDS:
+                peer.burst_time, peer.stall_seconds = now, gap if previous.is_burst_short else 0.0
+            self.peers[heartbeat.index] = self._voters[heartbeat.index] = self._known_peers[heartbeat.index] = peer
             self._highest_term = max(self._highest_term, heartbeat.term)
 
     def handle_close(self, link: Link) -> None:
-        for index in [index for index, peer in self.peers.items() if peer.link is link]:
-            del self.peers[index]
+        for index in [index for index, peer in self._known_peers.items() if peer.link is link]:
+            for peers in (self.peers, self._voters, self._known_peers):
+                peers.pop(index, None)
 
     def resign(self) -> None:
         if self.is_leader:
@@ -66,9 +82,15 @@ class Election:
     def update_leader(self, now: float, timeout: float, is_ready: bool, is_exposed: bool) -> None:
         timeout = max(timeout, GAP_FACTOR * self._get_peak_gap(now))
         self.peers = {index: peer for index, peer in self.peers.items() if now - peer.heard_at < timeout}
+        self._voters = {
+            index: peer
+            for index, peer in self._voters.items()
+            if index in self.peers or (peer.is_burst_short and now - peer.heard_at < STALL_FACTOR * peer.stall_seconds)
+        }
         heartbeats = [peer.heartbeat for peer in self.peers.values()]
         mutual = [heartbeat for heartbeat in heartbeats if self._index in heartbeat.heard_placers]
-        self.has_majority = 2 * (len(mutual) + 1) > self._placer_count
+        voter_count = 1 + sum(self._index in peer.heartbeat.heard_placers for peer in self._voters.values())
+        self.has_majority = 2 * voter_count > self._placer_count
         is_eligible = is_ready and self.has_majority
         known = [
             (item.term, -item.leader) for item in heartbeats if item.leader is not None and item.leader != self._index
@@ -94,7 +116,7 @@ class Election:
 
     def count_votes(self, own_votes: Votes) -> Votes:
         """Return the changes on which a majority of all placers agree, as the same object until they change."""
-        ballots = [own_votes, *(peer.votes for peer in self.peers.values())]
+        ballots = [own_votes, *(peer.votes for peer in self._voters.values())]
         if ballots != self._tally[0]:
             agreed = Votes(
                 self._select_majority([ballot.failed for ballot in ballots]),
