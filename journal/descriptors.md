@@ -110,6 +110,6 @@ and 9.6 MB after. **A worker that first receives all five classifiers in the las
 | First version of the links | 41 | 30 | 106 | **Memory of one worker** |
 | Final links | 41, 73, 101 | 30 | 101, 90, 98 | All pass |
 | Final links | 102 | 8 | | Stopped, to free its VM |
-| Final links and memory | 41 | The first 27 of 30 | 107 | Within the resource limits, by less than 1 MB on one worker |
+| Final links and memory | 41 | 30 | 107, in the first 27 minutes | Passes. At 27 minutes, one worker was within 1 MB of the limit |
 
 No run with the new links exceeded the original rule on descriptors. [store-memory.md](store-memory.md) has three longer runs.

@@ -95,3 +95,26 @@ stalls is what keeps it from false detections. The checker still counts it towar
 At 105ac9e, 78 of 80 seeds passed: all but 100 and 225. At c84ba88, 48 further seeds with 2,592 faults all passed, in at most 6.4 s from
 the detection and 7.8 s from the injection. The two slowest from the injection also had slow placers in a bare majority.
 At ad809ae, seeds 100, 124, 220, 300 and 327 passed twice each, and 225 failed twice.
+
+## Several slow placers
+
+A soak of b6b0d7d at six times the usual fault rate had three late repairs in 1,764 faults. One followed three restarts of the third
+placer. The other two, of 20.4 and 15.8 s, had slow placers. So a worker was paused while some placers stalled 780 ms per loop
+iteration and others were paused. These are the seconds to the commit in three trials, with 12 clusters on 32 cores:
+
+| Slow | Paused | Before | With the votes kept |
+|---|---|---|---|
+| 1 | 2 | 1.8, 7.5, 3.6 | 2.6, 1.9, 2.8 |
+| 2 | 1 | 3.0, 3.5, 6.5 | 1.9, 3.4, 4.1 |
+| 2 | 2 | **Over 22, 20.8, 14.3** | 6.2, 4.2, 4.1 |
+| 3 | 0 | 3.2, 3.0, 9.2 | 1.6, 3.8, 4.0 |
+| 3 | 1 | 3.2, 4.6, **over 22** | 3.2, 3.8, 4.0 |
+| 4 | 0 | | 6.8, 3.5, 5.5 |
+| 5 | 0 | **Over 22 in each**; 7.2, 7.2 and **10.7** at 300 ms | Not run |
+
+The stall exceeds the longest peer timeout, so two slow placers counted at the same time only if their stalls were in phase. A longer
+timeout would delay every leader's replacement, also because a slow peer's old heartbeat names the dead leader. Instead, a peer that
+sends only short bursts now counts towards the majority and the votes for 1.5 times its last stall, and takes no other part in the
+election meanwhile. With a stall of 600 ms, 18 further trials took at most 4.6 s.
+
+With five slow placers no healthy one can commit, and a commit takes too many loop iterations. That is **not fixed**.

@@ -129,7 +129,7 @@ Seed 42 passed. Both 60-minute runs used b6b0d7d without a bytecode cache, and *
 - Seed 3, on one placer's disk use of 132, 198 and 263 MB. The extra writes filled 64 MB WAL segments; another placer had reached
   262 MB in the second third.
 - Seed 41, with 1,764 faults, on one worker's descriptors and memory ([descriptors.md](descriptors.md)), and on four violations of
-  the 10 s limit. Epoch 1332 was committed 13.9 s after its detection. These were not traced.
+  the 10 s limit. Epoch 1332 was committed 13.9 s after its detection. [placer-restarts.md](placer-restarts.md#several-slow-placers) has the causes.
 
 | Option to keep less | Why it was not built |
 |---|---|
