@@ -306,3 +306,102 @@ the larger third did not confirm.
   had 37, 99 and 29 descriptors in consecutive samples. The limit is unchanged, so these runs count as failed.
 - **etcd.** All eight runs met the [new rule](test-review.md). One exceeded the original, with sampled peaks of 61, 67 and 79 MB.
   The medians still rise by 2 to 6 MB in the last third, so none of these runs shows a plateau.
+
+## Audit of b6b0d7d to e846a4a
+
+By a model that did not write the system. The store's cases used real etcd and default settings. In each, an acknowledged write is
+on three of five members, and at least one of those has a block-level rollback. b6b0d7d has none of the first seven defects.
+
+| Defect | At | Evidence | Fixed by |
+|---|---|---|---|
+| The wait expires while members with the write are still loading | 56ded35 | Write lost, with loads of 5 and 7 s | 3b9ab23 |
+| A member with a copied disk is silent while it loads | 56ded35 | Write lost | 3b9ab23 |
+| A cut-off member keeps the previous outage's wait | 56ded35 | Write lost | 3b9ab23 |
+| A member that crashes while loading uses up the wait | 56ded35 | Write lost | 3b9ab23 |
+| SIGTERM is ignored between the placer's two event loops | 56ded35 | During a compilation, and once with a warm cache | 3b9ab23 |
+| Restarted placers adopt the vote of one cut-off placer | 56ded35 | 14 false repairs in 56 restarts with 120 workers; then none in 70 | 3b9ab23 |
+| A starting member that stalls for 1 s is replaced, so four run | c84ba88 | Write lost in 3 of 3 runs | 09f1154 |
+| The same with a stall above 2 s | b6b0d7d | Write lost in 2 of 2 runs | **Not fixed**; a documented limit |
+| A draining group that loses leaves replaces its partial with a smaller one | b6b0d7d | 12 windows in 8 rebalances, 7 at ad809ae; then none in 16 | 4cef420 |
+
+These checks found no defect:
+
+- `store_faults` with seeds 501 to 504 at 81e0220, and 505 at e846a4a: 1,718 member faults and 9,329 writes. It has no loading phase.
+- Cold starts with two placers in a crash loop or an empty Numba cache, and 900 cancellations of `begin_wait` at random times.
+- 222 subscriptions that one client opened and closed at random during 7 failovers matched another client's results.
+- Mixed runs with b6b0d7d, at 2 million readings/s: 6 at 354024b, 2 at e9de583, 8 at ad809ae and 4 at e846a4a. They include
+  rolling upgrades and pipeline updates. Only the 6 with cold starts lost coverage, with repairs within 7.6 s.
+
+uvloop sometimes logs `Fatal error on SSL protocol` for a connection that is already closed. No result was affected.
+
+## Promise checks of 3b9ab23 to e846a4a
+
+Every run of the independent check is listed. They ran on 8-core VMs with a bytecode cache, and the 68 VMs had 4 cores. **No result
+was wrong.** The soaks and the VM run were not repeated after ad809ae. The last two columns are the longest times to a commit.
+
+| Run | Commit | Faults | Results | Outcome | From detection | From injection |
+|---|---|---|---|---|---|---|
+| `simulate`, 22,841 schedules from seed 700,000 | 3b9ab23 | 81,990 | 194,797 | Passed | | |
+| 100,000 schedules | ad809ae | 358,188 | 831,909 | Passed | | |
+| 26,631 schedules | 4cef420 | 95,342 | 221,459 | Passed | | |
+| 100,000 schedules | e846a4a | 358,188 | 831,909 | Passed | | |
+| `fault_campaign --runs 12 --jobs 3`, seeds 900 to 923 | e9de583 | 1,303 | 15,886 | Passed | 4.3 s | 6.7 s |
+| Seeds 1 to 12 | ad809ae | 651 | 7,097 | Passed | 5.7 s | 7.2 s |
+| Seeds 1000 to 1023 | ad809ae | 1,297 | 15,115 | **Seed 1008: coverage not restored** | 4.9 s | 5.4 s |
+| Seeds 1 to 12 | 4cef420 | 650 | 7,279 | **Seed 9 late** | 3.9 s | **11.4 s** |
+| Seeds 1000 to 1011 | 4cef420 | 652 | 7,492 | Passed | 3.6 s | 6.6 s |
+| Seeds 1 to 12 | e846a4a | 650 | 7,222 | Passed | 4.1 s | 7.7 s |
+| Seeds 1000 to 1023 | e846a4a | 1,297 | 14,971 | Passed | 3.5 s | 7.7 s |
+| `soak --seed 3` | ad809ae | 150 | 10,848 | Passed | 0.2 s | 0.6 s |
+| Seed 41 | ad809ae | 149 | 10,860 | Passed | 0.5 s | 0.8 s |
+| Seed 42 | ad809ae | 149 | 10,782 | Passed | 3.0 s | 0.6 s |
+| Seed 73 | ad809ae | 150 | 10,751 | Passed; **2 workers fail the original descriptor rule** | 0.6 s | 0.7 s |
+| Seed 1041 | ad809ae | 150 | 10,813 | Passed | 0.3 s | 3.7 s |
+| Seed 1042 | ad809ae | 150 | 10,854 | **Peak memory of one etcd member**; also fails both original rules | 0.5 s | 0.5 s |
+| 1,200 workers on 68 VMs | ad809ae | 66 | 7,626 | **`fleet merge` reports one late repair**; none with the faults recorded | 8.4 s | 8.8 s |
+
+- **Seed 1008** lost 0.005 of one final window, at a rebalance 0.14 s before its release. The first guess was late sources, but 14
+  drains at such phases lost nothing. The cause that was then reproduced is the draining group above.
+- **Seed 9** is still not reliable. On that busy VM a placer took 3.2 s to load, three periods with a majority added up, and 1.4 s
+  passed from the store's quorum to the commit. Nothing in e846a4a addresses that, so its pass there shows no fix.
+- **Seed 1042:** the member's peaks were 57.9, 62.0 and 73.0 MB, against a limit of 72.2 MB. In all six soaks, etcd's median still
+  rose by 2 to 5 MB in the last third.
+
+### The VM run
+
+1,200 windows at 2,038,000 readings/s, with round trips of 20 to 60 ms, had 216 epochs and a median latency of 125 ms. They lost
+28.0 coverage-seconds, 23.2 of them in ten cases that combined a domain's fault, held for at least 18 s, with a power loss of placers.
+Times are from the start of the injector's call, which takes about 0.5 s, to the epoch's arrival at the subscriber.
+
+| Placers without power for 4 to 5 s | The domain's fault | From the fault | From the restart, if later | LCS |
+|---|---|---|---|---|
+| All | Partition, 0.5 s before | 11.9 s | 7.4 s | 4.20 |
+| All | Power loss, 0.5 s before; repaired in time | 0.4 s | | 0 |
+| All | Power loss, 0.5 s after | 10.3 s | 6.8 s | 1.31 |
+| All | Partition, 2 s after | 9.8 s | 7.8 s | 1.59 |
+| All | Power loss with the root, 1.5 s after the restart | 7.0 s | | 6.00 |
+| All | Inbound partition, 2.4 s after the restart | 5.7 s | | 0.87 |
+| All | Partition, 3.6 s after the restart | 4.6 s | | 0.67 |
+| Three | Partition with the root and a fourth placer, 3 s after | 8.0 s | 6.0 s | 7.00 |
+| Three | Power loss with a fourth placer, 2 s after the restart | 4.2 s | | 0.63 |
+| Three, of which one returns | Partition, 3 s after | 8.8 s | 6.8 s | 0.90 |
+
+`fleet merge` reports the first case as 11.5 s from the detection and exits 1, because it cannot see that no placer ran for part of
+that time. The history was therefore checked again with the injector's log added as `FaultApplied` records, each outage of the placers
+at its shortest possible length. The times in the table of runs are from that check.
+
+42 further faults were drawn at random, and the last four were added because the draw had none of their kinds.
+
+| Fault | Count | LCS | From the fault |
+|---|---|---|---|
+| One domain's partition, power loss or pause; 7 had the root, and 3 no operators | 30 | 0 | At most 1.4 s |
+| Partition of the root's domain, 3.9 s after another domain's heal | 1 | **3.77** | 4.9 s |
+| Pause of both leaders' domain, 2.6 s after another domain's heal | 1 | **0.52** | 2.6 s |
+| 8 clock steps, 2 power losses of all placers | 10 | 0 | |
+| Partition of two domains with the root | 1 | 0.57 | 0.7 s |
+| An outbound partition; slow disks on all placers; a partition during those | 3 | 0 | At most 1.1 s |
+
+The two slow repairs are **unexplained**, and later power losses erased their logs. Both were detected within 0.4 s. In the first,
+two placers reported not ready and the leader changed. In the second, a join was committed first. The guess was that the healed etcd
+member was still in TCP's retransmission backoff. The store alone, on five VMs with the same delays, did not confirm it: in four such
+sequences no commit took over 0.25 s.
