@@ -8,7 +8,8 @@ from ridethrough.transport.node import Link
 from ridethrough.transport.pool import PING_TIMEOUT
 
 REPORT_LIFETIME = 5.0
-MAX_REPORT_AGE = 0.5  # of the newest report about a worker; a lasting fault is reported again
+MAX_REPORT_AGE = 0.5  # of the newest report about a worker; a link that stays silent is reported again
+MAX_OVERLOAD_AGE = 2.0  # an overloaded worker reports again after 1 s and one stall
 EVICTION_INTERVAL = 1.0
 OVERLOAD_CAUSE, SILENT_LINK_CAUSE = "overloaded", "silent data link"
 QUARANTINE_DURATION = 15.0  # doubles for a worker that is evicted again within this time after its release
@@ -97,7 +98,8 @@ class Quarantine:
         overloaded = [incarnation for incarnation in self._overload_reports if incarnation in members]
         if len(overloaded) > limit:
             return None
-        overloaded = [key for key in overloaded if now - self._overload_reports[key] <= MAX_REPORT_AGE]
+        min_report_time = max(now - MAX_OVERLOAD_AGE, self._next_eviction_time - EVICTION_INTERVAL)
+        overloaded = [key for key in overloaded if self._overload_reports[key] > min_report_time]
         min_delays = {incarnation: self._timer_delays[incarnation][0] / OUTLIER_FACTOR for incarnation in overloaded}
         overloaded = [key for key, min_delay in min_delays.items() if self._count_late_workers(min_delay) <= limit]
         incarnation = overloaded[0] if overloaded else self._find_unreachable(members, now)
