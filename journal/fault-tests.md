@@ -280,7 +280,7 @@ bytecode cache. `full_size_solve` usually fails on these VMs, because etcd's req
 | 1b26871 | 14 of 38 | 0.5 s | 8.0 s | 0 |
 
 `GOGC=10` exceeded 10 s in 4 of 22 runs, and 25 in 1 of 169, so 25 was restored. The second series suggested a regression, which
-the larger third did not confirm.
+the larger third did not confirm. [cpu-starvation.md](cpu-starvation.md) has the causes and the fix.
 
 ### The VM run
 
@@ -405,3 +405,25 @@ The two slow repairs are **unexplained**, and later power losses erased their lo
 two placers reported not ready and the leader changed. In the second, a join was committed first. The guess was that the healed etcd
 member was still in TCP's retransmission backoff. The store alone, on five VMs with the same delays, did not confirm it: in four such
 sequences no commit took over 0.25 s.
+
+## Runs after the independent check
+
+These were run by the author of the last changes.
+
+| Run | Commit | Faults | Results | Outcome | From detection | From injection |
+|---|---|---|---|---|---|---|
+| `soak --seed 45` | e846a4a | 150 | 10,854 | Passed, also under the original rules | 0.3 s | 0.4 s |
+| `soak --seed 41 --minutes 24 --mean-interval 2` | e846a4a | 707 | 8,862 | The same | 1.8 s | 4.9 s |
+| `simulate`, 100,000 schedules | a3d7037 | 358,188 | 831,971 | Passed | | |
+| `fault_campaign`, seeds 1 to 12 | a3d7037 | 650 | 7,316 | Passed | 3.7 s | 7.9 s |
+| Seeds 123 to 125 | a3d7037 | 163 | 2,018 | Passed | 0.5 s | 1.1 s |
+
+Two soaks of 4cef420 were stopped after 7 minutes, to run e846a4a instead.
+
+**`slow_worker` failed once in the suite** at e846a4a, and its log was not kept. 32 repeats passed, but evicted the worker as late as
+9.6 s, against 8.7 s at b6b0d7d. An overload report counted for only 0.5 s, so the slow worker stayed in the epoch after it rejoined.
+In a3d7037 a report counts for 2 s, and 32 runs evicted it by 8.9 s. That this caused the failure is inferred.
+
+`ride_through domain` with 1,200 workers alternated between b6b0d7d and e846a4a, with seeds 611 to 613. All 18 faults had LCS 0, and
+the median (worst) recovery times were 0.26 (0.41) and 0.26 (0.36) s. In an earlier series against c84ba88, two of three pairs ran on
+a heavily contended host, where b6b0d7d lost 2.7 coverage-seconds and c84ba88 1.0.

@@ -71,6 +71,9 @@ Seed 9 on the same 16 VMs with four virtual CPUs, whose speeds differ by about t
 | c84ba88: a crashed starting member is replaced early, and probes during the load count | 0 of 48 | 4.9 s |
 | ad809ae: only if two members have the latest log | 0 of 32 | 6.3 s |
 
+Three at a time on 8 cores, the seed still failed in one of four runs after that ([fault-tests.md](fault-tests.md)). The next step
+would be a placer that votes before it has loaded the solver.
+
 In the two failures of 3b9ab23 that were traced, a selected member crashed 0.5 s after it had launched etcd, and its substitute waited 2 s.
 
 The first runs had no bytecode cache by mistake, even for the standard library, so a start took 3 to 5 s. Seed 9 then failed in 11 of
@@ -84,7 +87,7 @@ A single seed says little, so 48 unused ones ran at b6b0d7d, without the cache. 
 | Seed | Observation | Cause | Outcome |
 |---|---|---|---|
 | 220 | No repair for 7.5 s with four placers up | A placer that stalled 492 ms per loop iteration won the election, and needs many iterations to commit | Such a placer is demoted. In the regression test, detection to commit fell from over 4 s to 0.04 s. |
-| 124 | Coverage was lost after the last fault had ended | Two recovered workers were evicted on overload reports of up to 5 s earlier, at 97% utilization | A report counts for 0.5 s |
+| 124 | Coverage was lost after the last fault had ended | Two recovered workers were evicted on overload reports of up to 5 s earlier, at 97% utilization | A report counts for 2 s, and each eviction needs a new one |
 | 300, 327 | 10.5 and 13.0 s | Slow starts and the grace period; in 327 probably a slow placer too | Both pass at 105ac9e, with the cache |
 | 100 | 11.7 s | A [false report](history-checker.md) | The checker was corrected |
 | 225 | 10.5 s from the injection, without a detection | The third of three placers stalls 778 ms per loop iteration, from 1.5 s after its start | **Not fixed** |
