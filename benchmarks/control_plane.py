@@ -13,7 +13,6 @@ import json
 import math
 import multiprocessing
 import os
-import secrets
 import signal
 import tempfile
 import time
@@ -23,13 +22,15 @@ from pathlib import Path
 import ridethrough
 from benchmarks import trials
 from ridethrough.deployment.credentials import ensure_credentials
+from ridethrough.process.children import exit_with_parent
+from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
-from ridethrough.testbed.configuration import FleetOptions
-from ridethrough.testbed.nodes import NodeRunner
+from ridethrough.testbed.hosting.configuration import FleetOptions
+from ridethrough.testbed.hosting.nodes import NodeRunner
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
+from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.pool import LinkPool
-from ridethrough.transport.process import run_process, set_parent_death_signal, wait_for_shutdown
 from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.relay import Relay
 
@@ -38,17 +39,28 @@ CALM_SECONDS = 8  # for the probe timeout to fall again after thousands of hands
 SETTLE_SECONDS = 4.0  # after the last epoch; repairs are prepared by then
 
 
+class WorkerNetwork:
+    """Opens links of a shared network under one emulated worker's key."""
+
+    def __init__(self, network):
+        self.network, self.keychain = network, Keychain(network.config)
+
+    def connect(self, address):
+        self.network.keychain = self.keychain
+        return self.network.connect(address)
+
+
 class EmulatedWorkers:
     """A node that plays every worker of `clusters` toward the placers. They share one epoch feed."""
 
     def __init__(self, clusters, placer_addresses, network):
         self.feed, self.placer_addresses = EpochFeed(), placer_addresses
-        identities = [
-            messages.Register(cluster.name, index, secrets.randbits(62) + 1, address)
-            for cluster, addresses in clusters
-            for index, address in enumerate(addresses)
-        ]
-        self.pools = {identity: LinkPool(network, partial(self.register_worker, identity)) for identity in identities}
+        self.pools = {}
+        for cluster, addresses in clusters:
+            for index, address in enumerate(addresses):
+                own_network = WorkerNetwork(network)
+                identity = messages.Register(cluster.name, index, own_network.keychain.incarnation, address)
+                self.pools[identity] = LinkPool(own_network, partial(self.register_worker, identity))
         self.identities, self.relays, self.unconnected = {}, {}, list(self.pools.values())
         self.next_report_time = math.inf
 
@@ -100,7 +112,7 @@ def run_workers(config, clusters):
         network.start(EmulatedWorkers(clusters, [placer.address for placer in config.placers], network))
         await wait_for_shutdown(shutdown, network.failure)
 
-    set_parent_death_signal()
+    exit_with_parent(os.getppid())
     run_process("emulated", serve)
 
 

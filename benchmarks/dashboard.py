@@ -35,6 +35,11 @@ class Benchmark:
     def __init__(self, session: aiohttp.ClientSession, pipeline: str, processes: dict[str, psutil.Process]) -> None:
         self._session = session
         self._coverage_path = f"/v1/coverage?pipeline={pipeline}&output=root"
+        self._look_up_paths = {
+            "explain": f"/v1/explain?pipeline={pipeline}&source=sub-000017",
+            "search": f"/v1/sources?pipeline={pipeline}&state=all&search=",
+            "export of the missing": f"/v1/sources.csv?pipeline={pipeline}",
+        }
         self._processes = processes
 
     async def fetch_text(self, path: str) -> str:
@@ -58,7 +63,7 @@ class Benchmark:
         return {name: sum(process.cpu_times()[:2]) for name, process in self._processes.items()}
 
     async def measure_phase(self, name: str, duration: float, page: Page | None = None) -> None:
-        """With `page`, also scrape the metrics and repeat the page's requests once per second."""
+        """With `page`, also scrape the metrics, look up sources and repeat the page's requests once per second."""
         timings = defaultdict(list)
         buckets, cpu_seconds, start = await self.read_delay_buckets(), self.read_cpu_seconds(), time.time()
         while (elapsed := time.time() - start) < duration:
@@ -66,6 +71,9 @@ class Benchmark:
             if page is not None:
                 for path in ("/v1/overview", self._coverage_path, "/metrics"):
                     timings[path.partition("?")[0]].append(await self.time_request(path))
+                for label, path in self._look_up_paths.items():  # a new search text each time, to bypass the cache
+                    suffix = str(len(timings[label])) if label == "search" else ""
+                    timings[label].append(await self.time_request(path + suffix))
                 timings["render"].append(await page.evaluate("performance.getEntriesByName('render')[0].duration"))
         cpu_shares = {key: (value - cpu_seconds[key]) / elapsed for key, value in self.read_cpu_seconds().items()}
         counts = {bound: count - buckets[bound] for bound, count in (await self.read_delay_buckets()).items()}
@@ -113,7 +121,8 @@ async def run_benchmark(scale: int, duration: float, screenshot_path: str | None
 
         process_ids = (await cluster.get_process_status()).process_ids
         placer = psutil.Process(process_ids["placer:0"])
-        sidecars = placer.children(recursive=True)
+        while len(sidecars := placer.children(recursive=True)) > 2:  # until the compiler exits
+            await asyncio.sleep(1)
         root_worker = (await client.admin.get_status()).outputs[pipeline.name]["root"]
         processes = {
             "placer": placer,
@@ -144,7 +153,7 @@ async def run_benchmark(scale: int, duration: float, screenshot_path: str | None
 
         await cluster.inject_fault("crash", "leaves:power")
         await benchmark.measure_phase("viewer, outage", duration, page)
-        await page.wait_for_selector("#what-if-note:has-text('Share')", timeout=600_000)
+        await page.wait_for_selector("#what-if-note:text-matches('value$')", timeout=600_000)
         if screenshot_path is not None:
             await page.screenshot(path=screenshot_path, full_page=True)
         await page.close()

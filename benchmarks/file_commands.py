@@ -10,7 +10,7 @@ import time
 from datetime import datetime, timedelta
 from pathlib import Path
 
-from ridethrough.model.writing import write_document
+from ridethrough.model.documents.writing import write_document
 from ridethrough.testbed import cost_measurement
 from ridethrough.testbed.workload import make_grid_workload
 

@@ -20,7 +20,7 @@ from benchmarks import trials
 from benchmarks.flink import run_flink_trial
 from benchmarks.flink.settings import get_tuned_settings
 from benchmarks.flink.timeout_search import probe_timeouts
-from ridethrough.model.writing import write_document
+from ridethrough.model.documents.writing import write_document
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions

@@ -5,6 +5,8 @@ import contextlib
 import itertools
 import math
 import multiprocessing
+import resource
+import signal
 import struct
 import time
 from dataclasses import dataclass
@@ -15,17 +17,17 @@ import confluent_kafka
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import uvloop
 
 from ridethrough.gateway.c37118.frames import FrameType, encode_frame
-from ridethrough.gateway.json_lines import Reading
 from ridethrough.testbed.load.model import LoadModel
 from ridethrough.testbed.load.schedule import WindowSchedule
 
 PMU_FRAME_RATE = 50
 KAFKA_TOPIC = "readings"
-KAFKA_PARTITION_COUNT = 4  # the mock cluster's default
-_MAX_QUEUED_TICKS = 30
+STALL_SIGNAL, RESUME_SIGNAL = signal.SIGUSR1, signal.SIGUSR2
+_MAX_QUEUED_TICKS = 60
 _CONNECTION_COUNT = 16
 
 
@@ -36,7 +38,33 @@ class Traffic:
     readings_per_second: int
     message_size: int  # readings per message, at most
     sender_count: int = 4
+    shard_count: int = 1
+    frames_per_write: int = 1  # of a device; it must divide PMU_FRAME_RATE
+    is_lone_client: bool = False  # the HTTP senders share one IP address
     max_retry_delay_s: float = math.inf  # limits the Retry-After that an HTTP sender obeys
+
+
+class _Link:
+    """Holds a sender's transmissions from STALL_SIGNAL to RESUME_SIGNAL."""
+
+    def __init__(self):
+        self._backlog = None
+        asyncio.get_running_loop().add_signal_handler(STALL_SIGNAL, self._stall)
+        asyncio.get_running_loop().add_signal_handler(RESUME_SIGNAL, self._resume)
+
+    def transmit(self, function, *arguments):
+        if self._backlog is None:
+            function(*arguments)
+        else:
+            self._backlog.append((function, arguments))
+
+    def _stall(self):
+        self._backlog = []
+
+    def _resume(self):
+        backlog, self._backlog = self._backlog, None
+        for function, arguments in backlog:
+            function(*arguments)
 
 
 def _make_encoder(encoding, names, share):
@@ -44,10 +72,12 @@ def _make_encoder(encoding, names, share):
     dictionary = pa.array(names[share])
     codes = np.zeros(len(names), np.int32)
     codes[share] = np.arange(len(share))
-    json_encoder = msgspec.json.Encoder()
+    prefixes = pa.array([f'{{"source":"{name}","timestamp_ns":' for name in names[share]])
 
     def encode_json(sources, timestamps, values):
-        return json_encoder.encode_lines(list(map(Reading, names[sources], timestamps.tolist(), values.tolist())))
+        times, numbers = (pa.array(column).cast(pa.string()) for column in (timestamps, values))
+        lines = pc.binary_join_element_wise(prefixes.take(codes[sources]), times, ',"value":', numbers, "}\n", "")
+        return lines.buffers()[2][: pc.sum(pc.binary_length(lines)).as_py()].to_pybytes()
 
     def encode_arrow(sources, timestamps, values):
         if encoding == "arrow":
@@ -68,16 +98,19 @@ async def _generate_ticks(model, traffic, sender_index):
     share = model.split_share(sender_index, traffic.sender_count)[0]
     names = np.array(list(model.index.source_indices), dtype=object)
     encode = _make_encoder(traffic.encoding, names, share)
+
+    def encode_tick(schedule, tick):
+        [(_, *columns)] = schedule.make_batches(tick)
+        starts = range(0, len(columns[0]), traffic.message_size)
+        return [encode(*(column[start : start + traffic.message_size] for column in columns)) for start in starts]
+
     for window in itertools.count(int(time.time()) + 1):
         schedule = WindowSchedule(model, window, 0, share)
         watermark = msgspec.json.encode({"timestamp_ns": schedule.end_ns, "sources": names[share].tolist()})
         for tick in range(schedule.tick_count):
-            [(_, *columns)] = schedule.make_batches(tick)
-            starts = range(0, len(columns[0]), traffic.message_size)
-            bodies = [encode(*(column[start : start + traffic.message_size] for column in columns)) for start in starts]
+            bodies = await asyncio.to_thread(encode_tick, schedule, tick)  # while the previous tick is transmitted
             await asyncio.sleep(schedule.get_due_time(tick) - time.time())
             yield bodies, watermark if tick == schedule.tick_count - 1 else None
-            await asyncio.sleep(model.profile.tick_ms / 4000)  # transmit before encoding the next tick
 
 
 async def _post_bodies(session, url, bodies, max_retry_delay_s):
@@ -107,9 +140,9 @@ async def _post_ticks(session, url, queue, max_retry_delay_s):
 async def _send_http(model, traffic, sender_index, addresses, token):
     content_type = "application/x-ndjson" if traffic.encoding == "json" else "application/vnd.apache.arrow.stream"
     headers = {"Authorization": f"Bearer {token}", "Content-Type": content_type}
-    queues = [asyncio.Queue() for _ in addresses]
+    queues, link = [asyncio.Queue() for _ in addresses], _Link()
     # A gateway identifies a client by its token and IP address.
-    connector = aiohttp.TCPConnector(local_addr=(f"127.0.0.{sender_index + 1}", 0))
+    connector = aiohttp.TCPConnector(local_addr=(f"127.0.0.{1 if traffic.is_lone_client else sender_index + 1}", 0))
     async with aiohttp.ClientSession(headers=headers, connector=connector) as session, asyncio.TaskGroup() as tasks:
         for address, queue in zip(addresses, queues, strict=True):
             url = f"http://{address}/v1/pipelines/{model.index.pipeline.name}"
@@ -118,27 +151,39 @@ async def _send_http(model, traffic, sender_index, addresses, token):
             for queue in queues:
                 if queue.qsize() >= _MAX_QUEUED_TICKS:
                     queue.get_nowait()  # its window is past the deadline
-                queue.put_nowait(tick)
+                link.transmit(queue.put_nowait, tick)
 
 
 async def _send_kafka(model, traffic, sender_index, addresses, _):
     properties = {"bootstrap.servers": ",".join(addresses), "enable.idempotence": True, "log_level": 3}
     producer = confluent_kafka.Producer(properties | {"queue.buffering.max.messages": 0})
-    partition = sender_index % KAFKA_PARTITION_COUNT
-    async for bodies, watermark in _generate_ticks(model, traffic, sender_index):
+
+    def produce_tick(bodies, watermark):
         for body in bodies:
-            producer.produce(KAFKA_TOPIC, body, partition=partition)
+            producer.produce(KAFKA_TOPIC, body, partition=sender_index)
         if watermark is not None:
-            producer.produce(KAFKA_TOPIC, watermark, partition=partition, headers={"type": "watermark"})
+            producer.produce(KAFKA_TOPIC, watermark, partition=sender_index, headers={"type": "watermark"})
         producer.poll(0)
+
+    link = _Link()
+    async for tick in _generate_ticks(model, traffic, sender_index):
+        link.transmit(produce_tick, *tick)
 
 
 async def _serve_pmus(model, traffic, sender_index, addresses, _):
     """Serve on one port the streams of many devices. A command's IDCODE selects the device."""
     names = list(model.index.source_indices)
-    streams = {}
+    streams, unsent, link = {}, {}, _Link()
+
+    def write_frames(writer):
+        if (data := unsent.pop(writer)) and not writer.is_closing():
+            writer.write(data)
 
     async def accept_client(reader, writer):
+        with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
+            await configure_client(reader, writer)
+
+    async def configure_client(reader, writer):
         id_code = int.from_bytes((await reader.readexactly(18))[4:6])
         sources = slice((id_code - 1) * traffic.message_size, id_code * traffic.message_size)
         stations = [
@@ -148,22 +193,31 @@ async def _serve_pmus(model, traffic, sender_index, addresses, _):
         body = struct.pack(">IH", PMU_FRAME_RATE, len(stations)) + b"".join(stations) + PMU_FRAME_RATE.to_bytes(2)
         writer.write(encode_frame(FrameType.CONFIGURATION_2, id_code, int(time.time()), 0, body))
         await reader.readexactly(18)
-        streams[id_code] = writer, sources
+        streams[writer] = id_code, sources
 
     host, _, port = addresses[sender_index].partition(":")
     blocks = np.zeros(len(names), [("status", ">u2"), ("phasor_and_frequency", ">f4", 4), ("analog", ">f4")])
     async with await asyncio.start_server(accept_client, host, int(port), backlog=4096):
         for window in itertools.count(int(time.time()) + 1):
             blocks["analog"] = model.compute_means(window)[0]
-            for index in range(PMU_FRAME_RATE):
-                await asyncio.sleep(window + index / PMU_FRAME_RATE - time.time())
-                for id_code, (writer, sources) in streams.items():
-                    if not writer.is_closing():
-                        writer.write(encode_frame(FrameType.DATA, id_code, window, index, blocks[sources].tobytes()))
+            for stop in range(traffic.frames_per_write, PMU_FRAME_RATE + 1, traffic.frames_per_write):
+                await asyncio.sleep(window + (stop - 1) / PMU_FRAME_RATE - time.time())
+                for writer, (id_code, sources) in list(streams.items()):
+                    if writer.is_closing():
+                        del streams[writer]
+                        continue
+                    body, fractions = blocks[sources].tobytes(), range(stop - traffic.frames_per_write, stop)
+                    frames = [encode_frame(FrameType.DATA, id_code, window, fraction, body) for fraction in fractions]
+                    if writer in unsent:  # as in the socket buffer of a stalled connection
+                        unsent[writer] += b"".join(frames)
+                    else:
+                        unsent[writer] = bytearray().join(frames)
+                        link.transmit(write_frames, writer)
 
 
 def _run_sender(model, traffic, *arguments):
     send = {"http": _send_http, "kafka": _send_kafka, "c37118": _serve_pmus}[traffic.protocol]
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     uvloop.run(send(model, traffic, *arguments))
 
 

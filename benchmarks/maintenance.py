@@ -18,14 +18,14 @@ from msgspec.structs import replace
 
 import ridethrough
 from benchmarks import trials
-from ridethrough.model.scenario import Action, TimelineEvent
-from ridethrough.model.writing import write_document
+from ridethrough.model.documents.writing import write_document
+from ridethrough.model.scenario import Action, Disk, TimelineEvent
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.history.files import read_history
 from ridethrough.testbed.history.index import History
+from ridethrough.testbed.hosting.topology import NodeKind
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
-from ridethrough.testbed.topology import NodeKind
 
 CHANGED_SOURCE_SHARE = 0.01
 
@@ -97,6 +97,13 @@ class Maintenance:
         for node in self._run.cluster.topology.list_nodes(NodeKind.PLACER):
             await self._restart_nodes((node.name,))
 
+    async def replace_placers(self):
+        """Replace each placer in turn by one with a new identity and an empty disk."""
+        for node in self._run.cluster.topology.list_nodes(NodeKind.PLACER):
+            await self._apply_event(Action.CRASH, target=node.name, phase=self._random.random())
+            await self._apply_event(Action.RESTART, target=node.name, disk=Disk.REPLACED)
+            await self._run.cluster.apply_placers(timeout=60)
+
     async def restart_workers(self):
         """Restart every worker, in as many batches as there are clusters. A batch spans several clusters."""
         nodes = sorted(self._run.cluster.topology.list_nodes(NodeKind.WORKER), key=lambda node: node.index)
@@ -160,6 +167,7 @@ CASES = {
     "update-values": Maintenance.update_values,
     "update-sources": Maintenance.update_sources,
     "restart-placers": Maintenance.restart_placers,
+    "replace-placers": Maintenance.replace_placers,
     "restart-workers": Maintenance.restart_workers,
 }
 

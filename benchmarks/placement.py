@@ -1,10 +1,13 @@
 """Measures placement quality, the lower bound, repair and shedding against their targets, and outside solvers.
 
-    taskset -c 0-7 python -m benchmarks.placement SECTION ... [--generator PATH] [--grid PIPELINE] [--seeds N ...]
+    taskset -c 0-7 python -m benchmarks.placement SECTION ... [--grid PIPELINE] [--seeds N ...]
 
 Sections:
-  reference  expected loss against the best known, on the files that `--generator` writes
+  reference  expected loss of the reference workload's variants; the best known is a run with a longer time limit
   families   the families of `benchmarks.workloads`; the best known is a run with a longer time limit
+  workflows  the DAGs of `benchmarks.workflows`, against the best of every solver with the longer time limit
+  shortfall  the shortfall probability with and without `target_coverage`, by independent sampling
+  capacity   `plan-capacity --survive 2` against its linear program
   repair     time, moves and new connections after each power domain fails, and the capacity in use when shedding
   packing    feasible problems with large, restricted operators: how many are refused, and the longest time
   peers      CP-SAT and Rebalancer on the same cores; needs `uv`, or `--peer-python`
@@ -23,32 +26,35 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
-from benchmarks.workloads import FAMILIES, make_inventory, make_workload
+from benchmarks.workflows import WORKFLOWS
+from benchmarks.workloads import FAMILIES, add_machine_resources, make_inventory, make_workload
+from ridethrough.model.documents.loading import load_pipeline
 from ridethrough.model.errors import PlacementRefusedError
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.loading import load_inventory, load_pipeline
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.solver import planner
+from ridethrough.solver.analysis.shortfall import estimate_shortfall
+from ridethrough.solver.library import plan_capacity
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.testbed.workload import make_grid_workload
 from tests.solver.instances import plant_problem
 
-# By generator options: the results of 20 to 50 s of single-core annealing (440 s at scale 10).
-BEST_KNOWN_LOSSES = {
-    "--seed 1": 0.01516,
-    "--seed 2": 0.01229,
-    "--seed 3": 0.01348,
-    "--regional": 0.01570,
-    "--utilization 0.95": 0.01730,
-    "--scale 10": 0.01460,
+REFERENCE_VARIANTS = {
+    "default": {},
+    "regional": {"regional": True},
+    "95% full": {"utilization": 0.95},
+    "scale 10": {"scale": 10},
 }
+TARGET_COVERAGE = 0.85
 
 # Clusters, and operators per cluster.
 PACKING_SHAPES = ((4, 2), (10, 1), (10, 3), (60, 1), (60, 2), (60, 3), (60, 8), (60, 50), (400, 3))
@@ -114,13 +120,115 @@ def measure_quality(
 
 
 def measure_reference(arguments: argparse.Namespace) -> Iterator[Row]:
-    for options, best_known in BEST_KNOWN_LOSSES.items():
-        with tempfile.TemporaryDirectory() as directory:
-            subprocess.run([sys.executable, arguments.generator, directory, *options.split()], check=True)
-            workload = load_pipeline(f"{directory}/pipeline.json"), load_inventory(f"{directory}/inventory.json")
-        for seed in arguments.seeds:
-            row = measure_quality(*workload, len(workload[1].clusters) // 60, best_known, 1.25, seed)
-            yield {"workload": options, "seed": seed} | row
+    for (name, options), seed in itertools.product(REFERENCE_VARIANTS.items(), arguments.seeds):
+        if options.get("scale", 1) == arguments.scale:
+            workload = make_reference_workload(seed, **options)
+            best_known = run_plan(*workload, time_limit=arguments.long_time_limit * arguments.scale)[0].expected_loss
+            yield {"workload": name, "seed": seed} | measure_quality(*workload, arguments.scale, best_known, 1.25, seed)
+
+
+def measure_workflows(arguments: argparse.Namespace) -> Iterator[Row]:
+    for seed, name in itertools.product(arguments.seeds, arguments.workflows):
+        workload = make_workload(name, seed)
+        solution, seconds = run_plan(*workload, time_limit=1.0)
+        greedy, tree, longer = (
+            run_plan(*workload, solver=solver, time_limit=arguments.long_time_limit)[0].expected_loss
+            for solver in ("greedy", "tree", "auto")
+        )
+        loss, operator_count = solution.expected_loss, len(solution.clusters)
+        repair_ms = measure_domain_failures(*workload, solution.clusters)["worst ms"]
+        yield {
+            "workload": name,
+            "seed": seed,
+            "operators": operator_count,
+            "auto %": 100 * loss,
+            "auto / greedy": loss / greedy,
+            "auto / tree": loss / tree,
+            "auto / longer": loss / longer,
+            "auto / bound": loss / solution.lower_bound,
+            "seconds": seconds,
+            "repair ms": repair_ms,
+            "missed": list_missed(
+                loss=loss <= min(greedy, tree, 1.02 * longer),
+                longer=longer <= loss,
+                bound=loss <= 1.5 * solution.lower_bound,
+                repair=repair_ms <= 100 * operator_count / 3000,
+            ),
+        }
+
+
+def sample_tree_shortfall(pipeline: Pipeline, inventory: Inventory, clusters: np.ndarray, sample_count: int) -> float:
+    """Return the share of independent samples in which the first output, a tree, is short. Shares no solver code."""
+    risks = [*inventory.clusters, *inventory.failure_domains]
+    columns, values = (
+        {risk.name: index for index, risk in enumerate(risks)},
+        {item.name: item.value for item in pipeline.sources},
+    )
+    operators = {
+        item.name: (item, inventory.clusters[index]) for item, index in zip(pipeline.operators, clusters, strict=True)
+    }
+    weights, stack = defaultdict(float), [(pipeline.outputs[0].operator, frozenset())]
+    while stack:
+        name, crossed = stack.pop()
+        operator, cluster = operators[name]
+        crossed |= {columns[risk] for risk in (cluster.name, *cluster.domains)}
+        weights[crossed] += sum(values[source] for source in operator.sources)
+        stack += [(child, crossed) for child in operator.inputs]
+    cuts = np.array([[column in crossed for crossed in weights] for column in range(len(risks))], np.float32)
+    shares, generator, count = np.array(list(weights.values())) / sum(weights.values()), np.random.default_rng(1), 0
+    for _ in range(sample_count // 50_000):
+        is_failed = generator.random((50_000, len(risks))) < [risk.failure_probability for risk in risks]
+        is_failed = is_failed[is_failed @ (cuts @ shares) > 1 - TARGET_COVERAGE - 1e-9]
+        count += np.count_nonzero((is_failed.astype(np.float32) @ cuts == 0) @ shares < TARGET_COVERAGE)
+    return count / sample_count
+
+
+def measure_shortfall(arguments: argparse.Namespace) -> Iterator[Row]:
+    ratios = []
+    for seed in arguments.seeds:
+        pipeline, inventory = make_reference_workload(seed)
+        targeted = replace(pipeline, target_coverage=TARGET_COVERAGE)
+        plain, _ = run_plan(pipeline, inventory, time_limit=4.0)
+        solution, seconds = run_plan(targeted, inventory, time_limit=4.0)
+        before, after = (
+            sample_tree_shortfall(pipeline, inventory, item.clusters, 2_000_000) for item in (plain, solution)
+        )
+        problem, start = Problem([build_graph(pipeline)], inventory), time.perf_counter()
+        reported = estimate_shortfall(problem, solution.clusters, problem.capacities, TARGET_COVERAGE).until_repair
+        report_seconds, loss_ratio = time.perf_counter() - start, solution.expected_loss / plain.expected_loss
+        ratios.append(after / before)
+        yield {
+            "seed": seed,
+            "without %": 100 * before,
+            "with %": 100 * after,
+            "ratio": ratios[-1],
+            "mean ratio so far": statistics.mean(ratios),
+            "loss ratio": loss_ratio,
+            "seconds": seconds,
+            "reported / sampled": reported / after,
+            "report seconds": report_seconds,
+            "missed": list_missed(
+                mean=len(ratios) < len(arguments.seeds) or statistics.mean(ratios) <= 0.5,
+                loss=loss_ratio <= 1.15,
+                report=abs(reported / after - 1) <= 0.05 and report_seconds < 1,
+            ),
+        }
+
+
+def measure_capacity(arguments: argparse.Namespace) -> Iterator[Row]:
+    for seed, regional, has_resources in itertools.product(arguments.seeds, (False, True), (False, True)):
+        workload = make_reference_workload(seed, utilization=0.9 if regional else 0.7, regional=regional)
+        workload, start = add_machine_resources(*workload, seed) if has_resources else workload, time.perf_counter()
+        plan = plan_capacity(*workload, survive=2, kind="region" if regional else "power")
+        seconds = time.perf_counter() - start
+        ratios = {name: amount / plan.lower_bound.get(name, 1e-9) for name, amount in plan.total.items()}
+        yield {
+            "seed": seed,
+            "regional": regional,
+            "added / bound": ", ".join(f"{name} {ratio:.3f}" for name, ratio in ratios.items()),
+            "seconds": seconds,
+            "missed": list_missed(bound=max(ratios.values(), default=1) <= 1.02, time=seconds <= 10),
+        }
 
 
 def iterate_families(arguments: argparse.Namespace) -> Iterator[tuple[str, int, Pipeline, Inventory]]:
@@ -151,7 +259,9 @@ def measure_scatter(problem: Problem, previous: np.ndarray, clusters: np.ndarray
     return connection_count, len(np.unique(pairs[is_sibling])) / max(1, len(np.unique(consumers[is_sibling])))
 
 
-def make_reference_workload(seed: int, scale: int, utilization: float) -> tuple[Pipeline, Inventory]:
+def make_reference_workload(
+    seed: int, scale: int = 1, utilization: float = 0.7, regional: bool = False
+) -> tuple[Pipeline, Inventory]:
     return make_grid_workload(
         seed,
         source_count=40_000 * scale,
@@ -159,13 +269,15 @@ def make_reference_workload(seed: int, scale: int, utilization: float) -> tuple[
         operator_count=3_000 * scale,
         cluster_count=60 * scale,
         utilization=utilization,
+        regional=regional,
     )
 
 
-def measure_domain_failures(pipeline: Pipeline, inventory: Inventory) -> Row:
+def measure_domain_failures(pipeline: Pipeline, inventory: Inventory, previous: np.ndarray | None = None) -> Row:
     scale = len(inventory.clusters) // 60
     problem = Problem([build_graph(pipeline)], inventory)
-    previous = planner.plan(problem, time_limit=1.0 if scale == 1 else 5.0).clusters
+    if previous is None:
+        previous = planner.plan(problem, time_limit=1.0 if scale == 1 else 5.0).clusters
     durations, moved_shares, kept_values, shedding_utilizations = [], [0.0], [], []
     scatters, losses = [], []
     for domain in inventory.failure_domains:
@@ -211,9 +323,9 @@ def measure_repair(arguments: argparse.Namespace) -> Iterator[Row]:
 
 
 def measure_packing(arguments: argparse.Namespace) -> Iterator[Row]:
-    for utilization, shape in itertools.product((0.97, 0.995), PACKING_SHAPES):
+    for utilization, shape in itertools.product((0.99, 0.995), PACKING_SHAPES):
         durations, refused_count = [], 0
-        for seed, allowed_count in itertools.product(arguments.seeds, (None, 2, 5)):
+        for seed, allowed_count in itertools.product(arguments.seeds, (None, 2, 5, 15)):
             problem, start = plant_problem(seed, *shape, allowed_count, utilization), time.perf_counter()
             try:
                 run_plan(problem.graphs[0].pipeline, problem.inventory, solver="spread", time_limit=0.05)
@@ -227,7 +339,7 @@ def measure_packing(arguments: argparse.Namespace) -> Iterator[Row]:
             "problems": len(durations),
             "refused": refused_count,
             "longest seconds": max(durations),
-            "missed": list_missed(refusals=refused_count == 0 or utilization > 0.97),
+            "missed": list_missed(refusals=refused_count == 0 or utilization > 0.99),
         }
 
 
@@ -284,6 +396,9 @@ def measure_peers(arguments: argparse.Namespace) -> Iterator[Row]:
 SECTIONS = {
     "reference": measure_reference,
     "families": measure_families,
+    "workflows": measure_workflows,
+    "shortfall": measure_shortfall,
+    "capacity": measure_capacity,
     "repair": measure_repair,
     "packing": measure_packing,
     "peers": measure_peers,
@@ -305,17 +420,15 @@ def print_table(rows: Iterator[Row]) -> int:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("sections", nargs="+", choices=SECTIONS)
-    parser.add_argument("--generator", type=Path, help="the make_workload.py that the best known losses refer to")
+    parser.add_argument("--workflows", nargs="*", choices=WORKFLOWS, default=list(WORKFLOWS), metavar="WORKFLOW")
     parser.add_argument("--grid", type=Path, help="a pipeline file with a real grid topology")
     parser.add_argument("--families", nargs="*", choices=FAMILIES, default=list(FAMILIES), metavar="FAMILY")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1], help="tune only on seeds below 100")
-    parser.add_argument("--scale", type=int, choices=(1, 10), default=1, help="for families and repair")
-    parser.add_argument("--long-time-limit", type=float, default=20.0, help="for the best known and for the peers")
+    parser.add_argument("--scale", type=int, choices=(1, 10), default=1, help="for reference, families and repair")
+    parser.add_argument("--long-time-limit", type=float, default=10.0, help="for the best known and for the peers")
     parser.add_argument("--peer-python", type=Path, help="an interpreter that has ortools and rebalancer")
     parser.add_argument("--peer-start", choices=("greedy", "spread"), default="greedy")
     arguments = parser.parse_args()
-    if "reference" in arguments.sections and arguments.generator is None:
-        parser.error("the section reference needs --generator")
     planner.warm_up()
     missed_count = 0
     for section in arguments.sections:

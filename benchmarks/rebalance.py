@@ -21,11 +21,11 @@ from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.solver import planner
-from ridethrough.solver.annealing import Budget
 from ridethrough.solver.greedy import find_root
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.problem import SHED, Problem, count_moves
-from ridethrough.solver.search import search_placement
+from ridethrough.solver.search.anytime import search_placement
+from ridethrough.solver.search.budget import Budget
 
 TIME_LIMIT_S = 1.0
 THREAD_COUNT = 2

@@ -12,17 +12,18 @@ from collections import defaultdict
 import numpy as np
 
 from benchmarks.trials import make_scaled_workload
-from ridethrough.client.producer_core import ProducerCore
+from ridethrough.client.producer.core import ProducerCore
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.membership import MembershipChange
-from ridethrough.placer.proposal import Proposal
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.process.setup import retain_freed_memory
 from ridethrough.solver.planner import plan, warm_up
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
-from ridethrough.transport.process import retain_freed_memory
 from ridethrough.worker.core import WorkerCore
 from tests.epochs import RecordingLink, RecordingNetwork, list_identities, make_state
+from tests.launchers import InlineLauncher
 
 START = 1_800_000_000
 TICK_COUNT = 10
@@ -69,14 +70,11 @@ def run_producer(state, snapshot, delta):
     for tick in range(TICK_COUNT):
         sources = indices.repeat(counts * (tick + 1) // TICK_COUNT - counts * tick // TICK_COUNT)
         timestamps, values = (
-            np.full(len(sources), START * 10**9 + tick),
+            START * 10**9 + tick * 10**7 + np.arange(len(sources)),
             np.random.default_rng(tick).random(len(sources)),
         )
         with measure_stage("producer: accept a tenth of a window"):
-            core.sealer.add_readings(sources, timestamps, values, 0, START)
-        if tick == TICK_COUNT - 2:
-            with measure_stage("producer: sort before the window ends"):
-                core.advance(Instant(0.95, START + 0.95))
+            core.sealer.add_readings(sources, timestamps, values, 0, START + 0.9)
     now = Instant(1, START + 1)
     with measure_stage("producer: seal and batch a window"):
         core.sealer.advance_watermark((START + 1) * 10**9, indices, now.wall)
@@ -91,7 +89,7 @@ def run_workers(state, snapshot, delta, producer_network):
     link, now = RecordingLink(), Instant(0, START + 1)
     identities = list_identities(state.specification.inventory)
     for identity in identities[:: max(len(identities) // SAMPLED_WORKER_COUNT, 1)]:
-        core = WorkerCore(identity, [], RecordingNetwork())
+        core = WorkerCore(identity, [], RecordingNetwork(), InlineLauncher())
         core.handle_message(link, snapshot, now)
         core.advance(now)
         if sent := producer_network.links.get(identity.address):

@@ -20,9 +20,9 @@ from collections import Counter
 import ridethrough
 from benchmarks.gateway_load import ResultLog, Traffic, read_scheduling_ms, run_senders
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
+from ridethrough.testbed.hosting.topology import NodeKind
 from ridethrough.testbed.load.model import LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
-from ridethrough.testbed.topology import NodeKind
 from ridethrough.testbed.workload import make_grid_workload
 
 UNDO_ACTIONS = {"crash": "restart", "pause": "resume", "partition": "heal"}

@@ -1,4 +1,4 @@
-"""Counts the links between workers that a sequence of epochs requires. It shares no code with the worker."""
+"""Counts the links between workers that a sequence of epochs requires. Only the forwarders come from worker code."""
 
 from collections.abc import Sequence
 
@@ -6,16 +6,34 @@ import numpy as np
 
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.graph import PipelineGraph
+from ridethrough.transport.delivery.forwarders import PREPARED_DETOUR_COUNT, ForwarderMap
 
 DRAIN_SECONDS = 2.5  # a window of 1 s, its deadline of 1 s, and an idle worker's timer
+
+
+def add_detour_links(epoch: Epoch, links: set[tuple[int, int]]) -> set[tuple[int, int]]:
+    """Return `links` and each worker's links to its own forwarders and to those of its destinations."""
+    maps = {slot: ForwarderMap(epoch, item) for slot, item in enumerate(epoch.incarnations.tolist()) if item}
+    slots = {epoch.get_address(slot): slot for slot in maps}
+    detours = {(slot, address) for slot in maps for address in maps[slot].list_forwarders(slot)}
+    for sender, receiver in links:
+        detours.update((sender, address) for address in maps[sender].list_forwarders(receiver)[:PREPARED_DETOUR_COUNT])
+    return links | {(sender, slots[address]) for sender, address in detours}
 
 
 def list_epoch_links(epoch: Epoch, graph: PipelineGraph) -> set[tuple[int, int]]:
     """Return the connecting and the accepting slot of each data link. `graph` is the only deployed pipeline."""
     consumers = np.repeat(np.arange(len(epoch.operator_slots)), np.diff(graph.input_offsets))
-    links = {(epoch.operator_slots.item(operator), slot) for operator, slot in epoch.checkpoint_slots.items()}
-    for slots in (epoch.operator_slots, epoch.apply_fallback()):
-        links.update(zip(slots[graph.input_operators].tolist(), slots[consumers].tolist(), strict=True))
+    standbys = ((operator, epoch.get_standby_slot(operator)) for operator in range(len(epoch.operator_slots)))
+    links = {(epoch.operator_slots.item(operator), slot) for operator, slot in standbys if slot >= 0}
+    current, spare = (
+        set(zip(slots[graph.input_operators].tolist(), slots[consumers].tolist(), strict=True))
+        for slots in (epoch.operator_slots, epoch.apply_fallback())
+    )
+    return add_detour_links(epoch, _select_remote(current)) | _select_remote(links | spare)
+
+
+def _select_remote(links: set[tuple[int, int]]) -> set[tuple[int, int]]:
     return {link for link in links if UNASSIGNED not in link and link[0] != link[1]}
 
 

@@ -8,10 +8,9 @@ are judged. A quantity is bounded if its peak in the last third of the run is cl
 etcd's memory rises by 10 MB for a few seconds while a member rejoins, and a sample hits that interval by chance. So the
 limit applies to its exact peak and to its median instead. `sampled_peak_excesses` reports the sampled peaks' verdict.
 
-A worker that receives the root, or becomes its fallback, needs a link from each of about 50 senders. So the limit
-applies to its `other_descriptors`: all but the links between workers that the recorded epochs require. Their mean
-over all workers gets no allowance. `total_descriptor_excesses` reports the verdict on the totals, which at most a
-tenth of the workers may fail. See journal/descriptors.md.
+A worker that receives the root, or becomes its fallback, needs a link from each of about 50 senders. An early role
+could hide a leak, so the limit applies both to every worker's total and to its `other_descriptors`: all but the links
+between workers that the recorded epochs require. Their mean gets no allowance. See journal/descriptors.md.
 """
 
 import argparse
@@ -29,7 +28,7 @@ import numpy as np
 import psutil
 from msgspec.structs import replace
 
-from benchmarks.fault_campaign import PLACER_COUNT, draw_timeline, play_faults, summarize_run
+from benchmarks.fault_campaign import PLACER_COUNT, draw_partial_partition, draw_timeline, play_faults, summarize_run
 from benchmarks.required_links import RequiredLinks
 from ridethrough.model.epoch import decode_epoch
 from ridethrough.model.graph import build_graph
@@ -43,7 +42,6 @@ from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
 from ridethrough.testbed.workload import make_grid_workload
 
 SAMPLE_INTERVAL = 10.0
-MAX_EXCESS_SHARE = 0.1  # of the workers, whose total descriptors may exceed the limit
 MAX_GROWTH = 1.1
 # On top of MAX_GROWTH.
 ALLOWANCES = {"memory_mb": 4, "peak_memory_mb": 4, "descriptors": 16, "other_descriptors": 16, "store_mb": 4}
@@ -144,9 +142,7 @@ def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[st
         *earlier_peaks, last_peak = row["mean_peaks"]
         if last_peak > MAX_GROWTH * max(earlier_peaks):
             failures.append(f"other_descriptors of the workers are still growing: mean peaks {row['mean_peaks']}")
-        # A role changes on few workers. More excesses show that the placement requires ever more links.
-        if len(excesses["total_descriptor_excesses"]) > MAX_EXCESS_SHARE * row["process_count"]:
-            failures += excesses["total_descriptor_excesses"]
+        failures += excesses["total_descriptor_excesses"]
     return table, failures, excesses
 
 
@@ -166,7 +162,8 @@ async def run_soak(arguments: argparse.Namespace, directory: Path) -> dict:
     )
     async with ScenarioRun(pipeline, inventory, options) as run:
         sampling = collect_samples(run.cluster, time.time() + timeline[-1].at_s, directory / "samples.jsonl")
-        (report, failures), _ = await asyncio.gather(play_faults(run, timeline), sampling)
+        partition = draw_partial_partition(arguments.seed, inventory)
+        (report, failures), _ = await asyncio.gather(play_faults(run, timeline, partition), sampling)
     resources, growth_failures, excesses = summarize_resources(read_samples(directory, pipeline))
     return summarize_run(report, failures + growth_failures) | {
         "readings_per_second": round(report.readings_per_second),

@@ -32,7 +32,7 @@ async def inject_faults(cluster, generator):
         for index in crashed:
             await cluster.crash(index)
         while damaged:
-            cluster.replace_disk(damaged.pop(), generator.choice(["empty", "copied", "rolled-back"]))
+            cluster.replace_disk(damaged.pop(), generator.choice(["empty", "rolled-back"]))
         paused = cluster.find_process(generator.choice(cluster.indices))
         if paused:
             paused.suspend()
@@ -53,7 +53,7 @@ async def run_benchmark(arguments):
     with tempfile.TemporaryDirectory() as directory:
         async with EtcdCluster(Path(directory)) as cluster:
             await cluster.bootstrap()
-            async with Writer(cluster.open_store()) as writer:
+            async with Writer(cluster) as writer:
                 for _ in range(arguments.rounds):
                     fault_count += await inject_faults(cluster, generator)
                     start_time = time.monotonic()

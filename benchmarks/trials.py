@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import ridethrough
+from ridethrough.model.documents.writing import write_document
 from ridethrough.model.scenario import REVERSALS, Action, TimelineEvent
-from ridethrough.model.writing import write_document
 from ridethrough.testbed.scenario import ScenarioRun
 from ridethrough.testbed.workload import make_grid_workload
 

@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from benchmarks.workflows import WORKFLOWS, build_workflow
 from ridethrough.model.inventory import Cluster, FailureDomain, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
 
@@ -227,11 +228,38 @@ def make_inventory(
 
 
 def make_workload(family_name: str, seed: int, scale: int = 1) -> tuple[Pipeline, Inventory]:
-    family = FAMILIES[family_name]
+    """`family_name` is a key of `FAMILIES` or of `WORKFLOWS`."""
     generator = np.random.default_rng([seed, *family_name.encode()])
+    if family_name in WORKFLOWS:
+        pipeline = build_workflow(family_name, generator, scale)
+        return pipeline, make_inventory(generator, pipeline, 60 * scale)
+    family = FAMILIES[family_name]
     pipeline = family.build_pipeline(PipelineBuilder(generator, family.value_sigma), scale)
     inventory = make_inventory(generator, pipeline, 60 * scale, family.utilization, family.large_clusters_fail_most)
     return pipeline, inventory
+
+
+def add_machine_resources(
+    pipeline: Pipeline, inventory: Inventory, seed: int, machine_count: int = 4
+) -> tuple[Pipeline, Inventory]:
+    """Give every operator `cpu` and `memory_mib` that differ from its `units`, and use 70% and 65% of the fleet's."""
+    generator, units = np.random.default_rng(seed), np.array([operator.units for operator in pipeline.operators])
+    cpu = (0.002 * units * generator.lognormal(0, 0.4, len(units))).round(3)
+    memory = np.ceil(50 * generator.lognormal(0, 0.6, len(units)))
+    operators = [
+        msgspec.structs.replace(operator, demand={"units": operator.units, "cpu": amounts[0], "memory_mib": amounts[1]})
+        for operator, *amounts in zip(pipeline.operators, cpu.tolist(), memory.tolist(), strict=True)
+    ]
+    total_units, clusters = sum(cluster.units for cluster in inventory.clusters), []
+    for cluster in inventory.clusters:
+        share = cluster.units / total_units
+        capacity = {"cpu": round(share * float(cpu.sum()) / 0.7, 2), "memory_mib": int(share * memory.sum() / 0.65)}
+        clusters.append(
+            msgspec.structs.replace(cluster, machines=machine_count, capacity={"units": cluster.units, **capacity})
+        )
+    return msgspec.structs.replace(pipeline, operators=tuple(operators)), msgspec.structs.replace(
+        inventory, clusters=tuple(clusters)
+    )
 
 
 def write_workload(output_directory: Path, pipeline: Pipeline, inventory: Inventory) -> None:

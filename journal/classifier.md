@@ -33,3 +33,87 @@ remove nearly all of them, but finds only 84% of the steps even with a perfect b
 Checkpoints were first ranked by their last window. A moved classifier that learned one window before its copy arrived
 then discarded the copy and warmed up for ten. They are now ranked by the number of windows learned, and a classifier
 without a baseline waits 15% of the deadline for one.
+
+## Signals that are not white noise
+
+The design above compared each source with a moving level. On a day of recorded frequency (1 s samples, from
+`Grid_Info_DATA_2.csv` of the Grid Modernization Laboratory Consortium's `battery_interface` repository), it alerted in 95 of 10,000 windows.
+
+The replacement keeps three residuals per source: the last change, a leaky sum of changes, and the distance from a
+least-squares trend line. Scoring changes alone at a threshold of 5 was rejected by calculation: a six-sigma step in white
+noise is 4.2 deviations of the change. One chain-linked series per input was rejected too: a source that deviates and then
+goes silent would leave a permanent offset. The correlation of the covered set comes from each source's last 16 changes.
+
+Each row adds to the one above (`python -m benchmarks.classifier`; tuned on seeds 1, 2, 77 and 78). Alerts are per 10,000 windows.
+
+| Version | Random-walk ramps found | What was wrong |
+|---|---|---|
+| First version | 3% | Learning paused below the threshold, which widened the deviation in the middle of a ramp |
+| Pause only on an alert; keep variances over a repeated warm-up | 30% | Missed ramps inflated their own variance. A bug reapplied a correlation ratio in each absent window: 121 alerts with outages |
+| Sample the ramp variance only below about 2.4 deviations | 94% | 10 alerts on young, correlated signals; 758 on rounded frequency |
+| Retention 0.87 instead of 0.85 | 92% | Ramps on smooth signals fell from 80% to 68%. Changed to 0.82 |
+| Widen the level residual by its correlation time; let coarse sources take one step together | 92% | Those alerts fell to 0.5 and 10 |
+| The same, on the recording | | **877 alerts**: its resolution changes tenfold at 60 Hz, and single steps were never learned |
+| Let the resolution grow; always learn single steps | | 5.7 alerts on the recording, which is therefore not held out |
+| Limit the ramp residual's correlation time to 10 windows | 93% | Ramps on smooth signals rose from 81% to 90%, with the same alerts |
+| Ramp weight 0.9 instead of 0.87; a returning source gets the level residual's uncertainty | 94% | Smooth ramps 93%. Alerts with outages fell from 4.0 to 3.3 on one cycling source, and stayed near 9 on fifteen |
+| Keep the old variances if a repeated warm-up is constant | 94% | Alerts on the recording with outages fell from 29.8 to 7.1 |
+
+Synthetic signals did not predict the recording's failure. Three cases remain:
+
+- A shift of less than one quantization step in a source that rarely changes cannot be told from rounding.
+- A source that was constant during its warm-up alerts on its first two changes, if they exceed 1% of its value. Nothing
+  distinguishes them from an event. That is about one alert per input, once, and explains the excess on quantized single sources.
+- A slow cycle looks like a trend until it first turns, so a young baseline alerts there.
+
+## "193 of 5171 steps were found"
+
+By analysis, the injected steps were at fault. Each input stepped in 3 of 40 windows at its own phase, so with dozens of
+inputs on the same sources, some step was always active. Overlapping inputs now step together.
+
+## Alerts on the return from a step
+
+The history checker found alerts on inputs that were within one deviation of their level. A step just below the
+threshold had been learned, so its end was a large change; that window was then not learned, and the alert repeated.
+Alerts below one deviation, in about 200,000 scores of white noise with three-window steps of 2 to 6 deviations:
+
+| Version | 1 source | 15 sources | Alerts per 10,000 on the recording |
+|---|---|---|---|
+| Before | 201 | 20 | 6.0 |
+| A change starts at most two deviations from the trend line; the trend's error grows with the age | 2 | 1 | |
+| Also learn nothing until the score is below half the threshold | 0 | 0 | 20.6: a random walk does not return |
+| The same for the level's score only, at 0.6, and with the level's uncertainty removed from returning sources again (chosen) | 1 | 0 | 6.0 |
+
+A step in the last windows of a warm-up became the trend, and its end alerted until the input warmed up again.
+So a trend from a young fit now counts as deviation: four windows of it, fading over 30 windows. With steps at any phase of
+the warm-up, that cut the alerts below one deviation from 87 to 1. Under a fifth of the windows missing, 8 remain.
+
+## Young baselines, gaps and many metrics
+
+The fault campaign reported "12 of 20 steps were found". The check was right. Offline, with 500 white sources, 13 windows and a gap of 25,
+the classifier found 31% of the next six-sigma steps. It estimated an input's correlation from a dozen samples and clamped the error only
+upward, widened the deviation by the ratio of two such estimates, and learned each missed step. It also needed 1.5 s for a window of 16,000
+sources and 64 metrics, because any change in coverage summed each source's last 16 changes again.
+
+| Option | Outcome |
+|---|---|
+| Numba kernels | Not built: an operator's start would wait for the import, or for a compilation |
+| **Each source's covariance with its input's sum, instead of its history** | Chosen. Their sum over any subset is an upper bound for positive correlations. 152 to 57 bytes per source and metric |
+| **Single precision, rows last, blocks of about 24,000 series** | Chosen. With the row above, 1,504 to 94-126 ms; they were not measured apart. The profile is flat. One read and write of the state takes 2.6 ms, so a fused kernel could gain much more |
+| **Independence and no trend, until either is refuted by three standard errors** | Chosen. Steps after the gap: 31% to 95% |
+| **Scale a change across a gap to one window's variance, instead of widening the deviation** | Chosen, but not for white noise: there it cut first-window detection from 91% to 86%. The level also remembers the discarded part |
+| Widen by the recent volatility | 8.8 instead of 23.7 alerts on the recording, but a ramp raises it too: 20% found |
+| Learn a large sum only while it falls | No better than replacing it with one deviation |
+| Resume learning only below 0.6 of the threshold, as before | Removed: 5.5 against 3.1 alerts on the recording |
+| Fade a lasting alert by scaling its change | No effect on bursts, whose retained level was already at the threshold. Ramps in a quantized signal fell to 88% |
+| **Warm up again after a few windows below 1.75 times the threshold** | Chosen. Alerts on 15 cross-correlated sources: 3.2 to 1.6 |
+| Also double the level's variance then | It accumulated over repeated ramps: 75% found in a quantized signal. Seed 81 showed it; the shorter tuning runs had not |
+| **Add the rounding to the ramp and level deviations in quadrature** | Chosen. Alerts on 15 quantized sources: 4.1 to 1.0. On the step deviation it cost 9% of the recording's steps |
+
+Tuning used seeds 1 to 6, 11 and 81, and the recording. Seed 4242 was run once, afterwards (`--inputs 60`): at most 1.8 alerts in 10,000 windows on the load
+generator's five signals, with or without outages, 97.5% of the steps and 94.9% of the ramps. The recording has 2.8 and 2.6, 92.6% and 95.3%. What remains:
+
+- Fifteen sources on one slow cycle have 4.0 alerts with outages, and 89.9% of their ramps are found.
+- In its first 130 windows, a single source finds 76 to 88% of three-window six-sigma steps, because its variance is still uncertain.
+- A step during the warm-up lowers that share from 99% to 93-95% for larger inputs.
+- A shift below the resolution is not found. The slowest window of a warm-up takes 0.5 to 0.7 s for a million series.

@@ -123,3 +123,18 @@ failure detection, 10 TaskManagers use less CPU than ridethrough.
   Heartbeats were missed although the machine was 20% idle.
 - **A restart keeps the placement.** After a false detection, two leaf tasks can share a TaskManager,
   and a fault then hits idle ones. The job is now resubmitted until every TaskManager has work.
+
+## Stateful work
+
+`benchmarks.flink_stateful --scale 0.25` on an idle 32-vCPU machine: 60 workers, 500,000 readings/s with detectors, and three
+models. At full scale both systems saturated it: ridethrough had false failures and a delay of 1.09 s, and no Flink trial ended in 110 s.
+
+| System (heartbeat timeout, checkpoint interval) | Latency (s) | Delay from a crash (s) | From a pause (s) |
+|---|---|---|---|
+| ridethrough, seeds 1 to 3 | 0.35 | 0.104, 0.035, 0.077 | 0.068, 0.054, 0.045 |
+| Flink (200 ms, 1 s), seeds 1 and 2 | 0.30 | 0.285, 0.327 | 0.235, 0.280 |
+| Flink (300 ms, 0.5 s), seeds 1 and 2 | 0.29 | 0.333, 0.333 | 0.422, 0.391 |
+
+The medians' ratios are 0.25 and 0.21. A time limit ended the run before Flink's third seed, and before it printed the
+checks' verdicts. The first job used managed list state, and recovered in 12 to 17 s. Its tasks spent that time initializing;
+raw operator state with bulk reads removed it. Reporting that job would have been a false gain of 50 times.

@@ -59,7 +59,7 @@ At 4 million readings/s the gateway used 0.99 cores and lost 2 of 10 windows. At
 queues, and all readings become late together. The event loop shares the core equally, so each sender's backlog grows
 until its readings are past the deadline on arrival. The backlog is at the senders, so the gateway has no queue to reorder.
 
-**Decision:** suspend whole clients (`gateway/admission.py`). Mean coverage of 10 windows in
+**Decision**, since replaced by [shedding by value](gateway-overload.md): suspend whole clients. Mean coverage of 10 windows in
 `python -m benchmarks.ingest http-arrow --duration 10 --rate R --senders N`, seeds 1 to 3, load average 63 to 100. The
 first two versions ran alternately, and the third afterwards.
 

@@ -85,6 +85,34 @@ cover bound first handled concavity only by putting the prices inside the expone
 What remains is integrality: a chain that needs 1.4 clusters pays for two. Closing it needs a configuration LP with a
 knapsack for each cluster, which was not built.
 
+## Graphs with repeated fan-out and fan-in
+
+Of 72 workflow instances, loss / bound exceeded 1.5 on four of eight `mosaic-small` and two of eight `layers`. Applied to
+the solver's own placement, the program's charge was only 1.06 to 1.19 times too low on those. The rest is the relaxation:
+with priced capacity, any fraction of the whole graph may sit on one cluster, so no path needs more than two clusters. The
+real placements use 2.5 to 3.6.
+
+| Loss / bound | `mosaic-small` 2, 3, 4, 6 | `layers` 1, 4 | Kept |
+|---|---|---|---|
+| Before | 1.64, 1.52, 1.58, 1.51 | 1.78, 1.64 | |
+| Every output separate (1.2 to 1.8 s) | no change | 1.80, 1.52 | |
+| The same, with 100 steps for the joint prices and a factor of 1 (2 to 6 s) | | 1.61, 1.47 | if the time limit allows; factor 0.9 |
+| 12 gradient steps on the shared prices, minima smoothed by 3% | 1.64, 1.47, 1.56, not run | no time for a second step | |
+| Smoothed by 1%, and each group's own prices offset the step | 1.60, 1.45, 1.55, 1.47 | | yes |
+| All prices converged, for every output cluster (seconds to minutes) | 1.60, 1.44, 1.53, 1.52 | 1.54, not run | no: too slow |
+| Restarts, by themselves | 1.60, 1.51, 1.54, 1.51 | 1.77, 1.63 | no |
+
+A *restart* uses the fact that a large cone cannot stay on the cluster of its state: the path pays that cluster's own risk and
+continues from state 0, and the part of the cone that fits there is refunded at the price difference. It needs a second
+table to avoid charging a risk twice, and a knapsack bound for each cone. That was about 130 lines and twice the time per
+step, for at most 2.5%, because the refund takes the densest part of the cone. Even with no refund, which is invalid,
+`mosaic-small` 2 stayed at 1.58.
+
+So this relaxation cannot reach 1.5 on every seed, at any prices. That needs a bound on the cut itself, such as a
+configuration program over each cluster's contents, whose pricing is a densest-subgraph problem. It was not built.
+
+With 179 groups, choosing the next one and summing the value took twice as long as the step. A heap and an array fixed that.
+
 ## Wrong bounds
 
 Both were found before they were committed.
@@ -104,3 +132,6 @@ CPU seconds for four random trees of each size:
 | One per root cluster, pruned by the closed form | 0.05 to 0.15 | 0.02 to 0.63 | 1.05 to 5.5 |
 | And no sub-MIP heuristics or restarts | 0.03 to 0.11 | 0.02 to 0.57 | 1.05 to 4.6 |
 | **And no strong branching** | 0.03 to 0.13 | 0.01 to 0.37 | 0.44 to 1.35 |
+
+SciPy's `milp` was tried as the only binding. It cannot pass these options (one raises an `AttributeError`). Without them,
+and with the cutoff as a row, 6 of 12 trees with 12 or 20 operators took 2 to 5 times as long. All programs use `highspy`.

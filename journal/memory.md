@@ -67,3 +67,17 @@ At scale 1 on 2 cores, the longest stall fell from 169 to 99 ms, one run each.
 - Unmapping libllvmlite after loading would lower the PSS, but the kernel can already reclaim those pages.
 - Forking the testbed's placers after loading the solver would share pages that production cannot share.
 - The supervisor holds 10 MB of pages that both the placer and the monitor have since written.
+
+## After detours and signed epochs
+
+At 1,200 workers on an idle machine, alternating with 2e1f414, a domain's crash first lost a window in two of three runs, and the run
+took 53% more CPU time. Samples of the workers showed where it went:
+
+- Survivors reconnected every spare link to the dead domain after 20, 40 and 80 ms, and signed each attempt. A spare link now waits 2 s,
+  and signatures are cached.
+- Each heartbeat ran every component, with cold caches. It now skips those that have no work, and a timer that became needless is cancelled.
+
+Together they removed the lost windows in six further crashes; they were not measured apart. Steady CPU use stayed at 6.4 to 6.8 cores
+against 5.3, recovery at 0.45 s against 0.26, and memory at 13.5 GB against 10.2. Workers hold 85,000 sockets instead of 66,000.
+Signing once before the testbed forks then saved 0.8 MB of a worker's 9.4; a worker that is started by itself gains nothing.
+Preparing no detours for fallback links is untried. On 3 or 11 shared cores, the same comparisons were dominated by noise.

@@ -39,7 +39,7 @@ scrape time of 150 to 180 ms; encoding them only after a change gives 20 to 35 m
 
 A normal subscription watches every placer and decodes its own catalog: five placers with six outputs would add 30
 watchers to each placer, all served when an epoch is published. Instead, a pipeline's subscriptions share one follower,
-which watches only the local placer and three relays.
+which starts from the local placer.
 
 ## Workers
 

@@ -51,7 +51,7 @@ A stall of over 2 s has the fourth effect in b6b0d7d too. No timeout can tell a 
 
 `python -m benchmarks.placer_restarts`, 60 workers, alternating, three runs each: median (worst) seconds to the commit. The host was
 contended in two of b6b0d7d's runs, so its best run is given too. 871d30c has both removed options;
-[the benchmarks](../docs/benchmarks.md#placer-restarts) have the current figures.
+[the figures of protocol 1](protocol-1-figures.md#placer-restarts) have the last measurement.
 
 | Placers | b6b0d7d | Its best | 871d30c | What acts |
 |---|---|---|---|---|

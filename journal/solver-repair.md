@@ -93,3 +93,61 @@ The refusals at 97% had five allowed clusters per operator, and 400 clusters of 
 Refusals of 216 problems at 97% went from 4 to 0 on seeds 0 to 7, and from 18 to 0 on seeds 101 to 108. At 99.5% they
 went only from 26 to 23. A limit of 30,000 subsets let one problem take 18 s, and a limit of 6,000 refused four at 97%.
 So the limit of 10,000 was chosen on seeds 101 to 108. On seeds 111 to 118, 0 were refused at 97% and 24 at 99.5%.
+
+### 99% utilization
+
+Planted problems with 2 to 6 operators per cluster and 2 to 15 allowed clusters were refused after 3 to 4 s: 8 of 16 in
+a first sample, all of them restricted. The covering program gave up above 10,000 subsets. All methods below use only the
+subsets that nearly fill a cluster. The set has 16 problems of eight hard shapes, with about 0.3 s for each.
+
+| Method | Solved |
+|---|---|
+| Weighted local search over the subsets | 0 |
+| Belief propagation with reinforcement, free capacity up to twice the mean | 2 to 7 |
+| Reinforcement that decays | 11 |
+| And a weight of exp(−free capacity / mean) on each subset | 14 |
+| And subsets up to four times the mean (kept, with a cost of 1.5) | 16, about 20 ms each |
+
+Without the weight, nearly every run ended with exactly one operator uncovered. On 238 other problems, 3 were then
+refused. Two were heavy-tailed, and the ejection search finishes those from the propagation's best partial cover. One had
+too many subsets of similar operators, which are now sampled instead of truncated. Three unrestricted problems at exactly
+100%, with three operators per cluster, were refused before those two changes and not tried again.
+
+That still refused 6 of 736 planted problems, of two shapes. With 8 operators per cluster and 2 allowed clusters, the
+enumeration had to omit small operators. With 400 clusters and 15 allowed, the propagation never left its symmetric state:
+over 500 of 1,200 operators stayed uncovered. A knapsack recurrence over the cluster's load now sums over all subsets, along
+only the transitions that can end nearly full, and the reinforcement rises from 0.2 to 0.8 during a run. The two changes
+were not measured apart. On 480 of those problems, which include all six, none was refused and none took over 3 s.
+
+### Repairs that shed with free capacity
+
+Regional capacity plans were up to 1.038 times their bound. The guess was the margin. In fact one repair shed with 8,000
+units free: an ejection chain moved one operator per cluster, so a large restricted operator could not replace several
+small unrestricted ones.
+
+| Change, cumulative | Plans above 1.02 | Plans on which a repair of an `auto` placement shed |
+|---|---|---|
+| Before, 4 seeds at 90% | 2 | 1 |
+| A chain may leave part of the overload on its way, if the total falls; 14 seeds | 0 | 1 |
+| Exchanges whenever the saturated clusters could hold their confined operators; 19 seeds | 0 | 4 |
+| The machines' sampled exchange search instead of one that scans every operator, with twice the work; the same 19 | 0 | 0 |
+
+On 66 overloads that the scan had not removed in time, it needed 6 to 62 ms. The sampled search solved 65, nearly all in 1 to
+5 ms, with about a third more moves. The scan was deleted. It was faster for one tiny overload at 99.99% utilization, so
+annealing now allows ten times the work for its last overloads.
+
+### Several resources
+
+`plan-capacity` asked for 1.4 to 2.0 times its bound with three resources, and for 150,000 units on a regional fleet that
+needed none. Smaller steps made it worse (1.7 to 2.2), which showed that the repair was at fault: it shed with 15% of the
+fleet free, because a machine that is full in one resource strands the others. Moves and swaps between machines, with
+growing weights on the overloads, gave 1.02 to 1.04, and smaller first steps 1.015 to 1.024. With about four operators per
+machine it stays at 1.14 to 1.22, and whole GPUs gave 2.0 times a bound of 10.
+
+A first margin of 0.8% instead of 1.5% brought most regional plans within 1.011 of the bound, but one went from 1.04 to 1.17,
+and with another the repair of an `auto` placement shed after one of 66 failures. The margin stayed at 1.5%.
+
+The one plan at 2.13 came from the linear program, which divided each class between clusters with a fixed mix of resources.
+Classes by dominant resource gave 1.09, but a program then took up to 5 s. Pooling equivalent clusters brought that to
+0.2 s. Giving a pool's whole addition to one cluster distorted its mix, and plans reached 2.1 times the bound in `units`;
+additions in proportion gave 1.06 for that case. What remains there is 20 MiB on an addition of 313.

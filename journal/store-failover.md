@@ -118,3 +118,11 @@ directory stayed at 200 to 202 MiB and its memory at 213 to 233 MiB; etcd keeps 
 The slow-disk test expected the election timeout to grow within 60 s. In one run the members found a lasting leader at term
 8 and kept committing, so the supervisor correctly changed nothing and the test failed. The test now pauses any leader for
 1 s every 5 s. Its assertion, disk delay and time limit are unchanged.
+
+## The status poll was removed
+
+Two alternating runs of 10 faults each on three cores, as medians in ms. With the poll, the next commit came 113 and 122 after a pause
+of the leader, and 114 and 129 after its crash. Without it: 116 and 125, and 122 and 117. That saves no window.
+
+The same runs show a cost of [starting empty](store-generations.md). With 29 MB written just before, a member's rejoin had a median
+of 1.0 to 3.5 s and a worst case of 11 s in every run; it used to take 0.4 s. The cause was not traced. Commits continue meanwhile.

@@ -1,5 +1,7 @@
 # Which history does a cold start continue?
 
+Superseded by [store-generations.md](store-generations.md).
+
 ## Problem
 
 A restore, or a cold start on an undetectably rolled-back disk ([store-rejoin.md](store-rejoin.md)), begins a new history.

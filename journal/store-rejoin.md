@@ -1,5 +1,7 @@
 # When may a restarted etcd member vote?
 
+Superseded by [store-generations.md](store-generations.md).
+
 ## Problem
 
 Raft assumes that a member remembers its votes and the entries that it acknowledged. An empty or old disk breaks that,

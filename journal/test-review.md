@@ -223,3 +223,128 @@ medians were 47 against 59 for the ramp, and 21 against 18 for the step.
 As first proposed, the rule ignored any growth of the required links, although the original had found such a defect: the epoch
 without workers put 12 workers over the limit. It was accepted once a run also fails if more than a tenth of the workers exceed the
 original limit. That share was chosen before the final runs. Required links that grow on fewer workers no longer fail a run.
+
+## Failures of other systems
+
+| Seen in | Requirement | Scenario |
+|---|---|---|
+| etcd 15247 | A leader that stalls past an election commits nothing that it decided earlier | `paused_leader`, `test_commit_steps.py` |
+| Storm 5825 | With only heartbeats cut, output continues and moves are bounded | `heartbeats_cut` |
+| Storm 7858 | A leader's crash moves no operator | `leader_crash` |
+| Storm 5218 | With every placer down, the last epoch keeps producing | `all_placers_crash` |
+| Nomad 14869 | One placer that hears no worker removes none | `placer_cut_from_workers` |
+| Nomad 6212 | A replaced cluster that resumes changes no result | `replaced_cluster_resumes` |
+| Nomad 3595 | A flapping cluster causes a bounded number of epochs | `flapping_cluster` |
+| Patroni 3194 | No status shows a deposed leader | `crash_and_partition` |
+| Kubernetes 47965 | Expected loss returns to its earlier level after a heal | `domain_returns` |
+| Dask 6324 | A full-size solve causes no election and no false detection | `full_size_solve` |
+| Ray 27710 | False detections on saturated CPUs do not cascade | `saturated_cpus` |
+| Beam 40176 | A source that is silent from the start is omitted, and results are on time | `no_faults` |
+| Kafka KIP-1334 | A reading dated 2099 is refused alone, is counted and seals nothing | `no_faults` |
+
+## Review after protocol 2
+
+A model that wrote none of the changes compared `c0219ce` with `2e1f414`, without running tests. Paths are relative to `tests/`.
+
+**Looser without justification**
+
+| Location | Loss | Correction |
+|---|---|---|
+| `store/test_rejoin.py` | The corrupt-member test is gone; nothing tests replica replacement, although `docs/guarantees.md:154` claims coverage. | In `store/test_rollback.py`, crash all placers, corrupt one `store.sqlite`, restart, and require readiness and every acknowledged change. |
+| `store/cluster.py:254` | `Writer` pipelines acknowledgements so that the slow-disk test passes. | After `announce_commit()`, wait until a majority has saved `number` or the generation changes. |
+| `simulation/link_faults.py:10` | After seed 3104 failed, partial partitions and packet loss exclude a single placer. | Delete `excluded`. |
+| `simulation/administrator.py:60` | After seed 10735 failed, no duplicate crosses a restore. | Use `if process:`; exempt only the documented reapplication, in the checker. |
+| `simulation/test_evacuation.py:29` | The six-epoch limit ignores adjustments and preparations. | Omit only `REBALANCE`. |
+| `../benchmarks/fault_campaign.py:214` | Previously failing seeds changed: 9 has a gateway instead of two producers; 9 and 225 have additional faults. | Add an option without gateways or additional faults; run both seeds. |
+| `simulation/faults.py:102` | Long slowdowns are never abrupt. | `step_count = self._random.choice((1, 1 + int(duration)))` |
+| `store/test_rejoin.py:59` | The final membership assertion is gone. | Append `await wait_for_all_voters(cluster)` after the block. |
+| `store/test_backup.py:71` | Restore silently keeps a conflicting value; that case was deleted. | Restore the case `("blobs/3", b"different")` and the refusal. |
+| `gateway/test_decoding.py:187,193` | 12.5 times the input for the same 50 yields. | Restore `20_000`. |
+
+**As strict or stricter:** existing fault scenario files (unchanged), clock jumps, the soak, the slow-disk final read (5 s again), heap trimming, fallback links, batch validation, the monitor's blob check, convergence by name, and the checker's statistics.
+
+**Justified by changed requirements:** recovery from three empty disks; a restore overriding the workers' epoch; the checker's evidence rule; the campaign's override for destroyed disks; deleted tests of cold starts, WAL editing, prefixes, quarantine and tuning mechanisms.
+
+**Weak tests:** a syntactic scan found none without an assertion or timeout. `test_concurrent_changes_on_three_placers_take_turns_to_prepare` passes without the wait that it targets, according to its author. `_EvidenceTracker`, which suspends the checker's repair deadline, has no unit test. The leadership transfer backoff lost its unit test, but retains a fault test.
+
+**Not reviewed:** most client, gateway, worker, operator, transport, solver, dashboard and placer unit tests, including replacements for deleted admission and checkpoint tests; the checker's held values and standby capacity exemption; changes to tests before their first merge; each deleted store test individually.
+
+**Afterwards.** The corrupt replica, the membership assertion, the restore's refusal, abrupt slowdowns and the count of all epochs were
+restored, except that the test of a group that is punctual only while idle still omits a preparation epoch. Two corrections fail, and
+are open: with a single placer in a partial partition, seed 3104 loses 1.71 coverage-seconds, and with duplicates across a restore, seed
+10735 applies a drain again. The pipelined `Writer`, the campaign's seeds and the larger JSON body are unchanged.
+Later edits were not reviewed: the membership assertion first restarts the crashed members, because it failed once with all five as voters, probably on
+their replaced peer URLs; two tests tolerate that a paused etcd was replaced before it is resumed (the cause was not found),
+and the injection test names the domain that now hosts placer 0.
+
+## Independent promise check after protocol 2
+
+A model that wrote none of the code recorded 5,466 results, 370 epochs and 268 acknowledged admin changes with its own recorder, through
+two gateways and with stateful operators, on 8 workers under 46 crashes, pauses and partitions. Its checker flagged all six records that
+were corrupted on purpose. Statistics, coverage, epochs, capacity and admin changes held, and the slowest repair took 5.9 s.
+
+It found one loss. Placers that were cut off from every worker for 5 s committed an epoch without workers, and the following join
+restarted every state. Refusing that epoch would have changed the repair deadline and the slots of restarted workers. Instead that epoch
+records the running replicas ([placer-tuning.md](placer-tuning.md)), and the join keeps the replicas of the processes that return. The check was not repeated afterwards,
+apart from that fault.
+
+Fixed later, like seed 10735 (admin-requests.md): the report of a repeated request mixes the original epoch with the current `shed`, and a retry after a later change to the
+same object gets HTTP 412 although it was applied. Disk loss, clock shifts, Kafka, C37.118 and TLS were not part of this check.
+
+## Review of the test changes from 673f0db to 50b32ea
+
+By a model that wrote neither the system nor the changes.
+
+| Change | Verdict |
+|---|---|
+| The checker's rules for admin requests; duplicates across a restore; the gradual slowdown | Stricter |
+| Only members count for a majority; `Writer` ignores a paused replica; a gateway's unknown sources; 673f0db; c800f09 | The originals were wrong, judged by reading. A join does replace absent members' peer URLs, and a supervisor does restart a paused etcd. |
+| The pipelined `Writer` | Faithful to repairs, which await no replica. An admin change does wait, so the slow-disk test does not bound the rate of those. |
+| A deployment gets 1 s instead of 0.5 s | The original was wrong: it failed at 5 of 24 phases before the change. The median did rise from 0.31 to 0.44 s. |
+| An evacuation gets 15 s instead of 5 s | The original was wrong: it took 4.5 to 8.3 s before, and takes 2.8 to 9.0 s. |
+| The larger JSON body | Right for 1 MiB chunks: it fails if they double. **Looser:** no decoding test fails if the fallback decoder never yields within a chunk. |
+| `assert_promotions_fit` omits aggregates | **Looser** for the test of understated demands, which passes with the original. |
+| A domain that is cut from the only placer | Tested again, but the expected coverage comes from the product's own epoch, so needless shedding passes. |
+| Process tests in `/dev/shm` | **Looser:** syncs take no time. Set `TMPDIR` to a disk before a release. |
+| The campaign's placer changes and admin requests | Additions. No option reproduces the runs of 673f0db. |
+
+## Promise check with lost disks and shifted clocks
+
+The same model extended the earlier independent recorder. It made 11 runs from d15d9b4 to 50b32ea, the last two at 50b32ea, with 8
+workers, 3 placers, 2 gateways, 38 stateful operators and 120 readings/s. They had 124 crashes, pauses and partitions, 17 restarts
+with empty or old disks, 25 clock shifts, and 40 killed or stopped child processes. The records hold 79,897 results, 1,642 epochs,
+1,147 acknowledged requests and 617 answered repeats. The checker reported all ten corrupted records.
+
+Statistics, coverage, order, capacity, acknowledged changes and repeats were right. The longest time from detection to commit was
+6.6 s. One rule was corrected: an update of a pipeline that is already shed causes no shedding.
+
+| Defect | Cause | State at 50b32ea |
+|---|---|---|
+| 17 states restarted after a 3 s partition of two placers and one domain's crash | Once half of the workers were heard again, the others were removed at once | Fixed in acd2e0d: healthy workers were removed after 9 of 10 heals, and now after 0 of 6 |
+| One state restarted after one domain's crash, on a 90% full fleet | The crash took two epochs. The first moved a surviving primary whose standby was already dead. | Open; seen once |
+| No commit for the last 18 s of a run, after two placers crashed during a deployment and returned with old disks | The survivor held an unacknowledged epoch, whose blob the new generation lacked, so the others could not catch up | Open; seen once. Results continued. |
+
+Kafka, C37.118, TLS, restores and high rates were not part of this check.
+
+## Two intermittent failures of the test suite
+
+| Failure | First guess | Cause | Change |
+|---|---|---|---|
+| A replica's first write exceeded 5 s | Write-back after the installation. Writing 3.7 GB delayed a sync by only 39 ms. | `put_all` committed and synced each of 5,000 rows | One transaction, and a test that it is atomic |
+| No commit within 10 s after a lost quorum, in 6 of 56 runs | The 5 s quorum timeout | The test's writer awaited the replica of a paused member, which no placer hears | It ignores paused members: 0 of 48. With 16 such clusters on 10 cores, 3 of 48 still exceed 10 s. |
+
+The second one suggested a case in which real placers waited forever, which is fixed too.
+
+The process tests now keep their files in memory where it suffices, and eight run at once. That took `.ci/run` from 28 to 34 minutes
+down to 18. Syncs then take no time, except where a test delays them; `TMPDIR=/tmp scripts/test` uses the disk.
+
+Two defects of the last promise check were fixed afterwards, each with a simulator test. A leader writes back an epoch that only its
+memory holds. A repair that moves a survivor keeps the copy that is outside the failing domain. Keeping both copies, one as a learner,
+would also survive a second domain's failure during the transfer, but only a standby of the primary's first term may donate its state.
+
+A review of that repair found that it could choose a vacated worker without room, and so drop both copies. It now falls back to the other
+one. Where the failed cluster shares a domain with each copy, it can still choose the dead one. The promise check then ran again at
+79b72a3, which precedes that fallback: 3 runs, 13,114 results and 317 epochs, without a violation.
+
+The quota test failed once because a supervisor restarted etcd before the test's next write was refused. It now requires the supervisor's
+log of the alarm instead of that refusal. The same reviewer found the original wrong and the replacement as strict.

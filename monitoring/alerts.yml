@@ -24,6 +24,12 @@ groups:
 
   - name: ridethrough-placement
     rules:
+      - alert: RidethroughOperatorFailing
+        expr: max by (job, pipeline, operator) (ridethrough_operator_failing) > 0
+        for: 5s
+        labels: {severity: critical}
+        annotations:
+          summary: "Operator {{ $labels.operator }} of {{ $labels.pipeline }} is failing"
       - alert: RidethroughOperatorsShed
         expr: >-
           max by (job, pipeline) (ridethrough_shed_operators and on (job, instance) topk by (job) (1, ridethrough_epoch))
@@ -50,6 +56,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} workers of {{ $labels.cluster }} are down"
+      - alert: RidethroughEvacuated
+        expr: max by (job, target, cause) (ridethrough_evacuated and on (job, instance) topk by (job) (1, ridethrough_epoch))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.target }} is evacuated: {{ $labels.cause }}"
+      - alert: RidethroughLinksDetoured
+        expr: max by (job, sender, receiver) (ridethrough_detoured_links) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.sender }} reaches {{ $labels.receiver }} only through other domains"
+      - alert: RidethroughEpochWithheld
+        expr: max by (job) (ridethrough_withheld_epochs and on (job, instance) ridethrough_placer_is_leader == 1) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: A repair or evacuation is withheld; `ridethrough status` says why
+      - alert: RidethroughWrongClock
+        expr: max by (job, host) (abs(ridethrough_clock_error_seconds))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.host }} is {{ $value }} s from fleet time"
       - alert: RidethroughNoCapacityReserve
         expr: >-
           max by (job) (
@@ -71,6 +100,11 @@ groups:
 
   - name: ridethrough-placers
     rules:
+      - alert: RidethroughCertificateExpires
+        expr: (min by (job) (ridethrough_certificate_expiry_timestamp_seconds) - time()) / 86400 < 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate expires in {{ $value | printf \"%.0f\" }} days; run `ridethrough configure` and roll out its files"
       - alert: RidethroughNoMajority
         expr: max by (job) (ridethrough_placer_has_majority) == 0 or absent(ridethrough_placer_has_majority)
         for: 10s
@@ -125,12 +159,30 @@ groups:
     rules:
       - alert: RidethroughReadingsRefused
         expr: >-
-          sum by (job, instance, pipeline) (rate(ridethrough_gateway_readings_total{outcome!="accepted"}[5m]))
+          sum by (job, instance, pipeline) (rate(ridethrough_gateway_readings_total{outcome!~"accepted|duplicate"}[5m]))
           / sum by (job, instance, pipeline) (rate(ridethrough_gateway_readings_total[5m])) > 0.01
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of the readings of {{ $labels.pipeline }}"
+      - alert: RidethroughGatewayCutOff
+        expr: ridethrough_gateway_connected == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the cluster"
+      - alert: RidethroughGatewayOverloaded
+        expr: ridethrough_gateway_shed_sources > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds {{ $value }} sources of {{ $labels.pipeline }}"
+      - alert: RidethroughKafkaInputBlocked
+        expr: ridethrough_gateway_kafka_blocked_partitions > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read {{ $labels.topic }}: {{ $labels.reason }}"
       - alert: RidethroughPmuDown
         expr: max by (job, address, id_code) (ridethrough_gateway_pmu_up) == 0
         for: 1m

@@ -7,9 +7,7 @@ DEBIAN_LIBRARY_PATH=$(printf '%s:' "$DEBIAN_ROOT"{/usr,}"/lib/$(uname -m)-linux-
 DEBIAN_LIBRARY_PATH=${DEBIAN_LIBRARY_PATH%:}
 export PATH=$PROJECT_DIRECTORY/.venv/bin:$TOOLS_DIRECTORY/bin:$PATH
 
-# Usage: sync_environment [UV_SYNC_OPTION]...
-# Creates or updates .venv from uv.lock, and keeps packages of other dependency groups.
-sync_environment() {
+require_uv() {
     if ! uv --version >/dev/null 2>&1; then
         echo "Installing uv into $TOOLS_DIRECTORY" >&2
         # Debian ships the venv and pip modules as separate packages, and either one is enough.
@@ -20,6 +18,12 @@ sync_environment() {
         fi
         write_launcher uv "$TOOLS_DIRECTORY/uv/bin/uv"
     fi
+}
+
+# Usage: sync_environment [UV_SYNC_OPTION]...
+# Creates or updates .venv from uv.lock, and keeps packages of other dependency groups.
+sync_environment() {
+    require_uv
     UV_PROJECT_ENVIRONMENT=$PROJECT_DIRECTORY/.venv \
         uv sync --project "$PROJECT_DIRECTORY" --quiet --frozen --inexact "$@" >&2
 }
@@ -51,6 +55,55 @@ require_browser() {
     fi
 }
 
+# Copies a Kafka broker's jars from Maven Central into .tools/kafka. Without Java and Maven, the Kafka tests are skipped,
+# except in CI.
+provide_kafka() {
+    local project=$PROJECT_DIRECTORY/scripts/kafka/pom.xml directory=$TOOLS_DIRECTORY/kafka
+    if [[ -n ${KAFKA_CLASSPATH:-} ]] || cmp -s "$project" "$directory/pom.xml"; then
+        return
+    fi
+    echo "Installing Kafka into $directory" >&2
+    rm -rf "$directory"
+    if mvn --quiet --batch-mode --file "$project" "-Dmaven.repo.local=$TOOLS_DIRECTORY/maven" \
+        dependency:copy-dependencies "-DoutputDirectory=$directory" >&2; then
+        cp "$project" "$directory"
+    else
+        rm -rf "$directory"
+        echo "Cannot obtain Kafka. Install Java 17 and Maven (Debian: apt-get install maven)." >&2
+    fi
+}
+
+# Builds the minor versions of etcd that follow Debian's 3.4 from the Go module proxy, each into .tools/etcd/VERSION.
+# Sets ETCD_EXECUTABLES, oldest first. Without Go, the tests of other versions are skipped, except in CI.
+provide_etcd_versions() {
+    local version executables builds=()
+    executables=$(command -v etcd)
+    for version in 3.5.36 3.6.18 3.7.5; do
+        executables+=:$TOOLS_DIRECTORY/etcd/$version/etcd
+        [[ -x $TOOLS_DIRECTORY/etcd/$version/etcd ]] || { build_etcd "$version" >&2 & builds+=($!); }
+    done
+    for version in "${builds[@]}"; do
+        wait "$version" || executables=
+    done
+    if [[ -n $executables ]]; then
+        export ETCD_EXECUTABLES=$executables
+    else
+        echo "Cannot build etcd 3.5 to 3.7, so their tests are skipped. Install Go 1.26 or later." >&2
+        [[ -z ${CI:-} ]]
+    fi
+}
+
+# Usage: build_etcd VERSION
+# `go install` refuses etcd's `replace` directives, so an empty module requires it.
+build_etcd() (
+    local directory=$TOOLS_DIRECTORY/etcd/$1 package=go.etcd.io/etcd/server/v3
+    command -v go >/dev/null || return
+    echo "Building etcd $1 in $directory"
+    rm -rf "$directory" && mkdir -p "$directory" && cd "$directory" || return
+    { go mod init etcd && go get "$package@v$1" && CGO_ENABLED=0 go build -o etcd "$package"; } >build.log 2>&1 ||
+        { tail build.log; return 1; }
+)
+
 # Unpacks the packages, and those of their dependencies that are not installed, using private package lists.
 unpack_debian_packages() {
     local packages=$1 state=$TOOLS_DIRECTORY/apt archive
@@ -73,7 +126,7 @@ install_from_debian() {
     local command=$1 executable
     unpack_debian_packages "$2" || return
     # Where both exist, the one in usr/bin is a script with absolute paths.
-    for executable in "$DEBIAN_ROOT/usr/lib/$command/$command" "$DEBIAN_ROOT/usr/bin/$command"; do
+    for executable in "$DEBIAN_ROOT/usr/lib/$command/$command" "$DEBIAN_ROOT"/{usr/bin,usr/sbin,bin,sbin}/"$command"; do
         if [[ -x $executable ]]; then
             write_launcher "$command" "$executable" "$DEBIAN_LIBRARY_PATH"
             return

@@ -7,4 +7,6 @@ from pathlib import Path
 
 def pytest_configure(config):
     directories = [Path(sys.executable).parent, config.rootpath / ".tools" / "bin", os.environ["PATH"]]
+    if executable := os.environ.get("ETCD_EXECUTABLE"):  # selects another version
+        directories.insert(0, Path(executable).parent)
     os.environ["PATH"] = os.pathsep.join(map(str, directories))

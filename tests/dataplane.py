@@ -4,16 +4,27 @@ from collections import deque
 
 import numpy as np
 
-from ridethrough.client.producer_core import ProducerCore
-from ridethrough.client.subscriber_core import SubscriberCore
+from ridethrough.client.producer.core import ProducerCore
+from ridethrough.client.subscriber.core import SubscriberCore
+from ridethrough.model.config import Role
+from ridethrough.operators.moments import SourceWindows, reduce_sources
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
 from ridethrough.worker.core import WorkerCore
-from tests.epochs import RecordingLink, list_identities, make_state, replace_epoch_fields
+from tests.epochs import PlainKeychain, RecordingLink, list_identities, make_state, replace_epoch_fields
+from tests.launchers import InlineLauncher
 from tests.pipelines import make_inventory
 
 WINDOW = 1_800_000_000  # of 1 s, and so also its start in Unix seconds
+ROOT_SUBSCRIBER = 10**6  # an incarnation
+
+
+def make_batch(layout, window, sources, values):
+    """Return a batch with one reading for each source."""
+    counts, readings = np.ones((len(sources), 1), int), np.array(values, float)[:, None]
+    rows = reduce_sources(SourceWindows(np.array(sources), counts, np.zeros(len(sources), bool), readings))
+    return messages.Batch(1, layout.schema_digest, window, 0.0, rows.tobytes())
 
 
 class MemoryLink:
@@ -28,8 +39,22 @@ class MemoryLink:
         self.receiver = None
 
 
+class RootSubscriber:
+    """Records and acknowledges what the workers send."""
+
+    def __init__(self):
+        self.messages = []
+
+    def handle_message(self, link, message, now):
+        if isinstance(message, messages.AcknowledgementRequest):
+            link.send(messages.Acknowledgement(message.sequence))
+        else:
+            self.messages.append(message)
+
+
 class MemoryNetwork:
-    def __init__(self, plane):
+    def __init__(self, plane, keychain):
+        self.keychain = keychain
         self._plane, self.node, self.links = plane, None, {}
 
     def connect(self, address):
@@ -46,12 +71,17 @@ class DataPlane:
     def __init__(self, pipeline, worker_count, producer_count=1, filter_message=lambda message: message):
         self.state = make_state(pipeline, make_inventory(worker_count, 1, capacity=10**6))
         self.record, self.now = self.state.record, Instant(0, WINDOW)
+        self.clock_step = 0.0  # of fleet time
         self.queue, self.delivered, self.workers = deque(), [], {}
-        self._subscribers, self._networks = [], {}
-        self._filter_message, self._subscriber = filter_message, RecordingLink()
+        self._subscribers, self._networks, self._replies = [], {}, deque()
+        self._filter_message, self._subscriber = filter_message, RootSubscriber()
         for identity in list_identities(self.state.specification.inventory):
             self.workers[identity.address] = worker = self._create_node(WorkerCore, identity, [])
-            worker.handle_message(self._subscriber, messages.Subscribe(pipeline.name, "root"), self.now)
+            link = MemoryLink(self.queue, self._subscriber)
+            link.reverse = MemoryLink(self.queue, worker)
+            link.reverse.reverse = link
+            for message in (messages.Attach(ROOT_SUBSCRIBER), messages.Subscribe(1, pipeline.name, ("root",))):
+                worker.handle_message(link, message, self.now)
         self.producers = [self._create_node(ProducerCore, ["placer:0"], pipeline.name) for _ in range(producer_count)]
         self._catalog = messages.CatalogReply(self.state.specification.pipelines[pipeline.name].catalog_blob.data)
 
@@ -78,15 +108,18 @@ class DataPlane:
         producer.sealer.advance_watermark((WINDOW + seconds) * 10**9, sources, self.now.wall)
 
     def run_at(self, seconds):
-        self.now = Instant(seconds, WINDOW + seconds)
+        self.now = Instant(seconds, WINDOW + seconds + self.clock_step)
         while True:
-            for node in self._list_nodes():
-                node.advance(self.now)
-            if not self.queue:
+            next_time = min([node.advance(self.now) for node in self._list_nodes()])
+            if not (self.queue or self._replies or next_time < seconds):
                 return
+            while self._replies:
+                self._replies.popleft()()
             while self.queue:
                 link, message = self.queue.popleft()
-                if link.receiver is not None and (message := self._filter_message(message)) is not None:
+                if self._subscriber in (link.receiver, link.reverse.receiver):
+                    link.receiver.handle_message(link.reverse, message, self.now)
+                elif link.receiver is not None and (message := self._filter_message(message)) is not None:
                     self.delivered.append(message)
                     link.receiver.handle_message(link.reverse, message, self.now)
 
@@ -102,8 +135,10 @@ class DataPlane:
         return self._subscriber.messages[-1].partials[0] if self._subscriber.messages else None
 
     def _create_node(self, node_type, *arguments):
-        network = MemoryNetwork(self)
-        network.node = node_type(*arguments, network)
+        role = {WorkerCore: Role.WORKER, ProducerCore: Role.PRODUCER, SubscriberCore: Role.READER}[node_type]
+        network = MemoryNetwork(self, PlainKeychain(role, len(self._networks) + 1))
+        launchers = [InlineLauncher(lambda _, reply: self._replies.append(reply))] if node_type is WorkerCore else []
+        network.node = node_type(*arguments, network, *launchers)
         self._networks[network.node] = network
         return network.node
 

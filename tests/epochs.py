@@ -2,15 +2,18 @@
 
 import msgspec
 
-from ridethrough.model.encoding import ENCODER, decode_blob
+from ridethrough.model.config import Role
+from ridethrough.model.data.result import PipelineView
+from ridethrough.model.encoding import ENCODER, compute_digest, decode_blob
 from ridethrough.model.epoch import decode_record
 from ridethrough.model.layout import Catalog
-from ridethrough.model.result import PipelineView
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.membership import MembershipChange
-from ridethrough.placer.proposal import Proposal
-from ridethrough.placer.specification import Specification, compile_pipeline, encode_document
-from ridethrough.transport.messages import Register
+from ridethrough.placer.epochs.specification import Specification, compile_pipeline, encode_document
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.preparation import PREPARED_REPAIR_COUNT, prepare_repair
+from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.transport.messages import Proof, Register
+from ridethrough.transport.node import ProtocolError
 from tests.pipelines import make_inventory, make_pipeline
 
 
@@ -26,8 +29,25 @@ class RecordingLink:
         self.is_closed = True
 
 
+class PlainKeychain:
+    """A `Signer` whose proofs state the signer in plain text."""
+
+    def __init__(self, role=Role.WORKER, incarnation=1):
+        self.role, self.incarnation = role, incarnation
+
+    def sign_payload(self, audience, payload):
+        return Proof(f"{self.role} {self.incarnation}".encode(), compute_digest(audience.encode() + payload), None)
+
+    def verify_proof(self, proof, audience, payload):
+        if proof.signature != compute_digest(audience.encode() + payload):
+            raise ProtocolError(f"the signature is not valid for the receiver {audience}")
+        role, incarnation = proof.public_key.decode().split()
+        return frozenset({Role(role)} if self.role == Role.WORKER else ()), int(incarnation)
+
+
 class RecordingNetwork:
     def __init__(self):
+        self.keychain = PlainKeychain()
         self.links = {}
 
     def connect(self, address):
@@ -52,6 +72,11 @@ def make_state(pipeline=None, inventory=None, **settings):
 def apply_change(base, change, specification=None, **settings):
     proposal = Proposal(base, specification or base.specification, change, PlacerSettings(**settings))
     return proposal.build_state(proposal.repair_placement(), base.epoch.number + 1 if base else 1, 0)[0]
+
+
+def prepare_repairs(state):
+    for rank in range(PREPARED_REPAIR_COUNT):
+        prepare_repair(state, PlacerSettings(), rank)
 
 
 def reverse_sources(state):

@@ -1,5 +1,7 @@
 """Small pipelines for the runtime's tests."""
 
+from msgspec.structs import replace
+
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Cluster, FailureDomain, Inventory
 from ridethrough.model.layout import build_layout
@@ -44,3 +46,15 @@ def make_inventory(cluster_count=3, machines=2, capacity=200):
             for index in range(cluster_count)
         ),
     )
+
+
+def make_mixed_devices(pipeline):
+    """Make the sources in turn a PMU, one without an angle, a 3 s SCADA point and a report-by-exception point."""
+    kinds = (
+        {},
+        {"metrics": ("power",)},
+        {"metrics": ("power",), "rate": 1 / 3, "hold_ms": 5000},
+        {"rate": None, "hold_ms": 15_000},
+    )
+    sources = tuple(replace(source, **kinds[index % len(kinds)]) for index, source in enumerate(pipeline.sources))
+    return replace(pipeline, metrics=("power", "angle"), angle_metrics=("angle",), sources=sources)

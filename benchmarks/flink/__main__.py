@@ -18,6 +18,7 @@ from .trial import TrialReport, run_flink_trial
 SETTING_OPTIONS = {
     "heartbeat_timeout_ms": "heartbeat and ZooKeeper session timeout",
     "heartbeat_interval_ms": "heartbeat interval; capped at a third of the timeout",
+    "checkpoint_interval_ms": "checkpoint interval, for a pipeline with models",
     "reader_count": "parallelism of the source",
     "batches_per_window": "batches per window and leaf subtask",
     "taskmanager_heap_mb": "maximum heap of a TaskManager",

@@ -57,6 +57,7 @@ class FlinkCluster:
         temporary_directory = self.run_directory / "tmp"
         temporary_directory.mkdir()
         config = dict.fromkeys(ADDRESS_KEYS, LOOPBACK) | {"jobmanager.rpc.port": find_free_port()}
+        config["execution.checkpointing.dir"] = (temporary_directory / "checkpoints").as_uri()
         if self._zookeeper_port:
             config |= {
                 "high-availability.type": "zookeeper",

@@ -60,7 +60,9 @@ def open_job(
         else:
             log_directory.mkdir(parents=True, exist_ok=True)
             run_directory = Path(tempfile.mkdtemp(prefix="flink-", dir=log_directory)).resolve()
-        consumer = stack.enter_context(contextlib.closing(ResultConsumer(workload.root_index)))
+        consumer = stack.enter_context(
+            contextlib.closing(ResultConsumer((workload.root_index, *workload.model_indices)))
+        )
         cluster = FlinkCluster(installation, settings, worker_count, high_availability, run_directory)
         stack.callback(cluster.close)
         yield FlinkJob(workload, cluster, consumer)

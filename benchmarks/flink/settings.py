@@ -13,6 +13,7 @@ class FlinkSettings:
     heartbeat_timeout_ms: int | None = None
     # Bounds the detection of a crash, because one failed heartbeat RPC marks a TaskManager as lost.
     heartbeat_interval_ms: int = 100
+    checkpoint_interval_ms: int | None = None  # A pipeline with models needs it.
     reader_count: int = 4
     batches_per_window: int = 5
     taskmanager_heap_mb: int = 256
@@ -89,5 +90,11 @@ def build_config(settings: FlinkSettings, worker_count: int) -> dict[str, object
             "high-availability.zookeeper.client.retry-wait": "100ms",
             "high-availability.zookeeper.client.max-retry-attempts": 20,
             "high-availability.zookeeper.client.tolerate-suspended-connections": "true",
+        }
+    if settings.checkpoint_interval_ms is not None:
+        config |= {
+            "execution.checkpointing.interval": f"{settings.checkpoint_interval_ms}ms",
+            "execution.checkpointing.tolerable-failed-checkpoints": 1_000_000,
+            "execution.state-recovery.from-local": "true",
         }
     return config | dict(settings.config_overrides)

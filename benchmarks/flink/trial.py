@@ -12,7 +12,7 @@ from .job import FlinkJob, open_job, prepare_installation
 from .processes import ResourceUsage
 from .scoring import compute_coverage, compute_lost_coverage_seconds, list_latencies_ms
 from .settings import FlinkSettings, get_tuned_settings
-from .verification import find_violations
+from .verification import are_states_continuous, find_violations
 
 
 @dataclass(frozen=True)
@@ -77,15 +77,21 @@ def run_flink_trial(
     installation = prepare_installation(pipeline_path)
 
     fault_reports: list[FaultReport] = []
+    violations = []
     with open_job(installation, pipeline_path, worker_count, settings, high_availability, log_directory) as job:
         job.start(warmup_restart_count, warmup_s)
         steady = measure_steady_state(job, steady_s)
         for fault in fault_list:
             job.restore_placement(warmup_s)
+            first_index = max(len(job.consumer.results) - 2, 0)
             fault_reports.append(measure_fault(job, fault, restored_s))
+            if job.workload.model_indices and not are_states_continuous(
+                job.workload, job.consumer.results[first_index:]
+            ):
+                violations.append(f"a state lost or repeated a window in {fault}")
 
     workload, results = job.workload, job.consumer.results
-    violations = [violation for result in results for violation in find_violations(workload, result)]
+    violations += [violation for result in results for violation in find_violations(workload, result)]
     return TrialReport(
         worker_count=worker_count,
         high_availability=high_availability,

@@ -1,6 +1,7 @@
 """Recomputes a result from the readings of the sources that it claims to cover."""
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
@@ -38,3 +39,11 @@ def find_violations(workload: Workload, result: Result) -> list[str]:
         for name, actual_value, expected_value, tolerance in comparisons
         if not math.isclose(actual_value, expected_value, rel_tol=tolerance)
     ]
+
+
+def are_states_continuous(workload: Workload, results: Sequence[Result]) -> bool:
+    """Return whether each state grew by the same number of readings in every window. The results are of one job."""
+    _, indices = np.unique([result.window_end_ms for result in results], return_index=True)
+    steps = np.diff([(results[index].window_end_ms, *results[index].committed_counts) for index in indices], axis=0)
+    rates = steps[:, 1:] * workload.window_ms / steps[:, :1]
+    return bool((rates == rates[0]).all() and rates[0, 0] == workload.reading_counts.sum())

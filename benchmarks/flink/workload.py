@@ -20,6 +20,7 @@ class Workload:
     source_values: np.ndarray
     root_index: int  # The operator index of the first output.
     encoded: bytes
+    model_indices: tuple[int, ...] = ()
 
 
 def load_workload(pipeline_path: Path, subtask_count: int) -> Workload:
@@ -30,17 +31,22 @@ def load_workload(pipeline_path: Path, subtask_count: int) -> Workload:
     operators_by_name = {operator.name: operator for operator in pipeline.operators}
     sorter = graphlib.TopologicalSorter({operator.name: operator.inputs for operator in pipeline.operators})
     operators = [operators_by_name[name] for name in sorter.static_order()]
+    # The leaf stage runs the detectors, and their ranking travels with the aggregates.
+    operators = [operator for operator in operators if not operator.kind.startswith("audited-")]
+    models = {index: operator for index, operator in enumerate(operators) if operator.kind == "area-model"}
+    model_cpu_ms = max((round(1000 * model.parameters["cpu_seconds"]) for model in models.values()), default=0)
     output_names = {output.operator for output in pipeline.outputs}
     subtasks = assign_subtasks(operators, output_names, reading_counts, subtask_count)
     root_inputs = {name for operator in operators if subtasks[operator.name] == ROOT_STAGE for name in operator.inputs}
 
     source_indexes = {name: index for index, name in enumerate(reading_counts)}
     operator_indexes = {operator.name: index for index, operator in enumerate(operators)}
-    integers = [pipeline.window_ms, pipeline.deadline_ms, len(reading_counts), *reading_counts.values(), len(operators)]
+    integers = [pipeline.window_ms, pipeline.deadline_ms, model_cpu_ms]
+    integers += [len(reading_counts), *reading_counts.values(), len(operators)]
     for operator in operators:
         subtask_index = subtasks[operator.name]
         is_emitted = operator.name in (output_names if subtask_index == ROOT_STAGE else root_inputs)
-        integers += [subtask_index, operator.kind == "anomaly", is_emitted]
+        integers += [subtask_index, operator.kind == "anomaly", operator.kind == "area-model", is_emitted]
         integers += [len(operator.sources), *(source_indexes[name] for name in operator.sources)]
         integers += [len(operator.inputs), *(operator_indexes[name] for name in operator.inputs)]
     return Workload(
@@ -50,6 +56,7 @@ def load_workload(pipeline_path: Path, subtask_count: int) -> Workload:
         source_values=np.array([source.value for source in pipeline.sources]),
         root_index=operator_indexes[pipeline.outputs[0].operator],
         encoded=np.array(integers, dtype=">i4").tobytes(),
+        model_indices=tuple(models),
     )
 
 

@@ -5,6 +5,7 @@ window_ms: 1000
 deadline_ms: 1000
 weight: 1
 metrics: [value]
+angle_metrics: []
 min_completeness: 0.9
 sources:
   - {name: highfield-1, value: 9.1, rate: 10}

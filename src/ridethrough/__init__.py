@@ -7,33 +7,62 @@ from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, R
 
 if TYPE_CHECKING:
     from ridethrough.client.connection import Client, connect
-    from ridethrough.client.producer import Producer
-    from ridethrough.model.loading import load_inventory, load_pipeline
-    from ridethrough.model.result import Result
-    from ridethrough.operators.custom import OperatorWindow
+    from ridethrough.client.producer.api import Producer
+    from ridethrough.model.data.result import Result
+    from ridethrough.model.documents.loading import load_inventory, load_pipeline
+    from ridethrough.model.documents.placement import Placement
+    from ridethrough.model.inventory import Inventory
+    from ridethrough.model.pipeline import Pipeline
+    from ridethrough.operators.interface import OperatorContext, OperatorWindow
+    from ridethrough.operators.testing import OperatorHarness
+    from ridethrough.solver.library import (
+        Evaluation,
+        evaluate_placement,
+        plan_capacity,
+        plan_placement,
+        repair_placement,
+    )
 
 __all__ = [
     "Client",
+    "Evaluation",
     "InvalidInputError",
+    "Inventory",
+    "OperatorContext",
+    "OperatorHarness",
     "OperatorWindow",
+    "Pipeline",
+    "Placement",
     "PlacementRefusedError",
     "Producer",
     "Result",
     "RidethroughError",
     "connect",
+    "evaluate_placement",
     "load_inventory",
     "load_pipeline",
+    "plan_capacity",
+    "plan_placement",
+    "repair_placement",
 ]
 
 # Imported on first use, so that the command line starts without numpy.
 _LAZY_MODULES = {
     "Client": "client.connection",
     "connect": "client.connection",
-    "Producer": "client.producer",
-    "load_inventory": "model.loading",
-    "load_pipeline": "model.loading",
+    "Producer": "client.producer.api",
+    "load_inventory": "model.documents.loading",
+    "load_pipeline": "model.documents.loading",
+    "Inventory": "model.inventory",
+    "Pipeline": "model.pipeline",
     "Result": "model.result",
-    "OperatorWindow": "operators.custom",
+    "Placement": "model.placement",
+    **dict.fromkeys(
+        ("Evaluation", "evaluate_placement", "plan_capacity", "plan_placement", "repair_placement"), "solver.library"
+    ),
+    "OperatorContext": "operators.interface",
+    "OperatorHarness": "operators.testing",
+    "OperatorWindow": "operators.interface",
 }
 
 

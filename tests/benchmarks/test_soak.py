@@ -63,7 +63,7 @@ def summarize_descriptors(directory, descriptor_counts, assignments):
     with HistoryWriter(directory / "history", "recorder") as writer:
         for time, slot in assignments.items():
             slots = np.array([*range(1, LEAF_COUNT + 1), slot, slot], np.int32)
-            data = replace_epoch_fields(record, operator_slots=slots, fallback_slots=None, checkpoint_slots={}).data
+            data = replace_epoch_fields(record, operator_slots=slots, fallback_slots=None).data
             writer.append(EpochObserved("recorder", time, data))
     with (directory / "samples.jsonl").open("w") as file:
         for index, count in enumerate(descriptor_counts):
@@ -78,7 +78,8 @@ def test_the_required_links_of_a_new_root_fail_only_the_rule_on_totals(tmp_path)
 
 
 @pytest.mark.parametrize(("leaked_count", "failure_count"), [(19, 0), (20, 1)])
-def test_both_rules_have_the_same_limit_for_a_constant_assignment(tmp_path, leaked_count, failure_count):
+def test_both_rules_have_the_same_limit_for_a_constant_assignment(tmp_path, monkeypatch, leaked_count, failure_count):
+    monkeypatch.setattr("benchmarks.required_links.add_detour_links", lambda epoch, links: links)  # so none is required
     assert summarize_descriptors(tmp_path, [30] * 179 + [30 + leaked_count], {0: 1}) == (failure_count,) * 2
 
 
@@ -101,8 +102,8 @@ def test_a_small_descriptor_leak_fails_if_every_worker_has_it(leaking_count, fai
     assert len(summarize_resources(samples)[1]) == failure_count
 
 
-@pytest.mark.parametrize(("growing_count", "has_failures"), [(4, False), (5, True)])
-def test_required_links_fail_if_they_grow_on_more_than_a_tenth_of_the_workers(growing_count, has_failures):
+@pytest.mark.parametrize(("growing_count", "has_failures"), [(0, False), (1, True)])
+def test_required_links_fail_if_they_grow_on_any_worker(growing_count, has_failures):
     samples = [
         {("worker", "descriptors", index): 40 + growth * (index < growing_count) for index in range(48)}
         | {("worker", "other_descriptors", index): 30 for index in range(48)}

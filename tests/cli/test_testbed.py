@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from ridethrough.testbed.ports import PortAllocator
+from ridethrough.testbed.hosting.ports import PortAllocator
 from tests.polling import wait_until
 from tests.testbed.helpers import find_processes, make_small_workload, write_documents
 
@@ -49,8 +49,8 @@ def test_up_inject_and_down_leave_no_process(tmp_path, data_option):
     assert "already running" in run_command("up", tmp_path / "inventory.json", data_option, exit_status=1).stderr
     assert "power-9" in run_command("inject", "crash", "power-0", "power-9", data_option, exit_status=2).stderr
     assert "explode" in run_command("inject", "explode", "power-0", data_option, exit_status=2).stderr
-    injection = json.loads(run_command("inject", "pause", "power-0", "cluster-004", data_option, "--json").stdout)
-    assert injection["processes"] == ["placer:0", "worker:cluster-000/0", "worker:cluster-004/0"]
+    injection = json.loads(run_command("inject", "pause", "power-3", "cluster-004", data_option, "--json").stdout)
+    assert injection["processes"] == ["placer:0", "worker:cluster-003/0", "worker:cluster-004/0"]
     run_command("down", data_option)
     assert find_processes(tmp_path) == []
     assert "no testbed is running" in run_command("inject", "heal", "power-0", data_option, exit_status=1).stderr

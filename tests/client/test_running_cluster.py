@@ -18,7 +18,7 @@ import ridethrough
 from ridethrough.model.config import ClientConfig, load_config
 from ridethrough.model.pipeline import Operator, Source
 from ridethrough.testbed.cluster import LocalCluster
-from ridethrough.transport.tcp import TcpLink
+from ridethrough.transport.tcp import TcpLink, TcpNetwork
 from tests.pipelines import make_inventory, make_pipeline
 
 pytestmark = pytest.mark.cluster
@@ -39,7 +39,7 @@ async def send_window(client, producer, sources, values, output="root"):
     start = (time.time_ns() // SECOND + 1) * SECOND
     await producer.advance_watermark(start)
     await asyncio.sleep(start / SECOND - time.time())
-    report = await producer.send(sources, np.full(len(values), start + 1), values)
+    report = await producer.send(sources, start + 1 + np.arange(len(values)), values)
     await producer.advance_watermark(start + SECOND)
     async with asyncio.timeout(10):
         async for result in client.subscribe(producer.view.deployment.name, output):
@@ -171,18 +171,20 @@ async def test_closing_fails_a_pending_subscription_and_a_later_send():
             await asyncio.wait_for(subscription, 5)
 
 
-async def test_subscriptions_share_connections_until_the_last_one_ends():
+async def test_subscriptions_share_connections_until_the_last_one_ends(monkeypatch):
     links = []
 
     class RecordedLink(TcpLink):
         def connection_made(self, transport):
-            links.append(self)
+            links.extend([self] if self.network.config is reader_config else [])
             super().connection_made(transport)
 
+    reader_config = None
+    monkeypatch.setattr(TcpNetwork, "link_type", RecordedLink)
     async with (
         deploy_pipeline(make_pipeline(deadline_ms=5000)) as (cluster, client),
         client.producer("grid") as producer,
-        ridethrough.connect(cluster.client_config, RecordedLink) as reader,
+        ridethrough.connect(reader_config := msgspec.structs.replace(cluster.client_config)) as reader,
     ):
         stalled, *active = [reader.subscribe("grid", output) for output in ("root", "classifier") * 10]
         for subscriptions in ([stalled, *active], active):
@@ -233,10 +235,12 @@ class SlowLink(TcpLink):
             self.transport.write(output)
 
 
-async def test_closing_a_producer_waits_until_its_workers_have_read_the_sealed_windows():
+async def test_closing_a_producer_waits_until_its_workers_have_read_the_sealed_windows(monkeypatch):
     async with deploy_pipeline(make_pipeline(deadline_ms=5000)) as (cluster, reader):
-        async with ridethrough.connect(cluster.client_config, SlowLink) as client, client.producer("grid") as producer:
+        monkeypatch.setattr(TcpNetwork, "link_type", SlowLink)
+        async with ridethrough.connect(cluster.client_config) as client, client.producer("grid") as producer:
             start = time.time_ns() // SECOND * SECOND
             await producer.send(range(4), [start] * 4, [1.0] * 4)
             await producer.advance_watermark(start + SECOND)
+        monkeypatch.undo()
         assert (await asyncio.wait_for(anext(reader.subscribe("grid", "root")), 8)).coverage == 1

@@ -105,8 +105,22 @@ class Machines(Site):
         await self.stop_service(host, "ridethrough-placer.service")
         shutil.rmtree(self.directory / host / "var/lib/ridethrough-placer")
 
+    def crash_host(self, host):
+        """Return the units that `boot_host` starts."""
+        units = [unit for name, unit in self.processes if name == host]
+        for process in (self.processes.pop((host, unit)) for unit in units):
+            process.kill()
+            process.wait()
+        return units
+
+    def boot_host(self, host, units):
+        """Start the units with the files that the host already has."""
+        for unit in units:
+            self._start_service(host, unit)
+
     async def run_command(self, *arguments):
-        command = [EXECUTABLE, *arguments, "--config", self.get_client_path()]
+        options = [] if arguments[:2] == ("placers", "apply") else ["--config", self.get_client_path()]
+        command = [EXECUTABLE, *arguments, *options]
         result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
         assert result.returncode == 0, result.stderr + self.log_path.read_text()[-3000:]
         return msgspec.json.decode(result.stdout) if "--json" in arguments else result.stdout

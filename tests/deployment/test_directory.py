@@ -9,11 +9,12 @@ from pathlib import Path
 import pytest
 
 from ridethrough.deployment import credentials
+from ridethrough.deployment.directory import configure_deployment
 from ridethrough.deployment.keyring import create_keyring
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.model.config import load_config
+from ridethrough.model.documents.loading import load_inventory
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.loading import load_inventory
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.worker.config import WorkerConfig
 from tests.deployment.machines import EXECUTABLE, Site
@@ -104,6 +105,19 @@ def test_a_domain_with_a_placer_majority_is_reported(site):
     assert site.configure_hosts().quorum_risks == ["1", "power-1"]
 
 
+def test_a_gateway_tier_runs_on_worker_hosts(site):
+    site.hosts_file["gateway_tier"] = {"settings_file": "tier.toml", "device_table": "pmus.csv", "shard_count": 2}
+    settings = '[pmu_defaults]\npipeline = "grid"\nchannels = { value = { quantity = "frequency" } }'
+    (site.directory / "tier.toml").write_text(settings)
+    (site.directory / "pmus.csv").write_text("address,id_code\na.example:4712,1\nb.example:4712,2\n")
+    site.configure_hosts()
+    hosts = {1: set(), 2: set()}
+    for path in site.directory.glob("*/hosts/*/gateway*/config.toml"):
+        for pmu in load_process_config(site, "/".join(path.parts[-3:-1]), GatewayConfig).pmus:
+            hosts[pmu.id_code].add(path.parts[-3])
+    assert list(map(len, hosts.values())) == [2, 2]
+
+
 def test_gateway_settings_are_merged_and_validated(site):
     site.hosts_file["gateways"][0]["settings_file"] = "gateway.toml"
     path = site.directory / "gateway.toml"
@@ -136,9 +150,6 @@ def test_gateway_settings_are_merged_and_validated(site):
         ({"executable": "/opt/ride through"}, "must be an absolute path"),
         ({"ports": {"worker": 7400}}, "worker needs port 7400 on 127.0.1.2"),
         ({"placers": [{"host": "a"}, {"host": "a"}]}, "each placer needs its own host"),
-        ({"placer_count": 5}, "the placers would change"),
-        ({"placers": [{"host": host} for host in ("a", "b", "127.0.3.2")]}, "the placers would change"),
-        ({"placers": [{"host": f"127.0.{index}.2"} for index in (2, 1, 3)]}, "the placers would change"),
     ],
 )
 def test_invalid_input_is_refused_and_changes_no_file(site, change, cause):
@@ -176,7 +187,7 @@ def test_a_rotation_of_one_token_keeps_the_others_and_each_step_can_be_repeated(
     old_secrets, observed = site.read_secrets(), []
     for step in ("add", "switch", "retire"):
         site.configure_hosts(rotation_step=step, credential_names=["reader"])
-        assert site.configure_hosts(rotation_step=step).changed_hosts == []
+        assert site.configure_hosts(rotation_step=step, credential_names=["reader"]).changed_hosts == []
         server = load_process_config(site, "127.0.1.1/worker", WorkerConfig)
         token = tomllib.loads(site.get_client_path("reader").read_text())["token"]
         assert server.find_roles(token) == {"reader"}
@@ -190,10 +201,46 @@ def test_rotation_steps_cannot_be_skipped_or_mixed():
     for step, names, cause in [
         ("retire", [], "the next rotation step is switch"),
         ("add", ["admin"], "a rotation of worker is in progress"),
+        ("add", [], "a rotation of worker is in progress"),
         ("add", ["root"], 'unknown credential "root"'),
     ]:
         with pytest.raises(InvalidInputError, match=cause):
             keyring.rotate_credentials(step, names)
+
+
+def test_a_step_without_a_rotation_of_its_credentials_is_refused():
+    keyring = finished = create_keyring()
+    for step in ("add", "switch", "retire"):
+        finished = finished.rotate_credentials(step, ["reader"])
+    for item, step, names in [(keyring, "retire", []), (finished, "retire", ["admin"]), (finished, "switch", [])]:
+        with pytest.raises(InvalidInputError, match="no rotation is in progress"):
+            item.rotate_credentials(step, names)
+
+
+def test_a_named_token_is_issued_rotated_and_revoked(site):
+    def configure_token(**options):
+        site.configure_hosts(**options)
+        return tomllib.loads(site.get_client_path("alice").read_text())["token"]
+
+    def identify_token(token):
+        server = load_process_config(site, "127.0.1.1/worker", WorkerConfig)
+        return server.find_token_name(token), server.find_roles(token)
+
+    site.hosts_file["tokens"] = {"alice": "admin"}
+    first = configure_token()
+    assert configure_token() == first and identify_token(first) == ("alice", {"admin", "producer", "reader"})
+    *_, second = (configure_token(rotation_step=step) for step in ("add", "switch", "retire"))
+    assert (identify_token(first)[0], identify_token(second)[0]) == (None, "alice")
+    site.hosts_file["tokens"] = {"alice": "reader"}
+    third = configure_token()
+    assert (identify_token(second)[0], identify_token(third)) == (None, ("alice", {"reader"}))
+    site.hosts_file["tokens"] = {}
+    site.configure_hosts()
+    assert identify_token(third) == (None, set()) and not site.get_client_path("alice").exists()
+    for tokens in ({"worker": "admin"}, {"../alice": "admin"}, {"alice": "placer"}):
+        site.hosts_file["tokens"] = tokens
+        with pytest.raises(InvalidInputError, match="tokens"):
+            site.configure_hosts()
 
 
 def test_the_installation_script_restarts_only_changed_services_and_removes_stale_ones(site):
@@ -221,3 +268,24 @@ def test_the_installation_script_keeps_a_handwritten_configuration(site):
     with pytest.raises(subprocess.CalledProcessError):
         site.stage_host("127.0.1.1")
     assert path.read_text() == "index = 0"
+
+
+@pytest.mark.parametrize("is_from_release", [False, True])
+def test_retiring_the_third_of_twenty_machines_changes_no_other_host(tmp_path, is_from_release):
+    def configure_hosts(hosts):
+        cluster = {"name": "c0", "machines": len(hosts), "capacity": 100, "failure_probability": 0.01}
+        (tmp_path / "inventory.json").write_text(json.dumps({"clusters": [cluster]}))
+        document = {"clusters": [{"name": "c0", "hosts": hosts}], "placers": [{"host": hosts[0]}]}
+        (tmp_path / "hosts.json").write_text(json.dumps(document))
+        return configure_deployment(tmp_path / "inventory.json", tmp_path / "hosts.json", tmp_path / "site")
+
+    hosts, state_path = [f"10.0.0.{index}" for index in range(1, 21)], tmp_path / "site/secrets.json"
+    configure_hosts(hosts)
+    if is_from_release:
+        state_path.write_text(json.dumps(json.loads(state_path.read_text()) | {"worker_hosts": {}}))
+    retired = hosts.pop(2)
+    report = configure_hosts(hosts)
+    assert (report.changed_hosts, report.removed_hosts) == ([], [retired])
+    assert configure_hosts(hosts).changed_hosts == []
+    assert configure_hosts([*hosts, "10.0.1.1"]).changed_hosts == ["10.0.1.1"]
+    assert load_config(tmp_path / "site/hosts/10.0.1.1/worker/config.toml", WorkerConfig).index == 2

@@ -4,7 +4,6 @@ import re
 import shutil
 import ssl
 import time
-from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -13,70 +12,11 @@ import pytest
 import ridethrough
 from ridethrough.deployment.readiness import wait_until_ready
 from ridethrough.model.errors import RidethroughError
-from ridethrough.testbed.ports import PortAllocator
-from tests.deployment.machines import Machines
+from tests.deployment.running import PIPELINE, require_complete_results, start_cluster
 
 pytestmark = pytest.mark.cluster
 
-EXAMPLE = ridethrough.load_pipeline(Path(__file__).parents[2] / "examples/small-grid/pipeline.yaml")
-PIPELINE = msgspec.structs.replace(
-    EXAMPLE, sources=tuple(msgspec.structs.replace(source, rate=None) for source in EXAMPLE.sources)
-)
 GATEWAY_HOST = "127.0.4.1"
-
-
-@pytest.fixture
-def machines(tmp_path):
-    with contextlib.closing(PortAllocator()) as allocator:
-        machines = Machines(tmp_path, allocator)
-        yield machines
-        machines.kill_processes()
-
-
-async def start_cluster(machines):
-    report = machines.configure_hosts()
-    await machines.install_hosts(report.hosts, "--bootstrap")
-    async with ridethrough.connect(machines.get_client_path()) as client:
-        await client.admin.deploy(PIPELINE)
-    return report
-
-
-@contextlib.asynccontextmanager
-async def require_complete_results(machines):
-    """Produce and subscribe with the current client files. Every window must be complete until the block has ended."""
-    results, count = [], len(PIPELINE.sources)
-
-    async def send_readings(producer):
-        while True:
-            await producer.send(range(count), [time.time_ns()] * count, [2.0] * count)
-            await asyncio.sleep(0.05)
-
-    async def collect_results(reader):
-        async for result in reader.subscribe("grid", "root"):
-            results.append(result)
-
-    async def wait_for_new_window():
-        start_ms = time.time() * 1000
-        async with asyncio.timeout(20):
-            while not results or results[-1].window_end_ms < start_ms:
-                await asyncio.sleep(0.05)
-
-    async with (
-        ridethrough.connect(machines.get_client_path("reader")) as reader,
-        ridethrough.connect(machines.get_client_path("producer")) as writer,
-        writer.producer("grid") as producer,
-        asyncio.TaskGroup() as group,
-    ):
-        tasks = [group.create_task(send_readings(producer)), group.create_task(collect_results(reader))]
-        await wait_for_new_window()
-        del results[:-1]  # from an earlier producer; the window in which a producer starts is never covered
-        yield results
-        await wait_for_new_window()
-        for task in tasks:
-            task.cancel()
-    assert {(result.coverage, result.metrics["value"].total) for result in results} == {(1.0, 2.0 * count)}
-    assert [result.window_start_ms for result in results[1:]] == [result.window_end_ms for result in results[:-1]]
-    assert all(result.on_time for result in results)
 
 
 async def post_watermark(machines, client_directory):
@@ -167,7 +107,7 @@ async def test_a_backup_restores_the_pipeline_after_every_placer_disk_is_lost(
         assert results[-1].epoch >= change["epoch"]
 
 
-async def test_a_restore_adopts_the_running_workers_newer_epoch_and_can_change_the_placer_count(machines, tmp_path):
+async def test_a_restore_overrides_the_running_workers_newer_epoch_and_can_change_the_placer_count(machines, tmp_path):
     machines.hosts_file["placer_count"] = 1
     (placer_host,) = (await start_cluster(machines)).placer_hosts
     await machines.run_command("backup", tmp_path / "grid.backup")
@@ -177,7 +117,7 @@ async def test_a_restore_adopts_the_running_workers_newer_epoch_and_can_change_t
         machines.configure_hosts(backup_path=tmp_path / "grid.backup")
         await machines.install_hosts([placer_host], "--bootstrap")
         await machines.run_command("drain", "power-2")
-        assert (await machines.run_command("status", "--json"))["drained"] == ["power-1", "power-2"]
+        assert (await machines.run_command("status", "--json"))["drained"] == ["power-2"]
 
     await machines.run_command("backup", tmp_path / "grid.backup")
     await machines.destroy_placer(placer_host)
@@ -185,4 +125,15 @@ async def test_a_restore_adopts_the_running_workers_newer_epoch_and_can_change_t
     await machines.install_hosts(machines.configure_hosts(backup_path=tmp_path / "grid.backup").hosts, "--bootstrap")
     async with require_complete_results(machines):
         status = await machines.run_command("status", "--json")
-        assert (len(status["placers"]), status["drained"]) == (3, ["power-1", "power-2"])
+        assert (len(status["placers"]), status["drained"]) == (3, ["power-2"])
+
+
+async def test_a_restore_undoes_an_undeploy_that_the_running_workers_hold(machines, tmp_path):
+    report = await start_cluster(machines)
+    await machines.run_command("backup", tmp_path / "grid.backup")
+    removal = await machines.run_command("undeploy", "grid", "--json")
+    for host in report.placer_hosts:
+        await machines.destroy_placer(host)
+    await machines.install_hosts(machines.configure_hosts(backup_path=tmp_path / "grid.backup").hosts, "--bootstrap")
+    async with require_complete_results(machines) as results:
+        assert results[-1].epoch > removal["epoch"]

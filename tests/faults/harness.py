@@ -15,7 +15,7 @@ import psutil
 from msgspec.structs import replace
 
 import ridethrough
-from ridethrough.model.loading import load_scenario
+from ridethrough.model.documents.loading import load_scenario
 from ridethrough.model.scenario import TimelineEvent
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.history.files import read_history

@@ -11,6 +11,7 @@ from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.timeline import sleep_until
 from tests.faults.harness import run_scenario_file
 from tests.faults.workload import make_workload
+from tests.pipelines import make_mixed_devices
 
 pytestmark = pytest.mark.cluster
 
@@ -75,3 +76,12 @@ async def test_a_stalled_subscriber_delays_no_other_and_learns_what_it_skipped(t
     outcome = await run_scenario_file(tmp_path, "stalled_subscriber", probe=collect_results)
     assert [(item.coverage, item.on_time, item.skipped_windows) for item in outcome.probe_result] == [(1, True, 0)] * 8
     assert any(result.skipped_windows for result in outcome.history.results)
+
+
+async def test_held_values_survive_a_producer_and_a_domain(tmp_path):
+    pipeline, inventory = make_workload()
+    workload = make_mixed_devices(pipeline), inventory
+    outcome = await run_scenario_file(tmp_path, "producer_and_domain", workload, producer_copies=2)
+    assert {point.coverage for point in outcome.list_points(5)} == {1}
+    assert outcome.compute_loss() == 0
+    assert max(result.held_count for result in outcome.history.results) > len(pipeline.sources) / 3

@@ -26,23 +26,25 @@ async def test_two_intact_disks_override_three_old_ones(tmp_path):
     assert epoch.inventory_digest == change.document_digest
 
 
-async def test_three_empty_disks_start_no_second_epoch_log_and_results_continue(tmp_path):
+async def test_three_empty_disks_start_no_second_epoch_log_and_recover_from_the_other_two(tmp_path):
     async def get_health(client, run):
         await sleep_until(run.start_time + 17)
         return await client.admin.get_health()
 
     outcome = await run_scenario_file(tmp_path, "majority_empty_disks", probe=get_health)
-    assert [(health.epoch, health.is_ready) for health in outcome.probe_result] == [(0, False)] * 5
+    assert [(health.epoch, health.is_ready) for health in outcome.probe_result] == [
+        (outcome.get_epoch(2).number, True)
+    ] * 5
     assert outcome.list_epochs(2) == []
     assert outcome.compute_loss() == 0
 
 
 async def test_an_undetectably_rolled_back_majority_continues_from_the_workers_epoch(tmp_path):
     def roll_back_disks(directory):
-        """A block-level snapshot leaves the seal valid, as does replacing only etcd's own directory."""
+        """A rollback takes the whole data directory."""
         for path in map(directory.get_placer_path, range(3)):
-            shutil.rmtree(path / "etcd/etcd-data")
-            (path.with_suffix(".snapshot") / "etcd/etcd-data").rename(path / "etcd/etcd-data")
+            shutil.rmtree(path)
+            path.with_suffix(".snapshot").rename(path)
 
     async def roll_back_during_outage(client, run):
         await sleep_until(run.start_time + 10.5)

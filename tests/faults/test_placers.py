@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.scenario import Action
+from ridethrough.model.scenario import Action, Disk
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.history.records import ChangeAcknowledged
 from ridethrough.testbed.timeline import sleep_until
@@ -58,7 +58,7 @@ async def test_status_reports_a_missing_majority_and_the_repair_follows_its_retu
 
 async def test_link_reports_from_an_outage_of_the_majority_quarantine_no_worker(tmp_path):
     outcome = await run_scenario_file(tmp_path, "partition_without_majority")
-    assert [epoch.cause for epoch in outcome.list_epochs() if epoch.cause.startswith("silent data link")] == []
+    assert [epoch.cause for epoch in outcome.list_epochs() if epoch.cause.startswith("evacuation")] == []
     assert list_down_workers(outcome.get_epoch(10)) == set()
 
 
@@ -161,3 +161,20 @@ async def test_a_slow_placer_does_not_succeed_a_crashed_leader(tmp_path):
     commit = outcome.list_log_entries("committed an epoch", crash.time - outcome.report.start_time)[0]
     assert commit["cause"].startswith("failure")
     assert commit["time"] < reset.time and commit["node"] not in outcome.probe_result
+
+
+async def test_a_replaced_leader_counts_towards_the_majority_under_its_new_identity(tmp_path):
+    async def replace_leader(client, run):
+        leader = (await client.admin.get_status()).leader
+        await apply_action(run, Action.CRASH, f"placer:{leader}")
+        await apply_action(run, Action.RESTART, f"placer:{leader}", disk=Disk.REPLACED)
+        await run.cluster.apply_placers(timeout=30)
+        others = [index for index in range(5) if index != leader]
+        assert [placer.index for placer in (await client.admin.get_status()).placers] == [*others, leader + 5]
+        await apply_action(run, Action.CRASH, f"placer:{others[0]}", f"placer:{others[1]}", "root:machine")
+        await asyncio.sleep(3)
+
+    outcome = await run_script(tmp_path, replace_leader)
+    causes = [epoch.cause.split()[1] for epoch in outcome.list_epochs() if epoch.cause.startswith("placers:")]
+    assert causes == ["remove", "add"]
+    assert outcome.report.faults[-1].commit_seconds is not None

@@ -6,9 +6,10 @@ import sys
 
 import pytest
 
+from ridethrough.model.scenario import Action, TimelineEvent
 from ridethrough.testbed.history.index import list_operator_workers
 from ridethrough.testbed.timeline import sleep_until
-from tests.faults.harness import list_down_workers, run_scenario_file
+from tests.faults.harness import apply_action, list_down_workers, run_scenario_file, run_script
 from tests.faults.workload import make_workload
 
 pytestmark = pytest.mark.cluster
@@ -42,9 +43,33 @@ async def test_a_running_worker_that_does_no_work_loses_its_operators(tmp_path, 
     assert outcome.compute_loss(11) == 0
 
 
+async def test_a_gradually_slow_domain_loses_its_operators_and_returns(tmp_path):
+    async def slow_root_domain(client, run):
+        """The domain is resolved once, because `root:power` would name a second domain after the root has moved."""
+        (step,) = await run.apply_events(TimelineEvent(0, Action.SLOW, "root:power", delay_ms=20))
+        for at_s, delay_ms in ((2, 40), (3, 120), (3.5, 250)):
+            await sleep_until(run.start_time + at_s)
+            await apply_action(run, Action.SLOW, *step.targets, delay_ms=delay_ms)
+        await sleep_until(run.start_time + 14)
+        await apply_action(run, Action.RESET, "worker:all", "placer:all")
+        await sleep_until(run.start_time + 25)
+
+    outcome = await run_script(tmp_path, slow_root_domain)
+    removed, (pipeline, _) = list_down_workers(outcome.get_epoch(13)), make_workload()
+    root_index = [operator.name for operator in pipeline.operators].index(pipeline.outputs[0].operator)
+    assert len(removed) == 4 and f"worker:{list_operator_workers(outcome.get_epoch(1))[root_index]}" in removed
+    assert outcome.compute_loss(10) == 0 and len(outcome.list_epochs(1)) <= 6
+    assert not list_down_workers(outcome.list_epochs()[-1])
+
+
 async def test_clock_jumps_change_no_result_and_prevent_no_repair(tmp_path):
-    outcome = await run_scenario_file(tmp_path, "clock_jumps")
-    assert not any(has_operators(outcome.get_epoch(9), step.targets[0]) for step in outcome.report.steps[:2])
+    async def check_status(client, run):
+        await sleep_until(run.start_time + 6)
+        errors = (await client.admin.get_status()).liveness.clock_errors
+        assert errors and all(abs(error) == pytest.approx(3600, abs=1) for error in errors.values())
+
+    outcome = await run_scenario_file(tmp_path, "clock_jumps", probe=check_status)
+    assert outcome.compute_loss(0, 11) == 0
     assert [fault.action for fault in outcome.report.faults if fault.commit_seconds] == ["pause", "crash"]
 
 

@@ -3,7 +3,9 @@
 import asyncio
 import collections.abc
 import itertools
+import socket
 import time
+from functools import partial
 
 from synchrophasor.frame import CommonFrame, ConfigFrame2, DataFrame
 
@@ -50,8 +52,11 @@ def encode_data(configuration, blocks, **time_fields):
 class Device:
     """A TCP server that obeys commands and sends 50 frames a second. `make_blocks` receives each frame's number."""
 
-    def __init__(self, configuration, make_blocks):
+    def __init__(self, configuration, make_blocks, *, has_one_connection=False, data_port=None):
+        self._has_one_connection = has_one_connection
+        self._data_port = data_port
         self.commands = []
+        self.resume_time = 0.0  # before which it transmits nothing
         self._configuration = configuration
         self._make_blocks = make_blocks
         self._writers = []
@@ -73,6 +78,8 @@ class Device:
         self._writers[-1].write(data)
 
     async def _serve_client(self, reader, writer):
+        if self._has_one_connection:
+            self.reset_connections()
         self._writers.append(writer)
         sender = None
         try:
@@ -81,15 +88,43 @@ class Device:
                 self.commands.append(command)
                 if command == "cfg2":
                     writer.write(encode_frame(self._configuration))
-                elif command == "start" and self._make_blocks is not None:
-                    sender = asyncio.create_task(self._send_frames(writer))
+                elif command == "start" and self._make_blocks is not None and sender is None:
+                    sender = asyncio.create_task(
+                        self._send_frames(self._send_datagram if self._data_port else writer.write)
+                    )
         except (asyncio.IncompleteReadError, ConnectionError):
             writer.close()
         finally:
             if sender is not None:
                 sender.cancel()
 
-    async def _send_frames(self, writer):
+    def _send_datagram(self, frame):
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            sender.sendto(frame, ("127.0.0.1", self._data_port))
+
+    async def _send_frames(self, send):
         for number in itertools.count(int(time.time() * 50)):
-            await asyncio.sleep(number / 50 - time.time())
-            writer.write(encode_data(self._configuration, self._make_blocks(number), timestamp_ns=number * 20_000_000))
+            await asyncio.sleep(max(number / 50, self.resume_time) - time.time())
+            send(encode_data(self._configuration, self._make_blocks(number), timestamp_ns=number * 20_000_000))
+
+
+class UdpDevice(Device, asyncio.DatagramProtocol):
+    """Takes commands and sends frames over UDP."""
+
+    async def __aenter__(self):
+        loop = asyncio.get_running_loop()
+        self._transport, _ = await loop.create_datagram_endpoint(lambda: self, local_addr=("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._transport.get_extra_info('sockname')[1]}"
+        self._sender = loop.create_future()
+        return self
+
+    async def __aexit__(self, *_):
+        self._sender.cancel()
+        self._transport.close()
+
+    def datagram_received(self, data, address):
+        if CommonFrame.convert2frame(data).get_command() == "cfg2":
+            self._transport.sendto(encode_frame(self._configuration), address)
+        else:
+            self._sender.cancel()
+            self._sender = asyncio.create_task(self._send_frames(partial(self._transport.sendto, addr=address)))

@@ -1,13 +1,13 @@
-"""A `ridethrough gateway` process with an HTTP client, and librdkafka's mock cluster."""
+"""A `ridethrough gateway` process with an HTTP client."""
 
 import asyncio
 import contextlib
 import json
+import os
 import subprocess
 import sys
 
 import aiohttp
-import confluent_kafka
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -34,6 +34,19 @@ class GatewayProcess:
         ]
         return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())
 
+    async def wait_for_metric(self, name, minimum=1, **labels):
+        async def has_reached_minimum():
+            return await self.read_metric(name, **labels) >= minimum
+
+        await wait_until(has_reached_minimum, lambda: f"{name} {labels} is below {minimum}")
+
+    async def wait_for_health(self, expected_status):
+        async def get_expected_response():
+            status, body = await self.send_request("GET", "/healthz")
+            return status == expected_status and body
+
+        return await wait_until(get_expected_response)
+
     @contextlib.asynccontextmanager
     async def open_stream(self, pipeline, **options):
         """Yield an iterator of each event's type, id and decoded data."""
@@ -51,22 +64,23 @@ class GatewayProcess:
 
 
 @contextlib.asynccontextmanager
-async def start_gateway(cluster, directory, **fields):
+async def start_gateway(cluster, directory, health_status=200, **fields):
     """Run the command with the settings of the cluster's first gateway, except for `fields`."""
     template = load_config(cluster.directory.get_gateway_config_path(0), GatewayConfig)
     config_path, log_path = directory / "gateway.toml", directory / "gateway.log"
     write_config(config_path, msgspec.structs.replace(template, listen="127.0.0.1:0", **fields))
     with log_path.open("w") as log:
-        process = subprocess.Popen([sys.executable, "-m", "ridethrough", "gateway", config_path], stderr=log)
+        process = subprocess.Popen(
+            [sys.executable, "-m", "ridethrough", "gateway", config_path],
+            stderr=log,
+            env=os.environ | {"STATE_DIRECTORY": str(directory)},
+        )
 
     async def find_port():
         assert process.poll() is None, log_path.read_text()
         return next(
             (json.loads(line)["port"] for line in log_path.read_text().splitlines() if '"listening"' in line), None
         )
-
-    async def is_ready():
-        return (await gateway.send_request("GET", "/healthz"))[0] == 200
 
     try:
         address = f"127.0.0.1:{await wait_until(find_port)}"
@@ -75,7 +89,7 @@ async def start_gateway(cluster, directory, **fields):
             f"http://{address}", headers=headers, timeout=aiohttp.ClientTimeout(TIMEOUT_S)
         ) as session:
             gateway = GatewayProcess(process, session, address)
-            await wait_until(is_ready)
+            await gateway.wait_for_health(health_status)
             yield gateway
         if process.returncode is None:
             process.terminate()
@@ -84,11 +98,3 @@ async def start_gateway(cluster, directory, **fields):
     finally:
         process.kill()
         process.wait()
-
-
-@contextlib.contextmanager
-def start_mock_brokers():
-    """Yield the loopback addresses of three brokers. They speak the Kafka protocol and keep their logs in memory."""
-    owner = confluent_kafka.Producer({"test.mock.num.brokers": 3, "log_level": 3})
-    yield tuple(f"{broker.host}:{broker.port}" for broker in owner.list_topics(timeout=TIMEOUT_S).brokers.values())
-    del owner

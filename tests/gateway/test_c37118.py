@@ -1,6 +1,7 @@
 import cmath
 import itertools
 import math
+import socket
 import struct
 from binascii import crc_hqx
 from contextlib import suppress
@@ -11,12 +12,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from synchrophasor.frame import CommonFrame, HeaderFrame
 
-from ridethrough.gateway.c37118.frames import Command, FrameError, decode_configuration, encode_command
-from ridethrough.gateway.c37118.measurements import build_field_table, decode_data_frames
-from ridethrough.gateway.c37118.ordering import DuplicateFilter
+from ridethrough.gateway.c37118.fields import build_field_table
+from ridethrough.gateway.c37118.frames import Command, FrameError, FrameType, decode_configuration, encode_command
+from ridethrough.gateway.c37118.frames import encode_frame as encode_raw_frame
+from ridethrough.gateway.c37118.measurements import FrameDecoder
+from ridethrough.gateway.c37118.polling import SocketPoller
 from ridethrough.gateway.c37118.session import PmuSession
 from ridethrough.gateway.config import PmuChannel, PmuConfig
-from ridethrough.gateway.readings import Readings, Schema
+from ridethrough.gateway.formats.readings import Schema
 from tests.gateway.devices import STREAM_ID, encode_data, encode_frame, make_block, make_configuration
 
 CHANNELS = {
@@ -30,7 +33,7 @@ CHANNELS = {
 }
 CONFIG = PmuConfig(address="127.0.0.1:1", id_code=STREAM_ID, pipeline="grid", channels=CHANNELS)
 NAMES = [f"sub-{index}" for index in range(16)]
-SCHEMA = Schema()
+SCHEMA = Schema(angle_metrics=["angle"])
 SCHEMA.update_names(NAMES, list(CHANNELS))
 ALL_FORMATS = list(itertools.product([False, True], repeat=4))
 TWO_STATIONS = make_configuration(NAMES[:2])
@@ -38,17 +41,28 @@ CONFIGURATION_FRAME = encode_frame(TWO_STATIONS)
 DATA_FRAME = encode_data(TWO_STATIONS, [make_block(), make_block()])
 
 
+START_NS = 1_800_000_000 * 10**9
+PERIOD_NS = 20_000_000
+
+
+def decode_frame(frame, configuration, config=CONFIG, decoder=None, device=0, now_ns=START_NS + 3 * 10**9):
+    decoder = decoder or FrameDecoder(1)
+    decoder.configure_device(device, config, configuration, build_field_table(configuration, config, SCHEMA).rows)
+    data, required = np.frombuffer(bytearray(frame), np.uint8), np.ones((len(NAMES), len(CHANNELS)), np.bool_)
+    return decoder.decode_frames(data, np.array([[device, 0]]), required, 10**9, (0, now_ns, now_ns + 5 * 10**9))
+
+
 def decode_output(session):
     """Return the values by source and metric, the distinct timestamps, and the counts of unusable readings."""
-    frames, configurations = zip(*session.output.frames, strict=True)
+    values, timestamps, counts = {}, set(), {"invalid": 0, "time_quality": 0}
+    for frame, configuration in session.output.frames:
+        readings, unusable_counts, _, _ = decode_frame(frame, configuration)
+        for source, metric, value in zip(readings.sources, readings.metrics, readings.values.tolist(), strict=True):
+            values.setdefault(NAMES[source], {})[SCHEMA.metric_names[metric]] = value
+        timestamps.update(readings.timestamps.tolist())
+        counts = {outcome: count + unusable_counts[outcome] for outcome, count in counts.items()}
     session.output.frames.clear()
-    readings, counts = decode_data_frames(
-        frames, [build_field_table(entry, CONFIG, SCHEMA) for entry in configurations]
-    )
-    values = {}
-    for source, metric, value in zip(readings.sources, readings.metrics, readings.values.tolist(), strict=True):
-        values.setdefault(NAMES[source], {})[SCHEMA.metric_names[metric]] = value
-    return values, set(readings.timestamps.tolist()), counts
+    return values, timestamps, counts
 
 
 def start_session(*frames):
@@ -139,6 +153,9 @@ def test_absent_data_markers_are_never_readings(data_format):
 def test_frames_after_a_change_of_scale_wait_for_the_new_configuration(old_status, new_status):
     changed = make_configuration(NAMES[:2], phasor_unit=100_000)
     session = start_session(CONFIGURATION_FRAME, encode_data(TWO_STATIONS, [make_block(), make_block(old_status)]))
+    if old_status:  # the session confirms the configuration while the bit is set
+        assert (session.output.frames, session.output.commands.pop()) == ([], Command.SEND_CONFIGURATION_2)
+        session.receive_data(CONFIGURATION_FRAME)
     assert decode_output(session)[0]["sub-1"]["kilovolts"] == pytest.approx(133.987, abs=1e-3)
     session.receive_data(encode_data(changed, [make_block(), make_block(new_status)]) * 3)
     assert not session.output.frames
@@ -185,7 +202,7 @@ def test_stations_map_by_id_or_name_and_each_unmapped_channel_is_named():
     )
     table = build_field_table(configuration, config, SCHEMA)
     frame = encode_data(make_configuration(NAMES[:5]), [make_block()] * 5)
-    assert decode_data_frames([frame], [table])[0].sources.tolist() == [5, 6]
+    assert decode_frame(frame, configuration, config).readings.sources.tolist() == [5, 6]
     assert table.problems[:5] == [
         'the pipeline has no metric "volts"',
         'station 1 "North 400 kV" has 0 analog channels named "P"',
@@ -195,24 +212,124 @@ def test_stations_map_by_id_or_name_and_each_unmapped_channel_is_named():
     ]
 
 
-def test_repeated_readings_pass_once_and_a_future_one_blocks_nothing():
-    duplicate_filter = DuplicateFilter()
+def test_a_second_change_while_the_change_bit_is_set_decodes_no_frame_with_the_wrong_scale():
+    session, kilovolts = start_session(CONFIGURATION_FRAME, DATA_FRAME), []
+    for unit, voltage in [(500_000, 26_800), (1_000_000, 13_400)]:
+        changed = make_configuration(NAMES[:2], phasor_unit=unit)
+        for _ in range(3):
+            session.output.commands.clear()
+            session.receive_data(encode_data(changed, [make_block(0x0400, (voltage, 0))] * 2))
+            assert session.output.commands == [Command.SEND_CONFIGURATION_2]
+            session.receive_data(encode_frame(changed))
+            kilovolts.append(decode_output(session)[0].get("sub-0", {}).get("kilovolts"))
+    assert kilovolts == pytest.approx([134, 134, 134, None, 134, 134])
+    assert session.output.dropped == {"configuration": 1}
 
-    def filter_rows(rows):
-        sources, metrics, timestamps = np.array(rows).T
-        readings, counts = duplicate_filter.filter_readings(
-            Readings(sources, metrics, timestamps, np.zeros(len(rows))), 100
-        )
-        return list(zip(*(column.tolist() for column in readings[:3]), strict=True)), counts
 
-    assert filter_rows([(1, 0, 20), (1, 0, 10), (1, 0, 20), (1, 0, 999)]) == (
-        [(1, 0, 10), (1, 0, 20)],
-        {"future": 1, "duplicate": 1},
+@pytest.mark.parametrize("fragment_size", [1000, 40])
+def test_a_cfg_3_supplies_long_names_and_scales(fragment_size):
+    names = [b"VA", b"IA", b"MW", b"MVAR", *["disjoncteur numéro un, côté nord".encode()] * 16]
+    body = b"".join(
+        [
+            struct.pack(">IHB5sH16x4H", 10**6, 1, 5, b"sub-0", 1, 0, 2, 2, 1),
+            *(bytes([len(name)]) + name for name in names),
+            struct.pack(">4xff4xff4f4x", 2.0, 0.5, 0.25, 0, 1.5, -10, 1, 0),
+            struct.pack(">3fciiHHh", 0, 0, 0, b"M", 0, 0, 1, 1, 50),
+        ]
     )
-    assert filter_rows([(4, 0, 20), (1, 0, 20), (1, 1, 20), (1, 0, 30)]) == (
-        [(1, 0, 30), (1, 1, 20), (4, 0, 20)],
-        {"future": 0, "duplicate": 1},
+    fragments = [body[start : start + fragment_size] for start in range(0, len(body), fragment_size)]
+    indices = [*range(1, len(fragments)), 0xFFFF] if len(fragments) > 1 else [0]
+    session = PmuSession(STREAM_ID, 3)
+    for index, fragment in zip(indices, fragments, strict=True):
+        session.receive_data(repair_frame(b"\xaa\x52" + DATA_FRAME[2:14] + index.to_bytes(2) + fragment + bytes(2)))
+    session.receive_data(encode_data(make_configuration(NAMES[:1]), [make_block()]))
+    assert session.output.commands == [Command.SEND_CONFIGURATION_3, Command.START_DATA]
+    assert decode_output(session)[0]["sub-0"] == pytest.approx(
+        {"frequency": 50, "rocof": 0, "kilovolts": 29.27, "angle": -0.5, "amperes": 273, "power": 140, "reactive": 7}
     )
+
+
+def test_an_angle_channel_is_refused_for_a_metric_without_circular_statistics():
+    config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels={"power": CHANNELS["angle"]})
+    configuration = decode_configuration(CONFIGURATION_FRAME)
+    [problem] = build_field_table(configuration, config, SCHEMA).problems
+    assert "angle_metrics" in problem
+    assert not len(decode_frame(DATA_FRAME, configuration, config).readings.values)
+
+
+@pytest.mark.parametrize("rate", [12, 30, 60, 120])
+def test_an_instant_has_one_timestamp_under_every_time_base(rate):
+    for index in range(rate):
+        timestamps = set()
+        for time_base, convert in itertools.product([rate, 1000, 10**6, 2**20, 2**24 - 1], [round, math.floor]):
+            configuration = decode_configuration(CONFIGURATION_FRAME)._replace(time_base=time_base, data_rate=rate)
+            frame = DATA_FRAME[:10] + convert(index * time_base / rate).to_bytes(4) + DATA_FRAME[14:]
+            timestamps.update(decode_frame(frame, configuration).readings.timestamps.tolist())
+        assert timestamps == {START_NS + index * 10**9 // rate}
+
+
+def track_frames(decoder, numbers, device=0, config=CONFIG):
+    """Return the gaps and watermarks of source 0 as frame numbers."""
+    configuration, gaps, watermarks = decode_configuration(CONFIGURATION_FRAME), set(), set()
+    for number in numbers:
+        frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=START_NS + number * PERIOD_NS)
+        decoded = decode_frame(frame, configuration, config, decoder, device)
+        for times, rows in [(gaps, decoded.gaps), (watermarks, decoded.watermarks)]:
+            times.update((time_ns - START_NS) // PERIOD_NS for source, time_ns in rows.tolist() if source == 0)
+    return gaps, watermarks
+
+
+@pytest.mark.parametrize(
+    ("numbers", "expected"),
+    [
+        (range(99), ({0}, {50})),
+        (range(100), ({0}, {50, 100})),
+        ([*range(10), 348, 349, *range(10, 49)], ({0}, set())),  # two frames 4 s ahead of the clock
+        ([*range(10), *range(15, 50)], ({0}, {50})),
+        ([*range(10), *range(16, 50)], ({0, 16}, {50})),
+        ([*range(48), 49], ({0}, set())),  # frame 48 may still arrive
+    ],
+)
+def test_a_stream_declares_its_gaps_and_advances_its_watermark(numbers, expected):
+    assert track_frames(FrameDecoder(1), numbers) == expected
+
+
+@pytest.mark.parametrize(("backup_numbers", "expected_gaps"), [((), {11}), (range(11), set())])
+def test_a_reconnection_is_a_gap_unless_another_device_bridged_it(backup_numbers, expected_gaps):
+    decoder = FrameDecoder(2)
+    track_frames(decoder, range(10))
+    track_frames(decoder, backup_numbers, device=1)
+    decoder.devices["is_interrupted"][0] = True
+    assert track_frames(decoder, range(11, 20))[0] == expected_gaps
+
+
+def test_the_watermark_waits_for_every_device_that_has_a_metric_of_the_source():
+    decoder, items = FrameDecoder(2), list(CHANNELS.items())
+    for device, (channels, expected) in enumerate([(items[:3], set()), (items[3:], {50})]):
+        config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels=dict(channels))
+        assert track_frames(decoder, range(60), device, config)[1] == expected
+
+
+@pytest.mark.parametrize(
+    "tail",
+    [
+        DATA_FRAME[:-1],
+        DATA_FRAME[:20] + b"\xff" + DATA_FRAME[21:] + DATA_FRAME,
+        repair_frame(DATA_FRAME[:4] + bytes(2) + DATA_FRAME[6:]),
+        encode_data(TWO_STATIONS, [make_block(), make_block(0x0400)]),
+        CONFIGURATION_FRAME,
+    ],
+    ids=["partial", "checksum", "id_code", "change_bit", "configuration"],
+)
+def test_polling_leaves_everything_but_ordinary_data_frames_to_the_session(tail):
+    decoder = FrameDecoder(1)
+    decode_frame(DATA_FRAME, decode_configuration(CONFIGURATION_FRAME), decoder=decoder)
+    poller, (device, gateway) = SocketPoller(1, decoder), socket.socketpair()
+    with device, gateway:
+        poller.sockets[0] = (gateway.fileno(), 0, False, True)
+        device.sendall(DATA_FRAME * 2 + tail)
+        _, frames, [(_, start, end)] = poller.poll_sockets(np.arange(1))
+    assert (frames.tolist(), poller.buffer[start:end].tobytes()) == ([[0, 0], [0, len(DATA_FRAME)]], tail)
 
 
 @settings(derandomize=True, deadline=None, database=None)
@@ -245,3 +362,16 @@ def test_corrupted_frames_raise_only_frame_errors_and_give_only_finite_values(fr
     values, timestamps, _ = decode_output(session)
     assert all(math.isfinite(value) for station in values.values() for value in station.values())
     assert all(0 <= timestamp < 2**32 * 10**9 for timestamp in timestamps)
+
+
+@pytest.mark.parametrize("size", [1023, *range(1024, 1032), 65_535])
+def test_polling_verifies_the_checksum_of_a_large_frame(size):
+    generator, decoder = np.random.default_rng(size), FrameDecoder(1)
+    decoder.devices[["id_code", "frame_size"]] = STREAM_ID, size
+    poller = SocketPoller(1, decoder)
+    poller.buffer[:size] = list(encode_raw_frame(FrameType.DATA, STREAM_ID, 0, 0, generator.bytes(size - 16)))
+    assert poller.find_frames(0, 0, size)[1] == size
+    for position in [1, *range(size - 140, size), *generator.integers(size, size=50)]:
+        poller.buffer[position] ^= 1
+        assert poller.find_frames(0, 0, size)[1] == 0
+        poller.buffer[position] ^= 1

@@ -1,13 +1,17 @@
 import asyncio
+import json
 import random
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
-from ridethrough.gateway.arrow import decode_arrow
-from ridethrough.gateway.json_lines import decode_json_lines
-from ridethrough.gateway.readings import UNKNOWN, Schema
+from ridethrough.gateway.formats import line_parser
+from ridethrough.gateway.formats.arrow import decode_arrow
+from ridethrough.gateway.formats.json_lines import decode_json_lines
+from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
+from ridethrough.gateway.formats.readings import EXPIRED, SHED, UNKNOWN, Schema
+from ridethrough.gateway.formats.records import convert_records, decode_records
 from ridethrough.model.errors import InvalidInputError
 from tests.gateway.encoding import encode_arrow, encode_json, encode_table
 
@@ -64,6 +68,9 @@ async def test_json_is_read_the_same_however_it_was_saved(body):
             "source", pa.chunked_array([pa.array(names).dictionary_encode() for names in (["b"], ["a", "b"])])
         ),
         cast_column("value", pa.float32()),
+        cast_column("value", pa.decimal128(18, 3)),
+        cast_column("timestamp_ns", pa.decimal128(38, 0)),
+        TABLE.append_column("__index_level_0__", pa.array([7, 8, 11])),
         replace_column(
             "timestamp_ns", TABLE["timestamp_ns"].cast(pa.timestamp("ns", "UTC")).cast(pa.timestamp("ms", "+01:00"))
         ),
@@ -110,6 +117,47 @@ async def test_many_similar_names_resolve_exactly_before_and_after_an_update(str
         assert (await decode_arrow(body, schema)).sources.tolist() == expected[::-1]
 
 
+@pytest.mark.parametrize("row_count", [0, 1, 15, 16, 99])
+async def test_json_names_and_timestamps_of_every_encoded_width_are_exact(row_count):
+    names, schema = ["a" * length for length in (1, 31, 32, 255, 256)], Schema()
+    schema.update_names(names, names)
+    timestamps = [0, 127, 128, 255, 256, 2**16, 2**32, 2**63 - 1]
+    rows = [(index % 5, index // 3 % 5, timestamps[index % 8], index * -1e300) for index in range(row_count)]
+    body = encode_json(
+        {"metric": names[metric], "value": value, "source": names[source], "timestamp_ns": timestamp_ns}
+        for source, metric, timestamp_ns, value in rows
+    )
+    assert list(zip(*list_columns(await decode_json_lines(body + b"\n", schema)), strict=True)) == rows
+
+
+async def test_a_name_with_a_newline_shifts_no_other_reading():
+    rows = [ROWS[0] | {"source": "a\nb"}, *ROWS]
+    assert (await decode_json_lines(encode_json(rows), SCHEMA)).sources.tolist() == [UNKNOWN, 1, 0, 1]
+
+
+@pytest.mark.skipif(not line_parser.IS_AVAILABLE, reason="yyjson is not installed")
+@pytest.mark.parametrize("separators", [(",", ":"), (", ", ": "), (" , ", " : ")])
+async def test_only_lines_of_shed_sources_and_expired_windows_are_skipped(separators):
+    generator, schema = random.Random(1), Schema(is_shed=np.array([True, False, False]), expiry_ms=TIME_NS // 10**6)
+    names = ["a", "ab", "source"]
+    schema.update_names(names, ["source", "a"])
+    rows, lines = [], []
+    for index in range(600):  # one chunk, which starts with an expired line
+        timestamp_ns = [TIME_NS - 1, TIME_NS, TIME_NS // 10**6][index % 3]
+        rows.append((generator.randrange(3), generator.randrange(2), timestamp_ns, index))
+        fields = [("source", names[rows[-1][0]]), ("metric", schema.metric_names[rows[-1][1]])]
+        fields += [("timestamp_ns", timestamp_ns), ("value", index)]
+        lines += [
+            json.dumps(dict(generator.sample(fields, 4)), separators=separators),
+            generator.choice(["\n", "\r\n\n"]),
+        ]
+    decoded = list(zip(*list_columns(await decode_json_lines("".join(lines).encode(), schema)), strict=True))
+    for row, actual in zip(rows, decoded, strict=True):
+        allowed_outcomes = {SHED: row[0] == 0, EXPIRED: row[2] == TIME_NS - 1}
+        assert allowed_outcomes.get(actual[0], actual == row)
+        assert actual != row or not any(allowed_outcomes.values()) or separators[1] == " : "
+
+
 def test_a_metric_index_keeps_its_meaning_across_updates():
     schema = Schema()
     schema.update_names(["a"], ["power", "volts"])
@@ -136,13 +184,13 @@ async def test_an_invalid_json_line_is_reported_by_number(line, message):
 
 
 async def test_a_large_json_body_lets_other_tasks_run():
-    decoding = asyncio.create_task(decode_json_lines(JSON * 20_000, SCHEMA))
+    decoding = asyncio.create_task(decode_json_lines(JSON * 250_000, SCHEMA))
     turn_count = 0
     while not decoding.done():
         turn_count += 1
         await asyncio.sleep(0)
     assert turn_count > 50
-    assert list_columns(decoding.result()) == [column * 20_000 for column in EXPECTED_COLUMNS]
+    assert list_columns(decoding.result()) == [column * 250_000 for column in EXPECTED_COLUMNS]
 
 
 def encode_shared_dictionary():
@@ -208,3 +256,69 @@ async def test_a_corrupted_body_is_refused_or_decoded_consistently(body, decode)
             assert len({len(column) for column in readings[:4]}) == 1
             assert {*readings.sources.tolist(), *readings.metrics.tolist()} <= {UNKNOWN, 0, 1}
     assert 0 < refused_count < 4000
+
+
+VALUE_TEXTS = [
+    "1",
+    "-1",
+    "-0.0",
+    "0.1",
+    "1E-400",
+    "1e999",
+    "1e308",
+    "null",
+    "true",
+    '"1"',
+    "[1]",
+    "{}",
+    "NaN",
+    "01",
+    "1.",
+]
+VALUE_TEXTS += [str(number) for number in (2**53 + 1, 2**63, 2**64 - 1, 2**64, -(2**63), 10**30)]
+FIELD_TEXTS = {
+    "source": ['"a"', '"b"', r'"\u0061"', '"é"', '""', r'"a\u0000"', r'"\ud800"', '"a\tb"', "null", "1"],
+    "timestamp_ns": [str(TIME_NS), "0", "-0", "-1", "1.0", "1e3", str(2**63 - 1), str(2**63), str(2**64), "null"],
+    "value": VALUE_TEXTS,
+    "metric": ['"value"', '"frequency"', '"other"', r'"v\u0061lue"', "null", "1"],
+}
+KEY_TEXTS = [*FIELD_TEXTS, r"\u0076alue", r"value\u0000", "sourcf", "timestamp_ms", "timestamp_ns_", ""]
+
+
+@pytest.mark.skipif(not line_parser.IS_AVAILABLE, reason="yyjson is not installed")
+def test_the_column_parser_accepts_only_what_the_record_decoder_does_with_the_same_result():
+    generator, accepted_count = random.Random(1), 0
+    for _ in range(20_000):
+        keys = generator.sample([*FIELD_TEXTS][: generator.choice([3, 4])], 3) + ["metric"] * generator.randrange(2)
+        keys += [generator.choice(KEY_TEXTS)] * (generator.random() < 0.2)
+        texts = (FIELD_TEXTS.get(key, VALUE_TEXTS) for key in keys)
+        values = (generator.choice(choices[: generator.choice([2, None])]) for choices in texts)
+        line = "{" + ", ".join(f'"{key}":  {value}' for key, value in zip(keys, values, strict=True)) + "}"
+        body = bytearray(JSON + line.encode() + generator.choice([b"", b"\r\n", b"\r\n\r\n", b" ,"]))
+        if generator.random() < 0.2:
+            body[generator.randrange(len(body))] = generator.randrange(256)
+        data = np.frombuffer(bytes(body), np.uint8)
+        lines = split_lines(data)
+        if readings := lines and line_parser.parse_lines(data, lines, np.zeros(len(lines.starts), np.int32), SCHEMA):
+            expected = convert_records(decode_records(body), SCHEMA)
+            np.testing.assert_equal(tuple(readings), tuple(expected), repr(body))
+            accepted_count += 1
+    assert accepted_count > 2000
+
+
+def test_the_line_filter_skips_no_usable_reading_wherever_a_line_meets_a_block_boundary():
+    generator, skipped_count = random.Random(1), 0
+    schema = Schema(is_shed=np.array([True, False]), expiry_ms=TIME_NS // 10**6)
+    schema.update_names(names := ["a" * 70, "a" * 71], ["value"])
+    for _ in range(3000):
+        body = b""
+        for _ in range(generator.randint(1, 4)):
+            row = {"source": generator.choice(names), "timestamp_ns": TIME_NS - generator.randrange(2), "value": 1}
+            body += b" " * generator.randrange(64) + json.dumps(dict(generator.sample([*row.items()], 3))).encode()
+            body += generator.choice([b"\n", b"\r\n"] * 3 + [b"", b" ", b"\r"])
+        lines = split_lines(data := np.frombuffer(body, np.uint8))
+        for index in mark_skipped_lines(data, lines, schema, schema.expiry_ms).nonzero()[0]:
+            [record] = decode_records(body[lines.starts[index] : lines.ends[index]])
+            assert record.source == names[0] or record.timestamp_ns < TIME_NS
+            skipped_count += 1
+    assert skipped_count > 2000

@@ -1,13 +1,14 @@
+import time
 from contextlib import closing
 
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
-from ridethrough.gateway.archive import ArchiveWriter, EncodedResult
 from ridethrough.gateway.config import ArchiveConfig
-from ridethrough.gateway.http_results import ResultHandlers
+from ridethrough.gateway.http.results import ResultHandlers
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import MAX_BUFFERED_RESULTS, ResultBuffer, ResultHub
+from ridethrough.gateway.sinks.archive import ArchiveWriter, EncodedResult
 
 START_MS = 1_800_000_000_000
 KEY = ("grid", "root")
@@ -30,7 +31,7 @@ async def test_windows_that_are_both_archived_and_buffered_are_sent_once(tmp_pat
     for index in range(1, 5):
         hub.open_buffer(KEY).append_result(make_result(index))
     application = web.Application()
-    application.router.add_get("/{pipeline}/{output}", ResultHandlers(hub, archive, metrics).stream_results)
+    application.router.add_get("/{pipeline}/{output}", ResultHandlers(hub, archive, metrics, time.time).stream_results)
     async with TestClient(TestServer(application)) as client:
         response = await client.get("/grid/root", headers={"Last-Event-ID": str(START_MS)})
         text = await response.content.readuntil(b"data: 4\n")

@@ -4,100 +4,53 @@ import asyncio
 import contextlib
 import gzip
 import io
-import itertools
 import json
+import multiprocessing.connection
+import os
+import socket
 import subprocess
 import time
 
-import confluent_kafka
+import aiohttp
 import numpy as np
+import psutil
 import pyarrow as pa
 import pytest
-import pytest_asyncio
 from aiohttp import test_utils, web
 from msgspec.structs import replace
 
 import ridethrough
-from ridethrough.gateway.admission import AdmissionController
 from ridethrough.gateway.config import (
     ArchiveConfig,
     GatewayConfig,
     IngestLimits,
-    KafkaConfig,
-    KafkaInput,
-    KafkaOutput,
     PmuChannel,
     PmuConfig,
 )
-from ridethrough.gateway.http_ingest import IngestHandlers
+from ridethrough.gateway.http.ingest import IngestHandlers
 from ridethrough.gateway.inputs import InputRegistry
+from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.model.config import ClientConfig, load_config
-from ridethrough.model.inventory import Cluster, Inventory
-from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
-from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
-from tests.gateway.devices import STREAM_ID, Device, encode_data, make_block, make_configuration
+from ridethrough.gateway.shedding import Shedder
+from ridethrough.model.config import ClientConfig, load_config, write_config
+from ridethrough.model.pipeline import Source
+from tests.gateway.devices import STREAM_ID, Device, UdpDevice, encode_data, make_block, make_configuration
 from tests.gateway.encoding import ARROW_HEADERS, encode_arrow, encode_json, encode_table
-from tests.gateway.processes import TIMEOUT_S, start_gateway, start_mock_brokers
+from tests.gateway.pipelines import (
+    WINDOW_MS,
+    WINDOW_NS,
+    YEAR_2099_NS,
+    deploy_pipeline,
+    get_next_window_ns,
+    make_pipeline,
+    make_rows,
+    post_window,
+    summarize_metric,
+)
+from tests.gateway.processes import TIMEOUT_S, GatewayProcess, start_gateway
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.asyncio(loop_scope="module")]
-
-WINDOW_MS = 200
-WINDOW_NS = WINDOW_MS * 10**6
-YEAR_2099_NS = 4_070_908_800 * 10**9
-
-
-def make_pipeline(name, source_names="abcd", metrics=("value",), rate=None):
-    leaves = [Operator(f"leaf-{index}", "aggregate", 1, sources=tuple(source_names[index::2])) for index in range(2)]
-    return Pipeline(
-        name=name,
-        window_ms=WINDOW_MS,
-        deadline_ms=2000,
-        metrics=metrics,
-        min_completeness=1.0,
-        sources=tuple(Source(source_name, rate=rate) for source_name in source_names),
-        operators=(*leaves, Operator("root", "aggregate", 1, inputs=("leaf-0", "leaf-1"))),
-        outputs=(Output("root"),),
-    )
-
-
-@pytest_asyncio.fixture(scope="module", loop_scope="module")
-async def cluster():
-    clusters = tuple(Cluster(name=name, machines=1, capacity=100, failure_probability=0.01) for name in ("c0", "c1"))
-    async with LocalCluster(
-        Inventory(clusters=clusters), ClusterOptions(placer_count=1, gateway_clusters=(None,))
-    ) as running:
-        yield running
-
-
-async def deploy_pipeline(cluster, pipeline, gateway=None):
-    async with ridethrough.connect(cluster.client_config) as client:
-        report = await client.admin.deploy(pipeline)
-
-    async def has_epoch():
-        return gateway is None or await gateway.read_metric("epoch") >= report.epoch
-
-    await wait_until(has_epoch)
-
-
-def get_next_window_ns():
-    return (time.time_ns() // WINDOW_NS + 1) * WINDOW_NS
-
-
-def make_rows(timestamp_ns, values, **fields):
-    return [{"source": name, "timestamp_ns": timestamp_ns, "value": value, **fields} for name, value in values.items()]
-
-
-async def post_window(gateway, pipeline, start_ns, values):
-    path = f"/v1/pipelines/{pipeline}/readings?watermark_ns={start_ns + WINDOW_NS}"
-    status, report = await gateway.send_request("POST", path, encode_json(make_rows(start_ns, values)))
-    assert status == 200, report
-    return report
-
-
-def summarize_metric(result, metric="value"):
-    return result["metrics"][metric]["count"], result["metrics"][metric]["sum"]
 
 
 @pytest.mark.parametrize(("encode", "headers"), [(encode_json, {}), (encode_arrow, ARROW_HEADERS)])
@@ -116,13 +69,20 @@ async def test_a_result_holds_exactly_the_accepted_readings_although_the_request
             *make_rows(start_ns, {"a": 230, "b": 231}, metric="volts"),
         ]
         expected = {"accepted": 6, "late": 1, "future": 1, "non_finite": 1, "unknown": 1, "failed": 0}
-        expected |= {"refused": [[3, 4], [5, 8]], "unknown_names": ["typo"]}
+        expected |= {
+            "refused": [[3, 4], [5, 8]],
+            "unknown_names": ["typo"],
+            "duplicate": 0,
+            "out_of_range": 0,
+            "shed": 0,
+        }
         requests = [
             gateway.send_request("POST", f"/v1/pipelines/{name}/readings", encode(rows), headers=headers)
             for _ in range(3)
         ]
         responses = sorted(await asyncio.gather(*requests), key=lambda response: response[1]["duplicate"])
-        assert responses == [(200, expected | {"duplicate": is_retry}) for is_retry in (False, True, True)]
+        expected_retry = expected | {"accepted": 0, "duplicate": 6, "refused": [[0, 10]]}
+        assert responses == [(200, expected), (200, expected_retry), (200, expected_retry)]
         watermark = {"timestamp_ns": start_ns + WINDOW_NS, "sources": ["a", "b", "c", "typo"]}
         response = await gateway.send_request("POST", f"/v1/pipelines/{name}/watermark", json=watermark)
         assert response == (200, {"unknown": 1, "unknown_names": ["typo"]})
@@ -181,7 +141,8 @@ async def test_a_large_request_may_have_its_windows_in_any_order(cluster, tmp_pa
     await deploy_pipeline(cluster, make_pipeline("large"))
     async with start_gateway(cluster, tmp_path) as gateway, gateway.open_stream("large") as events:
         start_ns = get_next_window_ns() + 10 * WINDOW_NS
-        timestamps = np.repeat([start_ns + 2 * WINDOW_NS - 1, start_ns], 200_000)
+        timestamps = np.repeat([start_ns + 2 * WINDOW_NS - 200_000, start_ns - 200_000], 200_000)
+        timestamps += np.arange(400_000) // 4 * 4
         values = np.ones(400_000)
         values[300_000] = np.nan
         body = encode_table(pa.table({"source": list("abcd") * 100_000, "timestamp_ns": timestamps, "value": values}))
@@ -313,103 +274,242 @@ async def test_pmu_readings_count_once_through_redundant_streams_bad_frames_and_
         assert await gateway.read_metric("dropped_messages_total", reason="malformed") == 1
 
 
-async def test_kafka_messages_become_kafka_results_despite_duplicates_and_invalid_messages(cluster, tmp_path):
-    await deploy_pipeline(cluster, make_pipeline("kafka"))
-    with start_mock_brokers() as brokers:
-        producer = confluent_kafka.Producer({"bootstrap.servers": brokers[0]})
-        partitions = {
-            topic: producer.list_topics(topic, TIMEOUT_S).topics[topic].partitions
-            for topic in ("json", "arrow", "results")
-        }
-        kafka = KafkaConfig(
-            brokers=brokers,
-            inputs=tuple(KafkaInput(topic=topic, pipeline="kafka", format=topic) for topic in ("json", "arrow")),
-            outputs=(KafkaOutput(topic="results", pipeline="kafka", output="root"),),
-        )
-        async with start_gateway(cluster, tmp_path, kafka=kafka) as gateway, gateway.open_stream("kafka") as events:
-            # The mock cannot find offsets by time, so the gateway starts at the end. Each probe has its own outcome.
-            async def reads_partitions():
-                producer.produce("json", encode_json(make_rows(0, {"a": 0})), partition=0)
-                producer.produce("json", encode_json(make_rows(0, {"probe": 0})), partition=1)
-                producer.produce("arrow", encode_arrow(make_rows(YEAR_2099_NS, {"d": 0})), partition=2)
-                return all(
-                    [
-                        await gateway.read_metric("readings_total", outcome=name)
-                        for name in ("late", "unknown", "future")
-                    ]
-                )
+@pytest.mark.parametrize("interruption", ["restart", "redeploy"])
+async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interruption(cluster, tmp_path, interruption):
+    pipeline = replace(make_pipeline(interruption), deadline_ms=60_000)
+    await deploy_pipeline(cluster, pipeline)
+    path, fields = f"/v1/pipelines/{interruption}/readings", {"max_lead_ms": 60_000, "min_coverage": 0.1}
+    async with contextlib.AsyncExitStack() as stack:
+        gateway = await stack.enter_async_context(start_gateway(cluster, tmp_path, **fields))
+        open_ns = get_next_window_ns()
+        early_ns = open_ns + 50 * 10**9
+        await asyncio.sleep(WINDOW_MS / 1000)
+        body = encode_json([*make_rows(open_ns + 1, {"a": 900}), *make_rows(early_ns + 1, {"c": 900})])
+        assert (await gateway.send_request("POST", path, body))[1]["accepted"] == 2
+        if interruption == "restart":
+            gateway.process.kill()
+            gateway.process.wait()
+            gateway = await stack.enter_async_context(start_gateway(cluster, tmp_path, **fields))
+        else:
+            async with ridethrough.connect(cluster.client_config) as client:
+                await client.admin.undeploy(interruption)
 
-            await wait_until(reads_partitions)
-            start_ns = get_next_window_ns()
-            # Headers seal "d". Event time seals the other sources, except in the last window.
-            for index, offset_ns in itertools.product(range(3), (0, WINDOW_NS - 1)):
-                time_ns = start_ns + index * WINDOW_NS + offset_ns
-                for _ in range(2):
-                    producer.produce("json", encode_json(make_rows(time_ns, {"a": 1, "b": 2})), partition=0)
-                for invalid in (
-                    encode_json(make_rows(time_ns, {"c": 1000})) + b'{"source": "c",',
-                    b'"timestamp_ns": %d, "value": 1}' % time_ns,
-                    None,
-                ):
-                    producer.produce("json", invalid, partition=1)
-                producer.produce("json", encode_json(make_rows(time_ns, {"c": 4})).strip(), partition=1)
-                headers = {"watermark_ns": str(time_ns + 1)}
-                producer.produce(
-                    "arrow", encode_arrow(make_rows(time_ns, {"d": 8 << index})), partition=2, headers=headers
-                )
-            for partition, sources in enumerate((["a", "b"], ["c"])):
-                watermark = json.dumps({"timestamp_ns": start_ns + 3 * WINDOW_NS, "sources": sources})
-                producer.produce("json", watermark, partition=partition, headers={"type": "watermark"})
-            results = [(await anext(events))[2] for _ in range(3)]
-            assert list(map(summarize_metric, results)) == [(8, 30), (8, 46), (8, 78)]
-            assert await gateway.read_metric("dropped_messages_total", protocol="kafka", reason="malformed") == 12
-        with contextlib.closing(
-            confluent_kafka.Consumer({"bootstrap.servers": brokers[0], "group.id": "test"})
-        ) as consumer:
-            consumer.assign(
-                [confluent_kafka.TopicPartition("results", partition, 0) for partition in partitions["results"]]
-            )
-            messages = consumer.consume(3, TIMEOUT_S)
-        assert [(message.key(), json.loads(message.value())) for message in messages] == [
-            (b"kafka/root", result) for result in results
+            async def is_undeployed():
+                return (await gateway.send_request("POST", path))[0] == 404
+
+            await wait_until(is_undeployed)
+            await deploy_pipeline(cluster, pipeline, gateway)
+        async with gateway.open_stream(interruption) as events:
+            # A reading at the start of a window does not prove that this gateway has the others.
+            for start_ns, source in [(open_ns, "a"), (early_ns, "c"), (early_ns + WINDOW_NS, "c")]:
+                assert (await post_window(gateway, interruption, start_ns, {source: 1}))["accepted"] == 1
+                await asyncio.sleep(0.3)
+            assert (await anext(events))[2]["window_start_ms"] == (early_ns + WINDOW_NS) // 10**6
+
+
+async def test_a_change_in_an_expired_backlog_replaces_the_held_value(cluster, tmp_path):
+    pipeline = replace(make_pipeline("backlog", "ab"), deadline_ms=1000)
+    await deploy_pipeline(cluster, replace(pipeline, sources=(Source("a", hold_ms=60_000), Source("b"))))
+    path = "/v1/pipelines/backlog/readings"
+    async with start_gateway(cluster, tmp_path, min_coverage=0.5) as gateway, gateway.open_stream("backlog") as events:
+        start_ns = get_next_window_ns()
+        await gateway.send_request("POST", path, encode_json(make_rows(start_ns, {"a": 1})))
+        while (result := (await anext(events))[2])["window_start_ms"] < start_ns // 10**6 + 2000:
+            assert result["metrics"]["value"]["total"] == 1
+        rows = make_rows(start_ns + 1, {"b": 0}) * 1000 + make_rows(start_ns + 1, {"a": 2})
+        assert (await gateway.send_request("POST", path, encode_json(rows)))[1]["late"] == 1001
+        next_ms = get_next_window_ns() // 10**6
+        while (result := (await anext(events))[2])["window_start_ms"] < next_ms:
+            pass
+        assert (result["metrics"]["value"]["total"], result["held"]) == (2, ["a"])
+
+
+async def test_timestamps_in_milliseconds_get_a_hint(cluster, tmp_path):
+    await deploy_pipeline(cluster, make_pipeline("hint"))
+    async with start_gateway(cluster, tmp_path) as gateway:
+        body = encode_json(make_rows(time.time_ns() // 10**6, {"a": 1}))
+        assert "milliseconds" in (await gateway.send_request("POST", "/v1/pipelines/hint/readings", body))[1]["hint"]
+
+
+def configure_pmu(device, pipeline, **fields):
+    channels = {"value": PmuChannel(quantity="analog", name="MW")}
+    return PmuConfig(address=device.address, id_code=STREAM_ID, pipeline=pipeline, channels=channels, **fields)
+
+
+async def wait_for_whole_windows(events, window_count, source_count):
+    """Return after `window_count` consecutive new windows with `source_count` sources. Check every result."""
+    run_length, start_ms = 0, time.time() * 1000
+    async with asyncio.timeout(TIMEOUT_S):
+        while run_length < window_count:
+            event, _, result = await anext(events)
+            if event == "result":
+                assert summarize_metric(result) == (10 * result["covered_count"], 1000 * result["covered_count"])
+            is_whole = result.get("covered_count") == source_count and result["window_start_ms"] > start_ms
+            run_length = run_length + 1 if is_whole else 0
+
+
+async def test_frames_arrive_over_udp_with_commands_over_either_transport(cluster, tmp_path):
+    await deploy_pipeline(cluster, make_pipeline("udp", "ab"))
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        port = probe.getsockname()[1]
+    async with (
+        UdpDevice(make_configuration(["a"]), lambda _: [make_block()]) as first,
+        Device(make_configuration(["b"]), lambda _: [make_block()], data_port=port) as second,
+    ):
+        pmus = configure_pmu(first, "udp", transport="udp"), configure_pmu(second, "udp", data_port=port)
+        async with start_gateway(cluster, tmp_path, pmus=pmus) as gateway, gateway.open_stream("udp") as events:
+            await wait_for_whole_windows(events, 3, 2)
+
+
+class BufferingDevice(Device):
+    """Sends several frames at once, and always ends within one."""
+
+    async def _send_frames(self, send):
+        pending = bytearray()
+
+        def append_frame(frame):
+            pending.extend(frame)
+            if len(pending) > 4 * len(frame):
+                send(bytes(pending[:-5]))
+                del pending[:-5]
+
+        await super()._send_frames(append_frame)
+
+
+async def test_frames_that_are_split_between_reads_count_once(cluster, tmp_path):
+    await deploy_pipeline(cluster, make_pipeline("split", "ab"))
+    async with (
+        BufferingDevice(make_configuration(["a", "b"]), lambda _: [make_block()] * 2) as device,
+        start_gateway(cluster, tmp_path, pmus=(configure_pmu(device, "split"),)) as gateway,
+        gateway.open_stream("split") as events,
+    ):
+        await wait_for_whole_windows(events, 3, 2)
+
+
+async def test_a_stalled_device_keeps_its_connection_and_loses_no_window_before_its_deadline(cluster, tmp_path):
+    await deploy_pipeline(cluster, replace(make_pipeline("stalled", "ab"), deadline_ms=10_000))
+    async with (
+        Device(make_configuration(["a", "b"]), lambda _: [make_block()] * 2) as device,
+        start_gateway(cluster, tmp_path, pmus=(configure_pmu(device, "stalled"),)) as gateway,
+        gateway.open_stream("stalled") as events,
+    ):
+        await wait_for_whole_windows(events, 1, 2)
+        device.resume_time = time.time() + 4
+        results = [(await anext(events))[2] for _ in range(5000 // WINDOW_MS)]
+        assert all(summarize_metric(result) == (20, 2000) for result in results)
+        assert device.commands.count("cfg2") == 1 and device.commands.count("start") > 1
+
+
+@pytest.mark.parametrize("transport", ["tcp", "udp"])
+async def test_one_gateway_keeps_a_single_connection_device_and_the_other_takes_over(
+    cluster, tmp_path_factory, transport
+):
+    name, device_type = f"single-{transport}", Device if transport == "tcp" else UdpDevice
+    await deploy_pipeline(cluster, make_pipeline(name, "ab"))
+    async with contextlib.AsyncExitStack() as stack:
+        device = device_type(make_configuration(["a", "b"]), lambda _: [make_block()] * 2, has_one_connection=True)
+        pmus = (configure_pmu(await stack.enter_async_context(device), name, transport=transport),)
+        gateways = [
+            await stack.enter_async_context(start_gateway(cluster, tmp_path_factory.mktemp("gateway"), pmus=pmus))
+            for _ in range(2)
         ]
+        async with gateways[0].open_stream(name) as events:
+            await wait_for_whole_windows(events, 30, 2)
+        states = [await gateway.read_metric("pmu_up") for gateway in gateways]
+        assert sorted(states) == [0, 1]
+        gateways[states.index(1)].process.kill()
+        gateways[states.index(1)].process.wait()
+        async with gateways[states.index(0)].open_stream(name) as events:
+            await wait_for_whole_windows(events, 3, 2)
 
 
-async def test_a_suspended_client_gets_503_and_none_of_its_truncated_windows_is_covered(cluster):
-    await deploy_pipeline(cluster, make_pipeline("suspended", "ab"))
-    config, metrics = load_config(cluster.directory.get_gateway_config_path(0), GatewayConfig), GatewayMetrics()
-    admission = AdmissionController(lambda: 0.0, time.time())
+async def test_an_idle_gateway_is_healthy_without_coverage_and_a_cut_off_one_is_not(cluster):
+    headers = {"Authorization": f"Bearer {cluster.client_config.token}"}
+    async with aiohttp.ClientSession(cluster.get_gateway_url(0), headers=headers) as session:
+        gateway = GatewayProcess(None, session, None)
+        await deploy_pipeline(cluster, make_pipeline("health", "ab"), gateway)
+        async with gateway.open_stream("health") as events:
+            await post_window(gateway, "health", get_next_window_ns(), {"a": 1, "b": 1})
+            await anext(events)
+            assert await gateway.read_metric("coverage_ratio") == 1
+            await asyncio.sleep(3)  # past the next window's deadline
+            assert await gateway.read_metric("coverage_ratio") == 0
+        assert (await gateway.send_request("GET", "/healthz"))[0] == 200
+        await cluster.inject_fault("partition", "gateway:0")
+        assert "cut off" in (await gateway.wait_for_health(503))["error"]
+        assert await gateway.read_metric("connected") == 0
+        await cluster.inject_fault("heal", "gateway:0")
+        await gateway.wait_for_health(200)
+
+
+async def test_overload_sheds_the_least_value_and_covers_no_truncated_window(cluster):
+    pipeline = make_pipeline("overload", "abc")
+    sources = tuple(Source(name, value=value) for name, value in zip("abc", (100, 2, 1), strict=True))
+    await deploy_pipeline(cluster, replace(pipeline, sources=sources))
+    config, shedder = load_config(cluster.directory.get_gateway_config_path(0), GatewayConfig), Shedder()
+    load_kernels()
     async with contextlib.AsyncExitStack() as stack:
         client = await stack.enter_async_context(ridethrough.connect(cluster.client_config))
-        inputs = InputRegistry(client, config, metrics)
-        inputs.update_pipelines({"suspended"})
+        inputs = InputRegistry(client, config, GatewayMetrics())
+        inputs.update_pipelines({"overload"})
         stack.push_async_callback(lambda: asyncio.wait(inputs.update_pipelines(set())))
-        await inputs.open_input("suspended")
+        await inputs.open_input("overload")
         application = web.Application()
-        application.router.add_post("/{pipeline}", IngestHandlers(inputs, config.limits, admission).post_readings)
+        application.router.add_post("/{pipeline}", IngestHandlers(inputs, config.limits).post_readings)
         session = await stack.enter_async_context(test_utils.TestClient(test_utils.TestServer(application)))
-        results = await stack.enter_async_context(contextlib.aclosing(client.subscribe("suspended", "root")))
-        first_result = asyncio.ensure_future(anext(result async for result in results if result.coverage))
+        results = await stack.enter_async_context(contextlib.aclosing(client.subscribe("overload", "root")))
+        first_result = asyncio.ensure_future(anext(results))
 
-        async def post_reading(source, timestamp_ns, value, **parameters):
-            body = encode_json(make_rows(timestamp_ns, {source: value}))
-            return await session.post("/suspended", data=body, params=parameters, headers={"Authorization": source})
+        async def post_readings(names, timestamp_ns, **parameters):
+            """Each distinct `names` is one client."""
+            body = encode_json(make_rows(timestamp_ns, dict.fromkeys(names, 1)))
+            return await session.post("/overload", data=body, params=parameters, headers={"Authorization": names})
 
         start_ns = get_next_window_ns()
-        await post_reading("a", start_ns, 1)
-        admission.admit_client(("127.0.0.1", "a"), time.time()).is_suspended = True
-        response = await post_reading("a", start_ns + 1, 2)
+        for names in ("ab", "c"):
+            await post_readings(names, start_ns)
+        shedder.apply_budget(inputs.list_pipelines(), 0.5)
+        report = await (await post_readings("ab", start_ns + 1)).json()
+        assert (report["accepted"], report["shed"], report["refused"]) == (1, 1, [[1, 2]])
+        response = await post_readings("c", start_ns + 1)
         assert (response.status, response.headers["Retry-After"]) == (503, "1")
         assert "overloaded" in (await response.json())["error"]
-        await post_reading("b", start_ns, 4, watermark_ns=start_ns + WINDOW_NS)
+        shedder.apply_budget(inputs.list_pipelines(), 1)
+        for names in ("ab", "c"):
+            assert (await post_readings(names, start_ns + 2, watermark_ns=start_ns + WINDOW_NS)).status == 200
+        result = await asyncio.wait_for(first_result, TIMEOUT_S)
+        assert (result.metrics["value"].count, result.missing) == (3, ["b", "c"])
+        later_ns = get_next_window_ns()
+        for names in ("ab", "c"):
+            await post_readings(names, later_ns, watermark_ns=later_ns + WINDOW_NS)
+        assert (await asyncio.wait_for(anext(results), TIMEOUT_S)).coverage == 1
 
-        async def post_current_reading():
-            response = await post_reading("a", time.time_ns() - WINDOW_NS, 8, watermark_ns=start_ns + WINDOW_NS)
-            report = await response.json()
-            return response.status == 200 and report
 
-        report = await wait_until(post_current_reading)
-        assert (report["accepted"], report["late"]) == (0, 1)
-        assert (await asyncio.wait_for(first_result, TIMEOUT_S)).metrics["value"].sum == 4
-        response = await post_reading("a", get_next_window_ns() + 3 * WINDOW_NS, 16)
-        assert (await response.json())["accepted"] == 1
+async def test_a_stopped_or_killed_output_process_affects_no_input_and_none_outlives_the_gateway(cluster, tmp_path):
+    async with start_gateway(cluster, tmp_path) as gateway:
+        await deploy_pipeline(cluster, replace(make_pipeline("isolation"), deadline_ms=60_000), gateway)
+        [supervisor] = psutil.Process(gateway.process.pid).children()
+        [output_process], start_ns = supervisor.children(), get_next_window_ns()
+        output_process.suspend()
+        await post_window(gateway, "isolation", start_ns, {"a": 1, "b": 2})
+        output_process.kill()
+        async with gateway.open_stream("isolation") as events:
+            await post_window(gateway, "isolation", start_ns, {"c": 4, "d": 8})
+            assert summarize_metric((await anext(events))[2]) == (4, 15)
+        descriptors = [os.pidfd_open(process.pid) for process in (supervisor, *supervisor.children())]
+        gateway.process.kill()
+        gateway.process.wait()
+    for descriptor in descriptors:
+        assert multiprocessing.connection.wait([descriptor], TIMEOUT_S)
+        os.close(descriptor)
+
+
+async def test_an_archive_that_cannot_be_opened_prevents_the_start(cluster, tmp_path):
+    (tmp_path / "file").touch()
+    template = load_config(cluster.directory.get_gateway_config_path(0), GatewayConfig)
+    archive = ArchiveConfig(data_directory=str(tmp_path / "file"))
+    write_config(tmp_path / "gateway.toml", replace(template, listen="127.0.0.1:0", archive=archive))
+    command = ["ridethrough", "gateway", tmp_path / "gateway.toml"]
+    process = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert process.returncode == 1 and "File exists" in process.stderr and "Traceback" not in process.stderr

@@ -6,9 +6,10 @@ import pytest
 
 from ridethrough.importers.conventions import DateOrder
 from ridethrough.importers.outages import Outage, read_epoch_history, read_outage_csv
+from ridethrough.importers.probabilities import EstimationOptions, estimate_failures
+from ridethrough.model.documents.loading import parse_inventory
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.loading import parse_inventory
-from tests.model.documents import make_inventory_content
+from tests.model.documents.samples import make_inventory_content
 
 INVENTORY = parse_inventory(json.dumps(make_inventory_content()).encode(), "inventory")
 START = datetime(2025, 3, 4, 14, 5, tzinfo=UTC).timestamp()
@@ -84,3 +85,37 @@ def test_history_yields_one_outage_for_each_run_of_epochs(tmp_path):
     log = read_epoch_history(tmp_path / "history.json", INVENTORY)
     assert log.outages == [Outage("east", 20, 40), Outage("west", -math.inf, 20), Outage("west", 50, math.inf)]
     assert (log.first_timestamp, log.last_timestamp, log.ignored_targets) == (10, 50, ["removed"])
+
+
+def test_future_times_are_not_observed(tmp_path):
+    rows = "east,2025-03-04 14:05,2025-03-14\nwest,2025-03-04 14:05,2999-12-31\nwest,2998-01-01,2998-01-02"
+    (tmp_path / "log.csv").write_text(f"target,start,end\n{rows}")
+    log = read_outage_csv(tmp_path / "log.csv", INVENTORY)
+    assert (log.first_timestamp, log.last_timestamp, log.outages[1].end) == (START, END, math.inf)
+
+
+@pytest.mark.parametrize(("prefix", "overrides"), [("Start", {}), ("Trip", {"start": "Trip Date"})])
+def test_separate_date_and_time_columns_are_joined(tmp_path, prefix, overrides):
+    header = f"target,{prefix} Date,{prefix} Time,End Date,End Time"
+    (tmp_path / "log.csv").write_text(f"{header}\neast,2025-03-04,14:05,2025-03-14,00:00\nwest,2025-03-04,14:05,,")
+    outages = read_outage_csv(tmp_path / "log.csv", INVENTORY, overrides).outages
+    assert outages == [Outage("east", START, END), Outage("west", START, math.inf)]
+
+
+def test_drained_restarts_and_the_time_before_a_cluster_was_added_are_neither_failures_nor_uptime(tmp_path):
+    changes = [
+        {"down_clusters": [], "added_clusters": ["east"]},
+        {"down_clusters": ["east"], "drained_clusters": ["east"]},
+        {"down_clusters": [], "added_clusters": ["west"]},
+        {"down_clusters": ["west"]},
+        {"down_clusters": ["west"], "drained_clusters": ["west"]},
+    ]
+    entries = [{"epoch": index, "committed_ms": index * 10_000, **change} for index, change in enumerate(changes)]
+    (tmp_path / "history.json").write_text(json.dumps(entries))
+    log = read_epoch_history(tmp_path / "history.json", INVENTORY)
+    options = EstimationOptions(since=0, until=40, horizon_seconds=1, correlation_seconds=1)
+    estimates = {item.name: item for item in estimate_failures(INVENTORY, log.outages, options, log.unobserved)}
+    assert [(estimates[name].failure_count, estimates[name].uptime_seconds) for name in ("east", "west")] == [
+        (0, 30),
+        (1, 10),
+    ]

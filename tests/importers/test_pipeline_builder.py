@@ -5,7 +5,7 @@ import pytest
 
 from ridethrough.importers.cost_model import CostModel
 from ridethrough.importers.pipeline_builder import BuildOptions, build_pipeline
-from ridethrough.importers.substations import SubstationTable
+from ridethrough.importers.substations import SubstationTable, read_substations
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.pipeline import Source
 
@@ -112,3 +112,13 @@ def test_demand_scales_with_window_metrics_and_unit(options, expected):
 def test_invalid_option_is_named(options, expected):
     with pytest.raises(InvalidInputError, match=expected):
         build_from_rows(ROWS, **options)
+
+
+@pytest.mark.parametrize(("location_names", "expected"), [((), "north-east"), (("North_East", "south"), "North_East")])
+def test_restricted_groups_run_only_in_the_location_of_their_name(tmp_path, location_names, expected):
+    (tmp_path / "table.csv").write_text("name,region,district\na,North East,x\nb,North East,y\nc,South,z")
+    options = replace(OPTIONS, restrict_level="Region", location_names=location_names)
+    pipeline = build_pipeline(read_substations(tmp_path / "table.csv"), COSTS, options)
+    assert [operator.allowed for operator in pipeline.operators] == [(expected,)] * 3 + [("south",), None]
+    with pytest.raises(InvalidInputError, match='"North East" matches 0 clusters or domains'):
+        build_pipeline(read_substations(tmp_path / "table.csv"), COSTS, replace(options, location_names=("south",)))

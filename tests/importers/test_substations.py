@@ -108,3 +108,50 @@ def test_columns_and_levels_can_be_selected(read_text):
     table = read_text("Site,Control Area,Peak MW,Rates\na,X,5,9", levels=["Control Area"], column_overrides=overrides)
     assert table.sources == [Source("a", 5)]
     assert (table.labels_by_level, table.ignored_headers) == ({"control_area": ["x"]}, ["Rates"])
+
+
+@pytest.mark.parametrize(
+    "content", ["name#value\nO'Hare#1\nb#2", "'name','value'\n'O''Hare','1'\n'b','2'", "name,value\n'O,Hare',1\nb,2"]
+)
+def test_hash_separator_and_single_quotes_need_no_option(read_text, content):
+    assert read_text(content).sources == [Source("O-Hare", 1), Source("b", 2)]
+
+
+def test_leading_apostrophes_are_not_quotes(read_text):
+    assert read_text("name,value\n's-Hertogenbosch,1\n't Zand,2").sources == [
+        Source("s-Hertogenbosch", 1),
+        Source("t-Zand", 2),
+    ]
+
+
+def test_column_whose_first_word_is_another_word_is_ignored(read_text):
+    assert read_text("name,Rated kV,valve count\na,110,2").ignored_headers == ["Rated kV", "valve count"]
+
+
+def test_names_with_one_transliteration_stay_distinct_in_any_row_order(read_text):
+    rows = ["青山,青山", "清山,清山"]
+    table, reversed_table = (read_text("\n".join(["name,zone", *order])) for order in (rows, rows[::-1]))
+    assert len(set(table.sources)) == len(set(table.labels_by_level["zone"])) == 2
+    assert table.sources == reversed_table.sources[::-1]
+
+
+def test_metrics_and_hold_times_are_read_for_each_source(read_text):
+    table = read_text("name;Metrics;Hold (ms)\na;mw, hz;\nb;mw;10 000\nc;;0")
+    assert table.sources == [
+        Source("a", metrics=("mw", "hz")),
+        Source("b", metrics=("mw",), hold_ms=10_000),
+        Source("c"),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        ("name,metrics\na,mw\nb,power (MW)", 'line 3: metrics "power .MW." is not a list of names'),
+        ("name,hold_ms\na,0.5", 'line 2: hold_ms "0.5" is not a whole number'),
+        ("name,Hold (s)\na,10", 'resembles "hold_ms"'),
+    ],
+)
+def test_invalid_metrics_and_hold_times_are_refused(read_text, content, expected):
+    with pytest.raises(InvalidInputError, match=expected):
+        read_text(content)

@@ -2,6 +2,18 @@
 rule_files: [../../monitoring/alerts.yml]
 evaluation_interval: 1m
 tests:
+  - name: the first certificate expiry is reported weeks ahead
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_certificate_expiry_timestamp_seconds{instance="a"}', values: 8640000x4 4320000x4}
+      - {series: 'ridethrough_certificate_expiry_timestamp_seconds{instance="b"}', values: 8640000x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RidethroughCertificateExpires, exp_alerts: []}
+      - eval_time: 7m
+        alertname: RidethroughCertificateExpires
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A certificate expires in 50 days; run `ridethrough configure` and roll out its files"}
   - name: coverage is judged by the best placer
     interval: 1m
     input_series:
@@ -29,6 +41,47 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, pipeline: grid, output: root}
             exp_annotations: {summary: "grid/root lacks 5% coverage on average"}
+
+  - name: detoured links
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_detoured_links{instance="a", sender="producer:all", receiver="p0"}', values: _x4 12x5}
+      - {series: 'ridethrough_detoured_links{instance="b", sender="producer:all", receiver="p0"}', values: _x4 11x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RidethroughLinksDetoured, exp_alerts: []}
+      - eval_time: 7m
+        alertname: RidethroughLinksDetoured
+        exp_alerts:
+          - exp_labels: {severity: warning, sender: "producer:all", receiver: p0}
+            exp_annotations: {summary: "producer:all reaches p0 only through other domains"}
+
+  - name: evacuations, withheld epochs and wrong clocks
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_epoch{instance="a"}', values: 5x10}
+      - {series: 'ridethrough_placer_is_leader{instance="a"}', values: 1x10}
+      - {series: 'ridethrough_evacuated{instance="a", target="p0", cause="late data links"}', values: _x4 1x5}
+      - {series: 'ridethrough_withheld_epochs{instance="a"}', values: 0x3 1x5}
+      - {series: 'ridethrough_clock_error_seconds{instance="a", host="placer:0"}', values: _x4 -2x5}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: RidethroughEvacuated, exp_alerts: []}
+      - {eval_time: 2m, alertname: RidethroughEpochWithheld, exp_alerts: []}
+      - {eval_time: 2m, alertname: RidethroughWrongClock, exp_alerts: []}
+      - eval_time: 7m
+        alertname: RidethroughEvacuated
+        exp_alerts:
+          - exp_labels: {severity: warning, target: p0, cause: late data links}
+            exp_annotations: {summary: "p0 is evacuated: late data links"}
+      - eval_time: 7m
+        alertname: RidethroughEpochWithheld
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A repair or evacuation is withheld; `ridethrough status` says why"}
+      - eval_time: 7m
+        alertname: RidethroughWrongClock
+        exp_alerts:
+          - exp_labels: {severity: warning, host: "placer:0"}
+            exp_annotations: {summary: "The clock of placer:0 is 2 s from fleet time"}
 
   - name: the placement is judged by the placer with the highest epoch
     interval: 1m
@@ -180,6 +233,32 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The store of a uses 90% of its quota"}
 
+  - name: a gateway that is cut off, overloaded or blocked
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_gateway_connected{instance="a"}', values: 1x9 0x5}
+      - {series: 'ridethrough_gateway_shed_sources{instance="a", pipeline="grid"}', values: 0x9 7x5}
+      - {series: 'ridethrough_gateway_kafka_blocked_partitions{instance="a", topic="in", reason="unauthorized"}', values: 0x9 1x5}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: RidethroughGatewayCutOff, exp_alerts: []}
+      - eval_time: 12m
+        alertname: RidethroughGatewayCutOff
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a cannot reach the cluster"}
+      - {eval_time: 9m, alertname: RidethroughGatewayOverloaded, exp_alerts: []}
+      - eval_time: 12m
+        alertname: RidethroughGatewayOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, pipeline: grid}
+            exp_annotations: {summary: "a sheds 7 sources of grid"}
+      - {eval_time: 9m, alertname: RidethroughKafkaInputBlocked, exp_alerts: []}
+      - eval_time: 12m
+        alertname: RidethroughKafkaInputBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, topic: in, reason: unauthorized}
+            exp_annotations: {summary: "a cannot read in: unauthorized"}
+
   - name: gateway inputs and sinks
     interval: 1m
     input_series:
@@ -207,3 +286,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, sink: kafka}
             exp_annotations: {summary: "a cannot write results to kafka"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'ridethrough_operator_failing{instance="a", pipeline="grid", operator="model", role="primary"}', values: _x10 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: RidethroughOperatorFailing, exp_alerts: []}
+      - eval_time: 15m
+        alertname: RidethroughOperatorFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, pipeline: grid, operator: model}
+            exp_annotations: {summary: "Operator model of grid is failing"}

@@ -15,8 +15,8 @@ import pytest
 import yaml
 
 from ridethrough.model.config import write_config
-from ridethrough.testbed.control import HostConfig
-from ridethrough.testbed.ports import PortAllocator
+from ridethrough.testbed.hosting.control import HostConfig
+from ridethrough.testbed.hosting.ports import PortAllocator
 from tests.monitoring.cluster import start_cluster
 from tests.polling import wait_until
 

@@ -1,13 +1,14 @@
 import numpy as np
 import pytest
 
-from ridethrough.client.router import Router
-from ridethrough.placer.membership import MembershipChange, MembershipPolicy
+from ridethrough.client.producer.router import Router
+from ridethrough.placer.liveness.membership import MembershipChange, MembershipPolicy
 from ridethrough.testbed.workload import make_grid_workload
+from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.node import Instant
-from ridethrough.worker.dataflow import Dataflow
-from tests.epochs import RecordingNetwork, apply_change, list_identities, make_state, make_view
-from tests.placer.test_proposal import make_workload
+from tests.epochs import RecordingNetwork, apply_change, list_identities, make_state, make_view, prepare_repairs
+from tests.launchers import create_dataflow
+from tests.placer.planning.test_proposal import make_workload
 
 
 def fail_main_domain(state, **settings):
@@ -19,23 +20,25 @@ def count_failover_connections(state, successor):
     counts = []
     for slot in np.flatnonzero(successor.epoch.incarnations).tolist():
         network = RecordingNetwork()
-        dataflow = Dataflow(slot + 1, network)
+        dataflow = create_dataflow(slot + 1, network)
         dataflow.activate_epoch(state.record, slot, Instant(0, 0))
         for time in range(100):
             dataflow.advance(Instant(time, time))
             dataflow.expire_windows(Instant(time, time))
         network.links.clear()
         dataflow.activate_epoch(successor.record, slot, Instant(100, 100))
-        checkpoint_addresses = map(successor.epoch.get_address, successor.epoch.checkpoint_slots.values())
-        counts.append(len(network.links.keys() - checkpoint_addresses))
+        standby_addresses = {successor.epoch.get_address(slot) for slot in successor.epoch.standby_slots if slot >= 0}
+        counts.append(len(network.links.keys() - standby_addresses))  # a new standby delays no result
     view, network = make_view(state), RecordingNetwork()
-    router, sources = Router(network), np.arange(view.layout.source_count)
-    router.set_view(view, sources, 0)
-    router.update_links(sources, view, Instant(0, 0))
+    endpoint = Endpoint(network, deliver=None)
+    router, sources = Router(endpoint, incarnation=1), np.arange(view.layout.source_count)
+    router.set_view(view, sources, 0, Instant(0, 0))
+    router.update_links(sources, Instant(0, 0))
     for time in range(100):
-        router.links.advance(time)
+        endpoint.advance(time)
     network.links.clear()
-    router.update_links(sources, make_view(successor), Instant(100, 100))
+    router.set_view(make_view(successor), sources, 0, Instant(100, 100))
+    router.update_links(sources, Instant(100, 100))
     return sum(counts), len(network.links)
 
 
@@ -43,7 +46,8 @@ def count_failover_connections(state, successor):
 @pytest.mark.parametrize("seed", range(3))
 def test_the_loss_of_the_main_domain_opens_no_link(seed, is_prepared):
     state = make_state(*make_workload(seed, utilization=0.6))
-    state.prepare_repairs(lambda: is_prepared)
+    if is_prepared:
+        prepare_repairs(state)
     assert count_failover_connections(state, fail_main_domain(state)) == (0, 0)
 
 
@@ -75,7 +79,7 @@ def test_a_fallback_does_not_increase_shedding(seed):
     for fallback_links in (False, True):
         state = fail_main_domain(make_state(*make_workload(seed, utilization=0.97), fallback_links=fallback_links))
         view = make_view(state)
-        leaves = view.layout.find_leaves(np.arange(view.layout.source_count))
+        leaves = view.layout.find_edges(np.arange(view.layout.source_count))[1]
         values.append(view.catalog.source_values[state.epoch.operator_slots[leaves] >= 0].sum())
         assert state.shed_count
     assert values[1] >= 0.998 * values[0]
@@ -83,12 +87,12 @@ def test_a_fallback_does_not_increase_shedding(seed):
 
 def test_the_failure_of_a_domain_within_a_larger_one_waits_for_the_rest():
     state = make_state(*make_grid_workload(source_count=200, operator_count=60, cluster_count=10, machines=1))
-    state.prepare_repairs(lambda: True)
+    prepare_repairs(state)
     members, policy = state.list_members(state.main_domain), MembershipPolicy()
     assert len(state.prepared_repairs) > len(state.prepared_failures) > 0
     assert set(map(len, state.prepared_failures)) == {2}  # a power domain, which contains two regions
     policy.update_failures(frozenset([min(members)]), Instant(0, 0))
-    assert policy.select_failures(10, True, 0.008) is None
+    assert policy.select_failures(10, True, 0.008) == "further failures are being detected"
     policy.update_failures(members, Instant(0.008, 0))
     change = policy.select_failures(10, True, 0.008, members in state.prepared_failures)
     assert (change.failed, change.is_prepared) == (members, True)

@@ -1,8 +1,8 @@
 import pytest
 
-from ridethrough.placer.membership import MembershipChange
+from ridethrough.placer.liveness.membership import MembershipChange
 from tests.epochs import apply_change, make_state
-from tests.placer.test_proposal import make_workload
+from tests.placer.planning.test_proposal import make_workload
 
 
 @pytest.mark.parametrize("worker_count", [2, 8])

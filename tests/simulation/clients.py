@@ -1,20 +1,15 @@
-"""The applications around the client cores: they send readings, consume results and make admin calls."""
+"""The applications around the client cores: they send readings and consume results."""
 
 import contextlib
 from functools import partial
 
 import numpy as np
 
-from ridethrough.client.producer_core import ProducerCore
-from ridethrough.client.subscriber_core import SubscriberCore
-from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError
-from ridethrough.placer import requests
-from ridethrough.placer.specification import compile_pipeline
-from ridethrough.testbed.history import observation, records
+from ridethrough.client.producer.core import ProducerCore
+from ridethrough.client.subscriber.core import SubscriberCore
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.testbed.history import records
 from tests.simulation.workload import READINGS_PER_WINDOW, compute_reading, get_source_number
-
-ADMIN_POLL_INTERVAL = 0.1
-ADMIN_ATTEMPT_TIMEOUT = 1.0
 
 
 class ProducerApplication(ProducerCore):
@@ -24,8 +19,6 @@ class ProducerApplication(ProducerCore):
         super().__init__(cluster.placer_addresses, pipeline_name, network, allowed_lateness_ms=0)
         self._monitor, self._scheduler, self._process = cluster.monitor, cluster.scheduler, process
         self._share = share_index, share_count
-        if cluster.schedule.prefix_phase is not None:
-            self._prefix_phase, self._router.min_prefix_readings = cluster.schedule.prefix_phase, 1
         self._name = f"{process.host.name}#{next(cluster.scheduler.sequence)}"
         self._period_ns = cluster.schedule.window_ms * 1_000_000 // READINGS_PER_WINDOW
         self._schedule_sample(int(self._scheduler.wall_time * 1e9) // self._period_ns + 1)
@@ -81,48 +74,3 @@ class SubscriberApplication(SubscriberCore):
             self.last_result = self.results.popleft()
             self._monitor.observe_result(self._name, self.last_result)
         return next_time
-
-
-class Administrator:
-    """Sends each request to a random placer, and retries on another until it is acknowledged or refused."""
-
-    def __init__(self, cluster):
-        self.pending_requests = {}  # with the process and the deadline of the current attempt
-        self._cluster = cluster
-
-    def deploy_pipeline(self, pipeline, host=None):
-        self._cluster.monitor.history.append(observation.describe_pipeline(pipeline))
-        self.submit_request(requests.create_deploy_request(compile_pipeline(pipeline)), pipeline, host)
-
-    def apply_inventory(self, inventory):
-        self._cluster.monitor.history.append(observation.describe_inventory(inventory))
-        self.submit_request(requests.create_inventory_request(inventory), inventory)
-
-    def submit_request(self, request, document=None, host=None, is_retry=False):
-        scheduler = self._cluster.scheduler
-        process = (host or scheduler.random.choice(self._cluster.placers)).process
-        self.pending_requests[request] = process, scheduler.time + ADMIN_ATTEMPT_TIMEOUT
-        if process is not None:
-            process.start_task(self._run_attempt(process.node.controller, request, document, is_retry))
-        scheduler.call_later(ADMIN_POLL_INTERVAL, self._poll_request, request, document)
-
-    def _poll_request(self, request, document):
-        if request in self.pending_requests:
-            scheduler, (process, deadline) = self._cluster.scheduler, self.pending_requests[request]
-            if process is None or not process.is_alive or scheduler.time > deadline:
-                self.submit_request(request, document, is_retry=True)
-            else:
-                scheduler.call_later(ADMIN_POLL_INTERVAL, self._poll_request, request, document)
-
-    async def _run_attempt(self, controller, request, document, is_retry):
-        try:
-            report = await controller.apply_request(request, is_retry=is_retry)
-            self._cluster.monitor.observe_acknowledgement(request.cause, report, document)
-        except (InvalidInputError, PlacementRefusedError) as error:
-            self._cluster.monitor.trace_event(f"{request.cause} was refused: {error}")
-        except RidethroughError as error:
-            self._cluster.monitor.observe_task_error(f"{request.cause}: {error}")
-            if request in self.pending_requests:
-                self.pending_requests[request] = None, 0.0
-            return
-        self.pending_requests.pop(request, None)

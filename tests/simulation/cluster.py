@@ -4,13 +4,17 @@ from functools import partial
 
 from ridethrough.model.config import PlacerEndpoint, Role
 from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.placer.api.changes import ChangeApplier
 from ridethrough.placer.config import PlacerConfig, PlacerSettings
 from ridethrough.placer.core import PlacerCore
-from ridethrough.store.config import EtcdConfig, EtcdMember
+from ridethrough.store.etcd.config import EtcdConfig, EtcdMember
 from ridethrough.transport.messages import Register
 from ridethrough.worker.core import WorkerCore
+from tests.launchers import InlineLauncher
 from tests.simulation import workload
-from tests.simulation.clients import Administrator, ProducerApplication, SubscriberApplication
+from tests.simulation.administrator import Administrator
+from tests.simulation.clients import ProducerApplication, SubscriberApplication
+from tests.simulation.gateways import start_gateways
 from tests.simulation.network import VirtualNetwork
 from tests.simulation.scheduler import Host
 from tests.simulation.store import StoreClient, VirtualStore
@@ -45,7 +49,9 @@ class VirtualCluster:
 
     def start_clients(self, pipeline_name):
         is_main = pipeline_name == workload.MAIN_PIPELINE
-        shares = PRODUCER_SHARES[self.schedule.producer_mode if is_main else "single"]
+        shares = PRODUCER_SHARES.get(self.schedule.producer_mode if is_main else "single", ())
+        if not shares and not self.producers:
+            start_gateways(self)
         subscriptions = SUBSCRIPTIONS[: self.schedule.subscriber_count if is_main else 1]
         for hosts, role, application, argument_lists in (
             (self.producers, Role.PRODUCER, ProducerApplication, shares),
@@ -64,15 +70,18 @@ class VirtualCluster:
         epoch = self.monitor.head
         if epoch is None or self.administrator.pending_requests:
             return "the first epoch or an admin request is pending"
+        running = {host.process.identity.incarnation for host in self.workers}
         for host in self.workers:
             identity = host.process.identity
             if identity.cluster in epoch.cluster_names:
                 slots = epoch.get_cluster_slots(epoch.cluster_names.index(identity.cluster))
-                if identity.index < slots.stop - slots.start:
-                    if epoch.incarnations[slots.start + identity.index] != identity.incarnation:
-                        return f"{host.name} is not a member of epoch {epoch.number}"
+                if identity.incarnation in epoch.incarnations[slots]:
+                    if epoch.format_worker_name(epoch.find_slot(identity.incarnation)) != host.name:
+                        return f"{host.name} has another name in epoch {epoch.number}"
                     if host.process.node.feed.number != epoch.number:
                         return f"{host.name} does not hold epoch {epoch.number}"
+                elif not running.issuperset(epoch.incarnations[slots].tolist()):
+                    return f"{host.name} is not a member of epoch {epoch.number}"
         for host in self.placers:
             state = host.process.node.controller.state
             if state is None or state.epoch.number != epoch.number:
@@ -99,12 +108,19 @@ class VirtualCluster:
                 return f"{host.name} has no complete, on-time result of epoch {epoch.number}; the last is {result}"
         return None
 
+    def open_store(self, process):
+        return StoreClient(self.store, process.host)
+
+    async def initialize_store(self, controller):
+        await controller.create_first_epoch(self.inventory)
+
     def _create_worker(self, cluster_name, index, process, network):
         host, generator = process.host, self.scheduler.random
         if generator.random() < 0.5:  # otherwise it listens on its predecessor's port
             host.address = f"{host.name}:{generator.randrange(2, 65536)}"
-        process.identity = Register(cluster_name, index, generator.getrandbits(62) + 1, host.address)
-        return WorkerCore(process.identity, self.placer_addresses, network)
+        process.identity = Register(cluster_name, index, network.keychain.incarnation, host.address)
+        process.launcher = InlineLauncher(process.call_later)
+        return WorkerCore(process.identity, self.placer_addresses, network, process.launcher)
 
     def _create_placer(self, cluster_name, index, process, network):
         config = PlacerConfig(
@@ -125,7 +141,7 @@ class VirtualCluster:
                 rebalance_delay_s=self.schedule.rebalance_delay,
             ),
         )
-        store = StoreClient(self.store, process.host)
-        core = PlacerCore(config, network, store, process, lambda item: item.create_first_epoch(self.inventory))
-        core.is_store_ready = True
+        store = self.open_store(process)
+        core = PlacerCore(config, network, store, process, self.initialize_store)
+        process.applier = ChangeApplier(core.controller, store, process)
         return core

@@ -5,10 +5,11 @@ from itertools import permutations, product
 
 from msgspec.structs import replace
 
-from ridethrough.placer import requests
+from ridethrough.placer.api import requests
 from ridethrough.testbed.history.index import list_operator_workers
 from ridethrough.testbed.history.records import FaultApplied
 from tests.simulation import workload
+from tests.simulation.link_faults import PARTIAL_PARTITIONS, list_domain_hosts, list_partition_routes
 from tests.simulation.store import COMMIT_STEPS
 
 TARGET_WEIGHTS = {
@@ -97,9 +98,12 @@ class FaultInjector:
 
     def slow_hosts(self, duration, target):
         hosts = self.select_hosts(target)
-        for host in hosts:
-            host.wake_delay = self._random.uniform(0.02, 0.2)
-        yield from self._impair_placers(duration, hosts)
+        final_delays = [self._random.uniform(0.02, 0.2) for _ in hosts]
+        step_count = self._random.choice((1, 1 + int(duration)))  # a long fault is abrupt or worsens gradually
+        for step in range(1, step_count + 1):
+            for host, final_delay in zip(hosts, final_delays, strict=True):
+                host.wake_delay = final_delay * min(2 * step / step_count, 1)
+            yield from self._impair_placers(duration / step_count, hosts)
         for host in hosts:
             host.wake_delay = 0.0
 
@@ -108,7 +112,7 @@ class FaultInjector:
         for host in hosts:
             host.clock_offset = self._random.choice((0.3, 1.0, 3.0, 3600.0)) * self._random.uniform(-1, 1)
             self._monitor.trace_event(f"{host.name} has clock offset {host.clock_offset:.3f}")
-        yield from self._impair_placers(duration, hosts)
+        yield duration
         for host in hosts:
             host.clock_offset = self._random.uniform(-0.02, 0.02)
 
@@ -137,12 +141,30 @@ class FaultInjector:
         cluster, kind = self._cluster, target or self._random.choice(("any", "worker", "leader"))
         if kind == "any":
             routes = [route for route in permutations(self._network.hosts.values(), 2) if self._random.random() < 0.15]
-            impaired = [host for route in routes if set(route) <= set(cluster.placers) for host in route]
+            impaired = self._list_separated_placers(routes)
         else:
             impaired = self.select_hosts(kind)
             others = [host for host in self._list_other_hosts(impaired) if host not in cluster.placers]
             routes = [*product(impaired, others), *product(others, impaired)]
         yield from self._block_routes(duration, routes, impaired)
+
+    def cut_domain(self, duration, target):
+        """Separate one domain from another, from the producers or from the subscribers."""
+        routes = self.draw_partition_routes(target)
+        yield from self._block_routes(duration, routes, self._list_separated_placers(routes))
+
+    def lose_packets(self, duration, target):
+        routes = self.draw_partition_routes(target)
+        self._network.loss_rates |= dict.fromkeys(routes, self._random.choice((0.01, 0.1, 0.3)))
+        yield from self._impair_placers(duration, self._list_separated_placers(routes))
+        for route in routes:
+            self._network.loss_rates.pop(route, None)
+
+    def draw_partition_routes(self, kind):
+        domains = self._random.sample(list_domain_hosts(self._cluster), 2)
+        kind = kind or self._random.choice(PARTIAL_PARTITIONS)
+        self._monitor.trace_event(f"selected {kind}: the domains of {domains[0][0].name} and {domains[1][0].name}")
+        return list_partition_routes(self._cluster, kind, *domains)
 
     def depose_leader(self, duration, target):
         """Cut the leader off with a worker and a producer, and send an update to each side."""
@@ -319,6 +341,9 @@ class FaultInjector:
         version = self._random.randrange(1, workload.VERSION_COUNT)
         self._monitor.trace_event(f"deploying version {version}")
         self._administrator.deploy_pipeline(workload.build_main_pipeline(self._cluster.schedule, version), host)
+
+    def _list_separated_placers(self, routes):
+        return [host for route in routes if set(route) <= set(self._cluster.placers) for host in route]
 
     def _list_other_hosts(self, hosts):
         return [host for host in self._network.hosts.values() if host not in hosts]

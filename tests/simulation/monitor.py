@@ -4,13 +4,17 @@ import logging
 import traceback
 from collections import defaultdict
 
+import numpy as np
 from pyroaring import BitMap
 
+from ridethrough.model.config import Role
 from ridethrough.model.encoding import compute_digest, decompress
 from ridethrough.model.epoch import UNASSIGNED, decode_epoch
 from ridethrough.testbed.history import observation, records
 from ridethrough.testbed.history.report import Promise, Violation
-from ridethrough.transport.messages import EpochUpdate, Partials
+from ridethrough.transport.delivery.envelope import open_envelope
+from ridethrough.transport.messages import Envelope, EpochUpdate, Partials
+from tests.epochs import PlainKeychain
 from tests.simulation.workload import READINGS_PER_WINDOW
 
 # Kinds of violation in addition to `Promise`.
@@ -19,7 +23,7 @@ CORE_ERROR, LIVENESS, UNBOUNDED_STATE = "core_error", "liveness", "unbounded_sta
 
 def has_blobs(values, epoch):
     digests = [epoch.inventory_digest]
-    for deployment in epoch.deployments:
+    for deployment in (*epoch.deployments, *epoch.staged_deployments):
         digests += [deployment.pipeline_digest, deployment.layout_digest, deployment.catalog_digest]
     return all(f"blobs/{digest.hex()}/0" in values for digest in digests)
 
@@ -33,6 +37,7 @@ class Monitor(logging.Handler):
         self.backups = []  # the store's contents after each commit
         self.is_restored = False
         self.published_number = 0  # of the latest epoch that was acknowledged or sent to any node
+        self.on_time_coverages = defaultdict(dict)  # by the subscriber's host name, then window
         self._scheduler = scheduler
         self._sent_coverage = defaultdict(BitMap)  # by epoch number, pipeline, window and operator
         self._refused_sources = defaultdict(set)  # by pipeline and window
@@ -96,6 +101,10 @@ class Monitor(logging.Handler):
             if message.digest not in self.epochs:
                 description = f"epoch {message.epoch} was distributed before its commit"
                 self.report_violation(Promise.EPOCH_DURABILITY, description)
+        elif type(message) is Envelope and process.host.role == Role.WORKER:
+            sender, contents = open_envelope(PlainKeychain(incarnation=message.receiver), message)
+            for content in contents if sender == process.identity.incarnation else ():
+                self.observe_message(process, content)
         elif type(message) is Partials and (epoch := self.epochs.get(message.epoch_digest)):
             slots = epoch.operator_slots[epoch.find_deployment(message.pipeline).operators]
             for partial in message.partials:
@@ -111,6 +120,7 @@ class Monitor(logging.Handler):
         description = f"{observer}, window {window}, epoch {result.epoch}"
         self.trace_event(f"{description}: coverage {result.coverage:.2f}")
         self.history.append(observation.describe_result(observer, self._scheduler.wall_time, result))
+        self.on_time_coverages[observer.partition("#")[0]][window] = result.coverage * result.on_time
         view = result._view
         if foreign := result.covered - self._find_computed_sources(view, window, view.layout.outputs[result.output]):
             self.report_violation(Promise.FAILOVER, f"{description}: sources {list(foreign)} are from another epoch")
@@ -124,7 +134,7 @@ class Monitor(logging.Handler):
         """Return the sources that can have reached `operator` through partials of the view's own epoch."""
         layout, epoch = view.layout, view.record.epoch
         if layout.leaf_sizes[operator]:
-            return BitMap((layout.find_leaves(range(layout.source_count)) == operator).nonzero()[0].tolist())
+            return BitMap(layout.mark_sources(np.arange(len(layout.levels)) == operator).nonzero()[0].tolist())
         slots, sources = epoch.operator_slots[view.deployment.operators], BitMap()
         children = layout.input_operators[layout.input_offsets[operator] : layout.input_offsets[operator + 1]]
         for child in children.tolist():

@@ -5,9 +5,12 @@ from collections import Counter
 from functools import partial
 from types import SimpleNamespace
 
+from ridethrough.model.config import Role
 from ridethrough.transport import framing, messages
+from ridethrough.transport.clock import SynchronizedNode
 from ridethrough.transport.node import CONNECT_TIMEOUT
 from ridethrough.transport.tcp import KEEPALIVE_IDLE_S, UNACKNOWLEDGED_TIMEOUT_MS
+from tests.epochs import PlainKeychain
 from tests.simulation.scheduler import Process
 
 # These are immutable and make up most of the traffic, so only some schedules encode them.
@@ -37,7 +40,7 @@ class VirtualLink:
         self.reader = framing.FrameReader(decoder, framing.MAX_FRAME_BYTES)
         self._network = network
         self._scheduler = network.scheduler
-        self._last_arrival_time = 0.0
+        self._last_arrival_time = self._last_packet_time = 0.0
 
     def send(self, message):
         if not self.is_closed:
@@ -55,7 +58,7 @@ class VirtualLink:
     def report_close(self):
         if not self.is_closed:
             self.close()
-            self.process.node.handle_close(self, self.process.read_clock())
+            self.process.synchronized_node.handle_close(self, self.process.read_host_clock())
 
     def abort_connection(self):
         """Fail this end now. Whatever it has not yet received or transmitted is lost."""
@@ -72,6 +75,8 @@ class VirtualLink:
         if peer is None or peer.is_closed:
             return
         time = scheduler.time + network.latency * (0.5 + scheduler.random.random())
+        if network.loss_rates and (loss_rate := network.loss_rates.get((self.process.host, self.remote_host))):
+            time += self._draw_retransmission_delay(loss_rate)
         if time < self._last_arrival_time:
             time = self._last_arrival_time
         self._last_arrival_time = time
@@ -90,6 +95,14 @@ class VirtualLink:
         else:
             peer.process.deliver_event(time, peer, message)
 
+    def _draw_retransmission_delay(self, loss_rate):
+        """The messages of one instant share a packet. TCP doubles its timeout with each loss."""
+        is_new_packet, self._last_packet_time = self._scheduler.time > self._last_packet_time, self._scheduler.time
+        delay = 0.0
+        while is_new_packet and self._scheduler.random.random() < loss_rate:
+            delay = min(2 * delay + MAX_RETRANSMISSION_DELAY, UNACKNOWLEDGED_TIMEOUT_MS / 1000)
+        return delay
+
     def stall_output(self, duration):
         self._last_arrival_time = max(self._last_arrival_time, self._scheduler.time + duration)
 
@@ -103,6 +116,7 @@ class VirtualNetwork:
         self.unencoded_types = frozenset() if schedule.encodes_all_messages else PERIODIC_MESSAGES
         self.observe_message = observe_message
         self.hosts = {}
+        self.loss_rates = {}  # of packets, by source and destination host
         self.disorder_rate = 0.0
         self.disordered_links = {}
         self._quantum = schedule.quantum
@@ -115,7 +129,10 @@ class VirtualNetwork:
             host.has_power = True
             self._release_links()
         process = host.process = Process(self.scheduler, host, self._quantum)
-        process.node = host.create_node(process, SimpleNamespace(connect=partial(self._open_link, process)))
+        keychain = PlainKeychain(host.role, self.scheduler.random.getrandbits(62) + 1)
+        network = SimpleNamespace(connect=partial(self._open_link, process), keychain=keychain)
+        process.node = host.create_node(process, network)
+        process.synchronized_node = SynchronizedNode(process.node, process.clock)
 
     def crash_process(self, host, loses_power):
         """A killed process has its connections closed by the kernel. After a power loss its peers must time out."""
@@ -156,6 +173,8 @@ class VirtualNetwork:
             self._establish_connection(link, address)
         else:
             self._hold_link(link, CONNECT_TIMEOUT, address)
+        if link.remote_host.role == Role.PLACER:
+            process.clock.add_link(link, process.read_host_clock().monotonic)
         return link
 
     def _establish_connection(self, link, address):

@@ -10,7 +10,7 @@ from unittest import mock
 import numpy as np
 
 from ridethrough.model.encoding import ENCODER, compute_digest
-from ridethrough.placer import requests
+from ridethrough.placer.api import requests
 from ridethrough.solver import planner
 from ridethrough.testbed.history import observation, records
 from ridethrough.testbed.history.checker import check_history
@@ -18,6 +18,7 @@ from tests.simulation import workload
 from tests.simulation.cluster import VirtualCluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.leaks import find_leaks
+from tests.simulation.link_faults import compute_placed_coverage, measure_lost_coverage
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE, Monitor
 from tests.simulation.schedule import Fault
 from tests.simulation.scheduler import START_WALL_TIME, Scheduler
@@ -25,6 +26,7 @@ from tests.simulation.scheduler import START_WALL_TIME, Scheduler
 POLL_INTERVAL = 0.05
 RECOVERY_TIMEOUT = 60.0  # the longest probation, a quarantine and the connection timeouts
 MAX_IDLE_EPOCH_COUNT = 3  # an eviction for reports that predate the recovery, the worker's return, and a rebalance
+DETOUR_TIMEOUT = 2.0  # seconds until coverage must have returned; a timeout per hop exceeds the shortest deadlines
 MAX_EPOCHS_PER_FAULT = 6
 MAX_EPOCHS_PER_SECOND = 2
 
@@ -41,11 +43,11 @@ class RecoveryTimeoutError(Exception):
     pass
 
 
-def run_schedule(schedule, script=None):
+def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_type=Monitor):
     """`script(cluster)` runs after the deployment, before the faults of `schedule`."""
     scheduler = Scheduler(schedule.seed)
-    monitor = Monitor(scheduler)
-    simulation = Simulation(VirtualCluster(schedule, scheduler, monitor))
+    monitor = monitor_type(scheduler)
+    simulation = Simulation(cluster_type(schedule, scheduler, monitor))
     with _capture_logs(monitor), _replace_timed_search(scheduler.random):
         try:
             simulation.run_phases(script)
@@ -99,6 +101,8 @@ class Simulation:
         self._run_faults(schedule.faults)
         if schedule.restores_backup:
             self._run_faults([Fault("restore_backup", 0.0, self._scheduler.random.uniform(0.05, 1.0))])
+        if schedule.lasting_partition:
+            self._check_lasting_partition()
         if schedule.idle_duration:
             self._check_stability()
         limit = MAX_EPOCHS_PER_FAULT * (len(schedule.faults) + 1) + MAX_EPOCHS_PER_SECOND * self._scheduler.time
@@ -164,6 +168,23 @@ class Simulation:
             if self._scheduler.time > deadline:
                 raise RecoveryTimeoutError(f"after {RECOVERY_TIMEOUT:g} s without a fault, {defect}")
             self._scheduler.run_for(POLL_INTERVAL)
+
+    def _check_lasting_partition(self):
+        if not self._monitor.head.find_deployment(workload.MAIN_PIPELINE):  # its deployment lost to an undeployment
+            self._cluster.administrator.deploy_pipeline(workload.build_main_pipeline(self._schedule, 0))
+            self._wait_for_recovery()
+        self._scheduler.run_for(DETOUR_TIMEOUT)  # a worker that has just joined connects to its forwarders
+        self._injector.schedule_fault(Fault("cut_domain", 0.0, 2 * DETOUR_TIMEOUT, self._schedule.lasting_partition))
+        self._scheduler.run_for(DETOUR_TIMEOUT)
+        # A domain that is cut from the only placer can receive no epoch, so it may cost as much as a dead one.
+        cluster, (placer, *other_placers) = self._cluster, self._cluster.placers
+        is_failure = not other_placers and not all(
+            cluster.network.is_connected(placer, host) for host in cluster.workers
+        )
+        expected_coverage = compute_placed_coverage(cluster) if is_failure else 1.0
+        if lost := measure_lost_coverage(cluster, DETOUR_TIMEOUT, expected_coverage):
+            self._monitor.report_violation(LIVENESS, f"a partial partition still lost {lost:.2f} coverage-seconds")
+        self._run_faults([])
 
     def _check_stability(self):
         monitor = self._monitor

@@ -3,6 +3,8 @@
 import random
 from dataclasses import dataclass
 
+from tests.simulation.link_faults import PARTIAL_PARTITIONS
+
 # Each name is a method of `FaultInjector`.
 FAULT_WEIGHTS = {
     "kill_hosts": 4,
@@ -11,6 +13,8 @@ FAULT_WEIGHTS = {
     "isolate_hosts": 4,
     "cut_one_way": 3,
     "cut_routes": 3,
+    "cut_domain": 4,
+    "lose_packets": 2,
     "depose_leader": 2,
     "interrupt_commit": 4,
     "stop_worker": 1,
@@ -28,6 +32,7 @@ FAULT_WEIGHTS = {
     "drain_target": 2,
     "change_inventory": 2,
 }
+PRODUCER_MODE_WEIGHTS = {"gateway": 1, "single": 2, "split": 1, "redundant": 1, "redundant_gateways": 1}
 
 
 @dataclass(frozen=True)
@@ -47,7 +52,7 @@ class Schedule:
     utilization: float = 0.5
     window_ms: int = 400
     deadline_ms: int = 400
-    producer_mode: str = "single"  # or "split" or "redundant"
+    producer_mode: str = "single"  # or "split", "redundant", "gateway" or "redundant_gateways"
     subscriber_count: int = 1
     has_declared_rates: bool = False
     repair: bool = True
@@ -58,8 +63,8 @@ class Schedule:
     quantum: float = 0.013  # see `Process`
     encodes_all_messages: bool = False
     restores_backup: bool = False  # after the recovery from `faults`
+    lasting_partition: str | None = None  # one of PARTIAL_PARTITIONS; coverage must return while it lasts
     idle_duration: float = 0.0  # fault-free seconds at the end, in which the cluster must be stable
-    prefix_phase: float | None = None  # at which producers send every prefix, however small
 
 
 def draw_schedule(seed, is_long=False):
@@ -83,7 +88,7 @@ def draw_schedule(seed, is_long=False):
         utilization=generator.choice((0.3, 0.6, 0.95)),
         window_ms=choose_weighted({200: 1, 400: 4}),
         deadline_ms=generator.choice((400, 600, 1000)),
-        producer_mode=choose_weighted({"single": 3, "split": 1, "redundant": 2}),
+        producer_mode=choose_weighted(PRODUCER_MODE_WEIGHTS),
         subscriber_count=choose_weighted({1: 6, 2: 3, 3: 1}),
         has_declared_rates=generator.random() < 0.3,
         repair=generator.random() < 0.9,
@@ -94,6 +99,6 @@ def draw_schedule(seed, is_long=False):
         quantum=choose_weighted({0.0005: 1, 0.005: 1, 0.015: 8}),
         encodes_all_messages=generator.random() < 0.03,
         restores_backup=generator.random() < 0.04,
+        lasting_partition=generator.choice(PARTIAL_PARTITIONS) if generator.random() < 0.1 else None,
         idle_duration=choose_weighted({0.0: 99, 8.0: 1}),
-        prefix_phase=choose_weighted({None: 2, 0.3: 1, 0.49: 1, 0.92: 1}),
     )

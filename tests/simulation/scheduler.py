@@ -6,6 +6,7 @@ import math
 import random
 import types
 
+from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.node import Instant
 
 START_WALL_TIME = 1_800_000_000.0
@@ -52,18 +53,24 @@ class Process:
 
     def __init__(self, scheduler, host, quantum):
         self.host = host
-        self.node = None
+        self.node = self.synchronized_node = None
+        self.clock = FleetClock()
         self.links = {}  # the open ones, as an ordered set
         self.is_alive = True
         self._scheduler = scheduler
-        self._quantum = quantum
-        self._phase = scheduler.random.random() * quantum
+        self.set_quantum(quantum)
         self._monotonic_offset = scheduler.random.uniform(0, 1000)
         self._inbox = []
         self._wake_time = math.inf
         self.request_wake(scheduler.time)
 
+    def set_quantum(self, quantum):
+        self._quantum, self._phase = quantum, self._scheduler.random.random() * quantum
+
     def read_clock(self):
+        return self.clock.convert_time(self.read_host_clock())
+
+    def read_host_clock(self):
         time = self._scheduler.time
         return Instant(time + self._monotonic_offset, START_WALL_TIME + time + self.host.clock_offset)
 
@@ -107,7 +114,7 @@ class Process:
         if self.host.pause_count:
             self._wake_time = math.inf
             return
-        inbox, node, now = self._inbox, self.node, self.read_clock()
+        inbox, node, now = self._inbox, self.synchronized_node, self.read_host_clock()
         while inbox and inbox[0][0] <= time:
             arrival_time, _, link, payload = heapq.heappop(inbox)
             if link is None:

@@ -55,14 +55,15 @@ class StoreClient:
         validate_write(key, value)
         await self._call_store("put", lambda: self._store.values.update({key: value}))
 
-    async def compare_and_swap(self, key, expected, value, puts=None, deletes=()):
+    async def compare_and_swap(self, key, expected, value, puts=None, deletes=(), guards=None):
         def swap_value():
             values = self._store.values
-            if values.get(key) == expected:
+            if all(values.get(name) == held for name, held in {key: expected, **(guards or {})}.items()):
                 values.update({key: value, **(puts or {})})
                 for deleted_key in deletes:
                     values.pop(deleted_key, None)
-                self._store.observe_swap(values)
+                if key == "head":
+                    self._store.observe_swap(values)
             else:
                 self._store.conflict_count += 1
             return values.get(key)

@@ -4,14 +4,14 @@ import asyncio
 import json
 from collections import Counter
 from itertools import permutations, product
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from ridethrough.model.errors import RidethroughError
-from ridethrough.placer.api import AdminApi
-from ridethrough.placer.log import RETAINED_EPOCH_COUNT, EpochLog
-from ridethrough.placer.quarantine import Quarantine
+from ridethrough.placer.api.routes import AdminApi
+from ridethrough.placer.epochs.log import RETAINED_EPOCH_COUNT, EpochLog
 from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.testbed.history.epochs import COMMIT_TIMEOUT
 from ridethrough.testbed.history.records import ResultReceived
@@ -38,7 +38,8 @@ def test_store_drops_old_epochs_and_pipeline_versions():
             cluster.administrator.deploy_pipeline(replace(pipeline, weight=float(weight)), follower)
             cluster.scheduler.run_for(0.5)
         assert cluster.monitor.head.number > 60
-        assert sum(key.startswith("epochs/") for key in cluster.store.values) <= 2 * RETAINED_EPOCH_COUNT
+        epochs = {key.split("/")[1] for key in cluster.store.values if key.startswith("epochs/")}
+        assert len(epochs) <= 2 * RETAINED_EPOCH_COUNT
         assert sum(key.startswith("blobs/") for key in cluster.store.values) <= 20
 
     run_script(update_repeatedly, window_ms=2000)
@@ -91,9 +92,18 @@ def test_a_restarted_worker_does_not_convince_restored_placers_of_their_epoch(pl
 
 def fetch_status_epoch(core):
     """Return the epoch with which the handler of `GET /v1/status` answers, or None if it refuses."""
-    api = AdminApi(core, store=None, runtime=AsyncioRuntime(thread_count=1), what_if=None, compiler=None)
+    api = AdminApi(
+        core,
+        store=None,
+        runtime=AsyncioRuntime(thread_count=1),
+        applier=None,
+        what_if=None,
+        compiler=None,
+        find_first_expiry=lambda: None,
+    )
     try:
-        return json.loads(asyncio.run(api._get_status(request=None)).body)["epoch"]
+        with mock.patch.object(core.controller, "load_head"):  # the simulated store cannot run under asyncio
+            return json.loads(asyncio.run(api._get_status(request=None)).body)["epoch"]
     except RidethroughError:
         return None
 
@@ -160,7 +170,7 @@ def test_operators_return_with_repair_off_after_a_change_during_their_outage():
             cluster.network.crash_process(host, loses_power=False)
         cluster.scheduler.run_for(0.5)
         cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 1))
-        cluster.scheduler.run_for(0.5)
+        cluster.scheduler.run_for(1.0)
         assert cluster.monitor.head.cause.startswith("deploy")
         for host in hosts:
             cluster.network.start_process(host)
@@ -188,7 +198,7 @@ def test_worker_with_permanently_cut_data_links_is_readmitted_ever_less_often():
         routes = [*product([worker], others), *product(others, [worker])]
         cluster.network.block_routes(routes)
         cluster.scheduler.run_for(100.0)
-        assert 1 <= sum(epoch.cause.startswith("silent") for epoch in cluster.monitor.epochs.values()) <= 3
+        assert 1 <= sum(epoch.cause.startswith("evacuation") for epoch in cluster.monitor.epochs.values()) <= 3
         cluster.network.unblock_routes(routes)
 
     run_script(cut_data_links, placer_count=1, cluster_sizes=(1, 1), utilization=1.0, window_ms=1000, deadline_ms=1000)
@@ -201,7 +211,7 @@ def test_overloaded_worker_is_evicted_after_a_failed_attempt():
         cluster.scheduler.run_for(10.0)
         cluster.store.disconnection_counts.clear()
         cluster.scheduler.run_for(5.0)
-        assert any(epoch.cause.startswith("overloaded") for epoch in cluster.monitor.epochs.values())
+        assert any(epoch.cause.startswith("evacuation") for epoch in cluster.monitor.epochs.values())
         worker.wake_delay = 0.0
 
     run_script(slow_worker, placer_count=1)
@@ -239,13 +249,6 @@ def test_quarantine_survives_a_leader_change():
     run_script(crash_leader)
 
 
-def test_one_burst_of_silent_links_evicts_at_most_one_worker():
-    quarantine, members = Quarantine(), range(1, 101)
-    for witness, target in product((1, 2), range(10, 20)):
-        quarantine.record_silent_link(witness * 30 + target, target, 0.0)
-    assert [quarantine.select_eviction(members, now) is not None for now in (0.0, 1.0, 2.0)] == [True, False, False]
-
-
 def test_graceful_stop_is_not_recorded_as_a_failure():
     def stop_worker(cluster):
         host = cluster.workers[0]
@@ -262,8 +265,8 @@ def test_added_workers_join_once_workers_per_cluster_is_raised():
     def change_worker_count(cluster):
         (node,) = (host.process.node for host in cluster.placers)
         for worker_count in (1, 2):
-            node.controller._settings = replace(node.config.settings, workers_per_cluster=worker_count)
-            node.config = replace(node.config, settings=node.controller._settings)
+            node.controller.settings = replace(node.config.settings, workers_per_cluster=worker_count)
+            node.config = replace(node.config, settings=node.controller.settings)
             if worker_count == 1:
                 cluster.administrator.apply_inventory(
                     replace(cluster.inventory, clusters=cluster.inventory.clusters[::-1])
@@ -322,7 +325,7 @@ def test_a_partition_during_an_outage_of_the_majority_quarantines_nobody_afterwa
         cluster.scheduler.run_for(duration)
         cluster.network.unblock_routes(routes)
         cluster.scheduler.run_for(5.0)
-        assert not any(epoch.cause.startswith("silent") for epoch in cluster.monitor.epochs.values())
+        assert not any(epoch.cause.startswith("evacuation") for epoch in cluster.monitor.epochs.values())
 
     run_script(partition_worker)
 
@@ -381,7 +384,7 @@ def test_an_overload_delays_a_rebalance_for_a_limited_time(final_delay, timeout)
         cluster.network.crash_process(cluster.workers[0], loses_power=False)
         cluster.network.start_process(cluster.workers[0])
         cluster.scheduler.run_for(30.0)
-        assert not {"rebalance", "overloaded"}.intersection(list_causes())
+        assert not {"rebalance", "evacuation"}.intersection(list_causes())
         for host in cluster.workers:
             host.wake_delay = final_delay
         cluster.scheduler.run_for(timeout)

@@ -5,12 +5,12 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.client.sealer import WindowSealer
+from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.operators import aggregate
-from ridethrough.placer import proposal
-from ridethrough.placer.log import HEAD_KEY, EpochLog
-from ridethrough.placer.membership import MembershipPolicy
-from ridethrough.placer.startup import StartupGuard
+from ridethrough.placer.epochs.log import HEAD_KEY, EpochLog
+from ridethrough.placer.liveness.membership import MembershipPolicy
+from ridethrough.placer.liveness.startup import StartupGuard
+from ridethrough.placer.planning import proposal
 from ridethrough.solver import planner
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
@@ -61,6 +61,26 @@ def test_commit_without_compare_and_swap_forks_the_epoch_log(monkeypatch, expect
     expect_violation(Promise.EPOCH_DURABILITY, "has digests")
 
 
+def test_ignoring_versions_lets_a_delayed_request_undo_a_later_one(monkeypatch, expect_violation):
+    monkeypatch.setattr("ridethrough.placer.api.changes.compute_version", lambda *_: "constant")
+    expect_violation(Promise.EPOCH_DURABILITY, "repeated or already superseded", repeat_fault("update_pipeline"))
+
+
+def test_forgetting_request_ids_tells_a_sender_that_its_change_was_not_applied(monkeypatch, expect_violation):
+    monkeypatch.setattr("ridethrough.placer.api.versions.ObjectVersion.find_record", lambda *_: None)
+    expect_violation(Promise.EPOCH_DURABILITY, "by a request that was refused", repeat_fault("drain_target"))
+
+
+def test_versions_that_survive_a_restore_let_a_duplicate_apply_again(monkeypatch, expect_violation):
+    async def read_zero(log, state):
+        return 0
+
+    monkeypatch.setattr(EpochLog, "read_rollback_number", read_zero)
+    faults = (Fault("drain_target", 2.0, 0.2),)
+    schedules = [Schedule(seed, faults, restores_backup=True) for seed in range(MAX_SCHEDULE_COUNT)]
+    expect_violation(Promise.EPOCH_DURABILITY, "repeated or already superseded", schedules)
+
+
 def test_treating_an_unknown_outcome_as_committed_loses_an_epoch(monkeypatch, expect_violation):
     commit_epoch = EpochLog.commit_epoch
 
@@ -82,46 +102,15 @@ def test_restored_placers_that_do_not_wait_for_a_worker_reuse_an_epoch_number(mo
 
 
 def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_violation):
-    add_sources = WindowReadings.add_sources
+    add_batch = WindowReadings.add_batch
 
-    def add_every_copy(readings, windows):
-        readings._received = BitMap()
-        return add_sources(readings, windows)
+    def add_every_copy(readings, batch, layout):
+        readings.copies._merged = BitMap()
+        return add_batch(readings, batch, layout)
 
-    monkeypatch.setattr(WindowReadings, "add_sources", add_every_copy)
+    monkeypatch.setattr(WindowReadings, "add_batch", add_every_copy)
     monkeypatch.setattr(aggregate, "select_disjoint", list)
     expect_violation(Promise.EXACTLY_ONCE, "count of")
-
-
-def test_treating_a_prefix_as_sealed_overstates_coverage(monkeypatch, expect_violation):
-    def add_as_sealed(readings, prefix_id, windows):
-        readings.add_sources(windows)
-
-    monkeypatch.setattr(WindowReadings, "add_prefix", add_as_sealed)
-    expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
-
-
-def test_accepting_a_suffix_whose_prefix_was_lost_overstates_coverage(monkeypatch, expect_violation):
-    add_suffix = WindowReadings.add_suffix
-
-    def add_without_prefix(readings, prefix_id, windows):
-        add_suffix(readings, prefix_id, windows)
-        readings.add_sources(windows)  # adds only the sources that `add_suffix` refused
-
-    monkeypatch.setattr(WindowReadings, "add_suffix", add_without_prefix)
-    expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
-
-
-def test_joining_a_suffix_to_another_producers_prefix_overstates_coverage(monkeypatch, expect_violation):
-    accept_batch = Dataflow.accept_batch
-
-    def ignore_prefix_id(dataflow, batch, now):
-        accept_batch(dataflow, replace(batch, prefix_id=0) if hasattr(batch, "prefix_id") else batch, now)
-
-    monkeypatch.setattr(Dataflow, "accept_batch", ignore_prefix_id)
-    # A reading is due at phase 0.5, so only a producer whose timer is late has it in its prefix.
-    schedules = [Schedule(seed, producer_mode="redundant", prefix_phase=0.49) for seed in range(MAX_SCHEDULE_COUNT)]
-    expect_violation(Promise.EXACT_COVERAGE, "lacks readings", schedules)
 
 
 def test_without_fencing_a_result_mixes_epochs(monkeypatch, expect_violation):
@@ -156,9 +145,9 @@ def test_without_the_schema_digest_an_update_relabels_sources(monkeypatch, expec
 def test_sealing_a_partly_observed_window_overstates_coverage(monkeypatch, expect_violation):
     collect_sealed = WindowSealer.collect_sealed
 
-    def collect_unobserved(sealer, ranks):
-        sealer._first_observed[sealer.list_observed_sources()] = 0
-        return collect_sealed(sealer, ranks)
+    def collect_unobserved(sealer, wall_time):
+        sealer._log.arrays.first_observed[sealer.list_observed_sources()] = 0
+        return collect_sealed(sealer, wall_time)
 
     monkeypatch.setattr(WindowSealer, "collect_sealed", collect_unobserved)
     expect_violation(Promise.EXACT_COVERAGE, "lacks readings")

@@ -113,7 +113,7 @@ def enumerate_value(problem, is_live):
     """Return the weighted share of the paths whose operators are all live."""
     qualities = []
     for graph, offset in zip(problem.graphs, problem.operator_offsets, strict=False):
-        values, shares = np.bincount(graph.source_leaves, graph.source_values), []
+        values, shares = np.bincount(graph.edge_leaves, graph.source_values[graph.edge_sources]), []
         for output in graph.output_operators:
             paths = list_paths(graph, [output])
             weights = [values[path[-1]] for path in paths]

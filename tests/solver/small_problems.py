@@ -112,7 +112,7 @@ def enumerate_placements(problem):
         survivals[subsets & mask > 0] *= 1 - risk.failure_probability
     pipeline_losses = []
     for graph, offset in zip(problem.graphs, problem.operator_offsets, strict=False):
-        values, output_losses = np.bincount(graph.source_leaves, graph.source_values), []
+        values, output_losses = np.bincount(graph.edge_leaves, graph.source_values[graph.edge_sources]), []
         for output in graph.output_operators:
             paths = list_paths(graph, [output])
             losses = [1 - survivals[np.bitwise_or.reduce(1 << placements[:, offset + path], axis=1)] for path in paths]

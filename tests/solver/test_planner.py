@@ -140,6 +140,16 @@ def test_small_problems_are_reproducible():
     )
 
 
+@pytest.mark.parametrize("family", ["mosaic-small", "population", "scatter", "shuffle"])
+def test_auto_beats_greedy_and_tree_on_workflows(family):
+    problem = build_family(family)
+    solution = plan(problem, time_limit=0.5)
+    assert_valid(problem, solution.clusters, problem.capacities)
+    assert solution.lower_bound <= solution.expected_loss
+    for solver in ("greedy", "tree"):
+        assert solution.expected_loss < plan(problem, solver=solver, time_limit=0.5).expected_loss
+
+
 def test_unknown_solver_is_invalid_input():
     with pytest.raises(InvalidInputError, match='unknown solver "best"'):
         plan(build_problem(make_clusters([5])), solver="best")

@@ -4,9 +4,9 @@ import pytest
 from benchmarks.placement_tree import compare_with_exact, compute_spare_capacities, make_tree_problem
 from benchmarks.workloads import FAMILIES, make_workload
 from ridethrough.model.graph import build_graph
-from ridethrough.solver.bound import compute_closed_form_bounds
-from ridethrough.solver.bound_groups import build_output_group
-from ridethrough.solver.bound_relaxation import rank_clusters
+from ridethrough.solver.bounds.groups import build_output_group
+from ridethrough.solver.bounds.lower_bound import compute_closed_form_bounds
+from ridethrough.solver.bounds.relaxation import rank_clusters
 from ridethrough.solver.objective import compute_expected_loss
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.tree import iterate_tree_placements, solve_tree

@@ -3,11 +3,19 @@ import random
 import pytest
 
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.store.backup import export_backup, restore_backup
+from ridethrough.store.backup import export_backup, restore_entries
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.sqlite import SqliteStore
 
-ENTRIES = {"head": b"epoch/1", "epoch/1": b"", **{f"chunk/{n}": random.Random(n).randbytes(90_000) for n in range(20)}}
+ENTRIES = {
+    "head": b"epochs/1",
+    "epochs/1": b"",
+    **{f"blobs/{n}": random.Random(n).randbytes(90_000) for n in range(20)},
+}
+
+
+async def restore_backup(store, data):
+    await store.put("head", await restore_entries(store, data))
 
 
 async def read_entries(store):
@@ -37,37 +45,58 @@ async def test_backup_moves_between_back_ends(source, target, single_member):
     assert await read_entries(target) == ENTRIES
 
 
-@pytest.mark.parametrize("trigger_key", ["head", "chunk/0"])
+@pytest.mark.parametrize("trigger_key", ["head", "blobs/0"])
 async def test_backup_holds_the_record_of_its_head_despite_a_concurrent_deletion(source, target, trigger_key):
+    async def commit_after_read(key):
+        if key == trigger_key:
+            await source.compare_and_swap("head", b"epochs/1", b"epochs/2", {"epochs/2": b"new"}, ["epochs/1"])
+
     class CommittingStore:
-        list_keys = source.list_keys
+        read_range = source.read_range
+
+        async def read_listing(self):
+            listing = await source.read_listing()
+            await commit_after_read("head")
+            return listing
 
         async def get(self, key):
             value = await source.get(key)
-            if key == trigger_key:
-                await source.compare_and_swap("head", b"epoch/1", b"epoch/2", {"epoch/2": b"new"}, ["epoch/1"])
+            await commit_after_read(key)
             return value
 
     await restore_backup(target, await export_backup(CommittingStore()))
     assert await read_entries(target) == await read_entries(source)
 
 
-@pytest.mark.parametrize(("key", "value"), [("head", ENTRIES["head"]), ("other", b""), ("chunk/3", b"different")])
-async def test_restore_refuses_a_store_with_other_data(source, target, key, value):
-    await target.put(key, value)
-    with pytest.raises(InvalidInputError, match="not empty"):
+async def test_restore_refuses_a_store_with_an_epoch(source, target):
+    await target.put("head", b"1")
+    with pytest.raises(InvalidInputError, match="already holds an epoch"):
         await restore_backup(target, await export_backup(source))
-    assert await read_entries(target) == {key: value}
+    assert await read_entries(target) == {"head": b"1"}
+
+
+@pytest.mark.parametrize("key", ["blobs/3", "epochs/1"])
+async def test_restore_refuses_a_conflicting_value_before_any_write(source, target, key):
+    await target.put(key, b"different")
+    with pytest.raises(InvalidInputError, match=f"already holds key '{key}' with another value"):
+        await restore_backup(target, await export_backup(source))
+    assert await read_entries(target) == {key: b"different"}
+
+
+async def test_backup_omits_the_keys_of_other_applications(source, target):
+    await source.put("/registry/secret", b"value")
+    await restore_backup(target, await export_backup(source))
+    assert await read_entries(target) == ENTRIES
 
 
 async def test_interrupted_restore_has_no_head_and_can_be_repeated(source, target):
     class FailingStore:
-        list_keys = target.list_keys
+        get, put, list_keys = target.get, target.put, target.list_keys
 
-        async def put(self, key, value):
-            if key == "epoch/1":
+        async def put_all(self, values):
+            if "epochs/1" in values:
                 raise StoreUnavailableError("injected")
-            await target.put(key, value)
+            await target.put_all(values)
 
     data = await export_backup(source)
     with pytest.raises(StoreUnavailableError):

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.store.config import EtcdConfig, EtcdMember, EtcdTls
+from ridethrough.store.etcd.config import EtcdConfig, EtcdMember, EtcdTls
 
 TLS = EtcdTls("ca.pem", "certificate.pem", "key.pem")
 
@@ -29,7 +29,9 @@ def test_config_round_trips_through_toml(prefix, tls):
         ({"listen_peer_url": "http://127.example:2380"}, "tls must be set"),
         ({"listen_client_url": "http://127.0.0.1"}, "HOST:PORT"),
         ({"election_timeout_ms": 40}, "a fifth"),
-        ({"members": create_members("http://127.0.0.1") * 2}, "distinct"),
+        ({"members": create_members("http://etcd.example"), "external": True}, "tls must be set"),
+        ({"user": "grid", "external": True}, "set together"),
+        ({"key_prefix": "grid/"}, "need external"),
     ],
 )
 def test_invalid_config_names_the_cause(options, message):

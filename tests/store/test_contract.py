@@ -11,7 +11,7 @@ from ridethrough.store.sqlite import SqliteStore
 from tests.store.cluster import EtcdCluster
 
 
-@pytest.fixture(params=["sqlite", "etcd"])
+@pytest.fixture(params=["sqlite", pytest.param("etcd", marks=pytest.mark.cluster)])
 async def store(request, tmp_path):
     if request.param == "sqlite":
         store = SqliteStore(tmp_path / "new" / "store.db")
@@ -40,6 +40,18 @@ async def test_keys_are_listed_by_literal_prefix_in_order(store):
         assert await store.list_keys(prefix) == sorted(key for key in keys if key.startswith(prefix))
 
 
+async def test_listing_has_every_key_and_the_mutable_values(store):
+    assert await store.read_listing() == {}
+    await store.put_all({"head": b"1", "headers": b"2", "versions/a": b"", "blobs/a": b"3", "history/1": b"4"})
+    assert await store.read_listing() == {"head": b"1", "headers": None, "versions/a": b"", "blobs/a": None}
+
+
+async def test_range_is_ordered_half_open_and_limited(store):
+    await store.put_all({key: key.encode() for key in "dcba"})
+    assert list((await store.read_range("b", "d", 5)).items()) == [("b", b"b"), ("c", b"c")]
+    assert await store.read_range("a\0", "z", 1) == {"b": b"b"}
+
+
 async def test_swap_applies_all_of_its_writes_or_none(store):
     assert await store.compare_and_swap("head", None, b"1", {"one": b"1"}) == b"1"
     assert await store.compare_and_swap("head", b"0", b"2", {"two": b"2"}, ["one"]) == b"1"
@@ -48,6 +60,14 @@ async def test_swap_applies_all_of_its_writes_or_none(store):
     assert await store.list_keys("") == ["head", "two"]
     assert await store.compare_and_swap("head", b"1", b"2", {"repeated": b"2"}) == b"2"
     assert await store.list_keys("") == ["head", "two"]
+
+
+async def test_swap_takes_effect_only_if_every_guard_holds(store):
+    await store.put("guard", b"1")
+    for guards in ({"guard": b"0"}, {"guard": None}, {"guard": b"1", "absent": b"1"}):
+        assert await store.compare_and_swap("head", None, b"1", {"one": b"1"}, (), guards) is None
+    assert await store.list_keys("") == ["guard"]
+    assert await store.compare_and_swap("head", None, b"1", None, (), {"guard": b"1", "absent": None}) == b"1"
 
 
 async def test_exactly_one_concurrent_swap_wins(store):

@@ -8,7 +8,6 @@ import shutil
 import psutil
 import pytest
 
-from ridethrough.store.supervisor import mark_bootstrap
 from tests.polling import wait_until
 from tests.store.cluster import EtcdCluster, Writer, write_wrapper
 
@@ -16,13 +15,13 @@ pytestmark = pytest.mark.cluster
 
 
 async def test_member_with_a_full_disk_rejoins_when_space_returns(cluster, monkeypatch):
-    async with Writer(cluster.open_store()) as writer:
+    async with Writer(cluster) as writer:
         await cluster.move_leadership(0)
         with monkeypatch.context() as patch:
             usage = shutil.disk_usage(cluster.directory)._replace(free=0)
             patch.setattr(shutil, "disk_usage", lambda path: usage)
             cluster.find_process(0).rlimit(resource.RLIMIT_FSIZE, (0, 0))
-            await wait_until(lambda: "disk space" in cluster.get_statuses()[0].detail, cluster.get_statuses)
+            await wait_until(lambda: "disk space" in cluster.supervisors[0].detail, cluster.get_statuses)
             await writer.wait_for_commits()
             assert [member.is_learner for member in await cluster.list_members()] == [False] * 5
         await cluster.wait_for_state("voter", 0)
@@ -33,8 +32,8 @@ async def force_elections(cluster):
     """With slow disks a leader occasionally lasts and commits, and then the timeout rightly stays as it is."""
     while True:
         await asyncio.sleep(5)
-        for index, status in cluster.get_statuses().items():
-            if status.is_leader and (process := cluster.find_process(index)):
+        for index, supervisor in cluster.supervisors.items():
+            if supervisor.status and supervisor.status.is_leader and (process := cluster.find_process(index)):
                 with contextlib.suppress(psutil.NoSuchProcess):
                     process.suspend()
                     try:
@@ -52,7 +51,7 @@ async def test_cluster_whose_disks_become_slow_keeps_committing(tmp_path):
     """No election is forced. Either a leader lasts or the timeout is extended; a livelock commits about 15 in 60 s."""
     async with create_slow_cluster(tmp_path) as cluster:
         await cluster.bootstrap()
-        async with Writer(cluster.open_store(timeout=5)) as writer:
+        async with Writer(cluster, timeout=5) as writer:
             await writer.wait_for_commits(40)
 
 
@@ -60,8 +59,7 @@ async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_
     async with create_slow_cluster(tmp_path) as cluster:
         await cluster.bootstrap()
         configured_timeout_ms = cluster.get_config(0).election_timeout_ms
-        # Each member restarts to extend its timeout, which may coincide with the final read.
-        writer = Writer(cluster.open_store(timeout=5), verification_store=cluster.open_store(timeout=30))
+        writer = Writer(cluster, timeout=5)
         async with writer, asyncio.TaskGroup() as group:
             elections = group.create_task(force_elections(cluster))
             await wait_until(
@@ -76,12 +74,10 @@ async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_
 async def test_slow_member_that_requests_leadership_does_not_block_commits(tmp_path):
     strace = "strace -D -f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=400000:when=8+"
     async with EtcdCluster(tmp_path, 3) as cluster:
-        for index in cluster.indices:
-            mark_bootstrap(cluster.get_path(index))
         cluster.start(1, 2)
         cluster.config_options["executable"] = write_wrapper(tmp_path, f"exec {strace} etcd")
         await cluster.restart(0)
-        async with Writer(cluster.open_store(timeout=5)) as writer:
+        async with Writer(cluster, timeout=5) as writer:
             # At one sync of member 0 per commit, these would take 80 s, which is twice the timeout.
             commits = asyncio.create_task(writer.wait_for_commits(200))
             while not commits.done():

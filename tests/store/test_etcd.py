@@ -5,9 +5,9 @@ import psutil
 import pytest
 
 from ridethrough.store.base import StoreUnavailableError
-from ridethrough.store.etcd import EtcdStore
-from ridethrough.store.etcd_api import MAX_CONNECTIONS_PER_MEMBER
-from tests.store.cluster import Writer
+from ridethrough.store.etcd.api import MAX_CONNECTIONS_PER_MEMBER
+from ridethrough.store.etcd.client import EtcdStore
+from tests.store.cluster import Writer, resume_processes
 
 pytestmark = pytest.mark.cluster
 
@@ -40,7 +40,10 @@ async def test_swap_whose_response_is_lost_reports_success(single_member):
     store = single_member.open_store(timeout=20, middlewares=[drop_first_response])
     assert await store.compare_and_swap("head", None, b"1") == b"1"
     assert len(responses) >= 2
-    assert sum("succeeded" in response for response in responses) <= 1
+    assert (
+        sum("succeeded" in item["response_txn"] for response in responses for item in response.get("responses", ()))
+        <= 1
+    )
 
 
 def count_connections(member):
@@ -62,9 +65,8 @@ async def test_calls_without_a_quorum_use_a_bounded_number_of_connections(cluste
         await asyncio.sleep(0.1)
     assert all(isinstance(result, StoreUnavailableError) for result in calls.result())
     assert peak_count - initial_count <= MAX_CONNECTIONS_PER_MEMBER + len(cluster.supervisors)
-    for process in paused_processes:
-        process.resume()
-    async with Writer(store) as writer:
+    resume_processes(paused_processes)
+    async with Writer(cluster) as writer:
         await writer.wait_for_commits()
 
 
@@ -81,9 +83,9 @@ async def test_lost_requests_release_their_connections(cluster):
         await store.close()
 
 
-@pytest.mark.parametrize(("method", "path"), [("get", "/v3/kv/range"), ("put", "/v3/kv/put")])
-async def test_a_slow_chunk_is_requested_only_a_few_times(single_member, method, path):
-    paths, is_released, chunk = [], asyncio.Event(), bytes(400_000)
+@pytest.mark.parametrize("method", ["get", "put"])
+async def test_a_slow_chunk_is_requested_only_a_few_times(single_member, method):
+    path, paths, is_released, chunk = "/v3/kv/txn", [], asyncio.Event(), bytes(400_000)
 
     async def hold_request(request, handler):
         paths.append(request.url.path)
@@ -92,12 +94,10 @@ async def test_a_slow_chunk_is_requested_only_a_few_times(single_member, method,
         return await handler(request)
 
     store = single_member.open_store(timeout=20, middlewares=[hold_request])
-    await store.compare_and_swap("chunk", None, chunk)
-    paths.clear()
+    await single_member.open_store(timeout=20).put("chunk", chunk)
     call = asyncio.create_task(store.get("chunk") if method == "get" else store.put("chunk", chunk))
     await asyncio.sleep(1)
-    request_count, poll_count = paths.count(path), paths.count("/v3/maintenance/status")
+    request_count = len(paths)
     is_released.set()
     await call
     assert 1 < request_count <= 4
-    assert 0 < poll_count <= 25

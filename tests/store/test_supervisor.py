@@ -13,18 +13,24 @@ import pytest
 
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.store.base import StoreUnavailableError
-from ridethrough.store.maintenance import fetch_status
-from ridethrough.store.supervisor import EtcdSupervisor, mark_bootstrap
-from ridethrough.store.wal import read_log_summary
+from ridethrough.store.etcd.api import fetch_status
+from ridethrough.store.etcd.supervisor import EtcdSupervisor
+from ridethrough.store.replica import mark_bootstrap
 from tests.polling import wait_until
-from tests.store.cluster import EtcdCluster, Writer, create_tls
+from tests.store.cluster import EtcdCluster, Writer, create_tls, write_wrapper
 
 pytestmark = pytest.mark.cluster
 
 RUN_SUPERVISOR = """import asyncio, sys, msgspec
-from ridethrough.store.config import EtcdConfig
-from ridethrough.store.supervisor import EtcdSupervisor
-asyncio.run(EtcdSupervisor(msgspec.json.decode(sys.argv[1], type=EtcdConfig), sys.argv[2]).run())
+from ridethrough.store.etcd.config import EtcdConfig
+from ridethrough.store.etcd.supervisor import EtcdSupervisor
+from pathlib import Path
+from ridethrough.model.placers import Placer, PlacerSet
+from ridethrough.store.sqlite import SqliteStore
+path = Path(sys.argv[2])
+supervisor = EtcdSupervisor(msgspec.json.decode(sys.argv[1], type=EtcdConfig), 0, path, SqliteStore(path / "replica"))
+supervisor.set_placers(PlacerSet((Placer(0, "unused:1", ""),)))
+asyncio.run(supervisor.run())
 """
 
 
@@ -37,37 +43,40 @@ def has_exited(process):
 
 async def test_etcd_shares_its_parents_process_group_and_dies_with_it(tmp_path):
     async with EtcdCluster(tmp_path, 1) as cluster:
-        mark_bootstrap(cluster.get_path(0))
         arguments = [msgspec.json.encode(cluster.get_config(0)), cluster.get_path(0)]
         with subprocess.Popen([sys.executable, "-c", RUN_SUPERVISOR, *arguments], start_new_session=True) as parent:
             try:
                 await cluster.open_store(timeout=30).put("key", b"value")
                 (child,) = psutil.Process(parent.pid).children()
-                assert (os.getpgid(child.pid), child.cwd()) == (parent.pid, str(cluster.get_path(0)))
+                assert (os.getpgid(child.pid), child.cwd()) == (parent.pid, str(cluster.get_path(0) / "etcd"))
             finally:
                 parent.kill()
         await wait_until(lambda: has_exited(child))
 
 
 async def test_killed_etcd_is_restarted_with_its_data(single_member):
-    async with Writer(single_member.open_store()):
+    async with Writer(single_member):
         single_member.find_process(0).kill()
     with pytest.raises(InvalidInputError, match="only once"):
         mark_bootstrap(single_member.get_path(0))
 
 
-async def test_missing_executable_is_reported(tmp_path):
-    async with EtcdCluster(tmp_path, executable="absent-etcd") as cluster:
-        with pytest.raises(RidethroughError, match="'absent-etcd' is not on PATH"):
-            await EtcdSupervisor(cluster.get_config(0), tmp_path).run()
+@pytest.mark.parametrize(
+    ("version", "message"), [(None, "'absent-etcd' is not on PATH"), ("3.3.27", "3.3.27.*install")]
+)
+async def test_missing_or_old_executable_is_reported(tmp_path, version, message):
+    executable = write_wrapper(tmp_path, f"echo etcd Version: {version}") if version else "absent-etcd"
+    async with EtcdCluster(tmp_path, executable=executable) as cluster:
+        with pytest.raises(RidethroughError, match=message):
+            await EtcdSupervisor(cluster.get_config(0), 0, tmp_path, None).run()
 
 
 async def test_leadership_moves_to_the_member_that_asks(cluster):
     for index in (3, 1):
         async with asyncio.timeout(30):
-            while not await cluster.supervisors[index].acquire_leadership():
+            while not (await fetch_status(cluster.api, cluster.members[index].client_url)).is_leader:
+                await cluster.supervisors[index].acquire_leadership()
                 await asyncio.sleep(0.05)
-        assert cluster.get_statuses()[index].is_leader
         assert (await fetch_status(cluster.api, cluster.members[index].client_url)).is_leader
 
 
@@ -88,25 +97,6 @@ async def test_every_port_requires_a_certificate_of_the_cluster(tmp_path):
         for url in (member.client_url, member.peer_url):
             assert [await is_served(url, identity) for identity in identities] == [True, False, False]
 
-        await cluster.crash(0)
-        cluster.replace_disk(0, "empty")
-        cluster.start(0)  # Now the supervisor itself listens on the client URL.
-        async with asyncio.timeout(30):
-            while not await is_served(member.client_url, cluster.tls):
-                await asyncio.sleep(0.02)
-        assert [await is_served(member.client_url, identity) for identity in identities] == [True, False, False]
-
-
-async def test_log_summary_matches_what_etcd_reports(single_member):
-    store = single_member.open_store(timeout=20)
-    for size in range(20):
-        await store.put("key", bytes(size * 101))
-    await asyncio.sleep(0.3)  # Hedged requests finish.
-    status = await fetch_status(single_member.api, single_member.members[0].client_url)
-    await single_member.crash(0)
-    summary = read_log_summary(single_member.get_path(0) / "etcd-data/member/wal")
-    assert (summary.position, summary.is_intact) == ((status.raft_term, status.raft_index), True)
-
 
 async def test_old_revisions_are_compacted(single_member):
     store, endpoint = single_member.open_store(timeout=20), single_member.members[0].client_url
@@ -118,15 +108,17 @@ async def test_old_revisions_are_compacted(single_member):
             await asyncio.sleep(0.1)
 
 
-async def test_writes_resume_after_the_quota_alarm(tmp_path):
+async def test_writes_resume_after_the_quota_alarm(tmp_path, caplog):
+    caplog.set_level("INFO", "ridethrough.store")
     quota_bytes = 4_000_000
     async with EtcdCluster(tmp_path, 3, quota_bytes=quota_bytes) as cluster:
         await cluster.bootstrap()
         request = {"key": b"large", "value": random.Random(1).randbytes(200_000)}
-        async with Writer(cluster.open_store(), interval=0.1):
-            with pytest.raises(StoreUnavailableError, match="database space exceeded"):
+        async with Writer(cluster, interval=0.1):
+            with pytest.raises(StoreUnavailableError):  # refused by the alarm, or by the restart that follows it
                 for _ in range(200):
                     await cluster.api.call_method(cluster.members[0].client_url, "kv/put", request, timeout=20)
+            await wait_until(lambda: "etcd has exceeded quota_bytes" in caplog.text)
         await wait_until(
-            lambda: all(status.database_bytes < quota_bytes / 2 for status in cluster.get_statuses().values())
+            lambda: all(item.status and item.status.db_size < quota_bytes / 2 for item in cluster.supervisors.values())
         )

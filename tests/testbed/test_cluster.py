@@ -6,9 +6,9 @@ import pytest
 
 from ridethrough import connect
 from ridethrough.store.base import StoreUnavailableError
-from ridethrough.store.config import EtcdTls
-from ridethrough.store.discovery import confirm_quorum
-from ridethrough.store.etcd_api import EtcdApi
+from ridethrough.store.etcd.api import EtcdApi
+from ridethrough.store.etcd.config import EtcdTls
+from ridethrough.store.etcd.membership import Membership
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from tests.polling import wait_until
 from tests.testbed.helpers import find_processes, make_small_workload
@@ -23,7 +23,7 @@ async def has_etcd_quorum(cluster, placer_index):
     api = EtcdApi(EtcdTls(*(str(cluster.directory.path / name) for name in names)))
     address = cluster.topology.get_address(cluster.topology.nodes[placer_index], "etcd_client")
     try:
-        await confirm_quorum(api, f"https://{address}")
+        await Membership(api, f"https://{address}", timeout=1).list_members()
     except StoreUnavailableError:
         return False
     finally:

@@ -2,8 +2,8 @@ from collections import Counter
 
 import pytest
 
+from ridethrough.model.documents.validation import validate_deployment, validate_inventory, validate_pipeline
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.validation import validate_deployment, validate_inventory, validate_pipeline
 from ridethrough.testbed.workload import make_grid_workload
 
 TINY = {"source_count": 100, "readings_per_second": 2000, "operator_count": 20, "cluster_count": 5}

@@ -4,11 +4,12 @@ import random
 
 import pytest
 import zstandard
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.model.config import Role, ServerConfig, hash_token
+from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
-from ridethrough.model.summary import Summary
 from ridethrough.transport.compression import DeltaCodec
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 from ridethrough.transport.messages import Compressed, Partial, Partials, Ping, Pong, Stage
@@ -24,11 +25,11 @@ def make_partials(epoch, seed, byte_count=MEAN_BYTES):
 
 
 class MessageRecorder:
-    def __init__(self, accepts_compression=False):
-        self.messages, self.pong = asyncio.Queue(), Pong(accepts_compression)
+    def __init__(self):
+        self.messages = asyncio.Queue()
 
     def handle_message(self, link, message, now):
-        link.send(self.pong) if message == Ping() else self.messages.put_nowait(message)
+        link.send(Pong()) if message == Ping() else self.messages.put_nowait(message)
 
     def handle_close(self, link, now):
         pass
@@ -37,13 +38,14 @@ class MessageRecorder:
         return math.inf
 
 
-async def connect_networks(accepts_compression, link_type=TcpLink):
+async def connect_networks(link_type=TcpLink):
     """Return a server, a client and its link, once a ping has been answered."""
     digests = {Role.WORKER: (hash_token("token"),)}
     config = ServerConfig(placers=(), token="token", allow_plaintext=True, listen="127.0.0.1:0", token_digests=digests)
-    server, client = TcpNetwork(config, link_type), TcpNetwork(config)
+    server, client = TcpNetwork(config), TcpNetwork(config)
+    server.link_type = link_type
     port = await server.listen(config.listen)
-    server.start(MessageRecorder(accepts_compression))
+    server.start(MessageRecorder())
     client.start(MessageRecorder())
     link = client.connect(f"127.0.0.1:{port}")
     link.send(Ping())
@@ -51,8 +53,7 @@ async def connect_networks(accepts_compression, link_type=TcpLink):
     return server, client, link
 
 
-@pytest.mark.parametrize(("accepts_compression", "expected_copy_count"), [(True, 2), (False, 4)])
-async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(accepts_compression, expected_copy_count):
+async def test_repeated_source_means_cross_a_link_once():
     received_sizes = []
 
     class CountingLink(TcpLink):
@@ -60,7 +61,7 @@ async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(ac
             received_sizes.append(len(data))
             super().data_received(data)
 
-    server, client, link = await connect_networks(accepts_compression, CountingLink)
+    server, client, link = await connect_networks(CountingLink)
     messages = [
         make_partials(1, 1),
         make_partials(1, 9, 16),
@@ -68,11 +69,12 @@ async def test_repeated_source_means_cross_a_link_once_if_its_receiver_agrees(ac
         make_partials(2, 2),
         make_partials(1, 2),
     ]
+    messages = [replace(message, incarnation=client.keychain.incarnation) for message in messages]
     async with asyncio.timeout(30):
         for message in messages:
             link.send(message)
         assert [await server.node.messages.get() for _ in messages] == messages
-    assert sum(received_sizes) // MEAN_BYTES == expected_copy_count
+    assert sum(received_sizes) // MEAN_BYTES == 2
     client.stop()
     server.stop()
 

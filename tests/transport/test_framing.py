@@ -4,7 +4,7 @@ import pytest
 from pyroaring import BitMap
 
 from ridethrough.model.config import Role
-from ridethrough.model.summary import Summary
+from ridethrough.model.data.summary import Summary
 from ridethrough.transport import messages
 from ridethrough.transport.framing import MAX_FRAME_BYTES, FrameReader, append_frame, get_role_decoder
 from ridethrough.transport.node import ProtocolError
@@ -13,7 +13,7 @@ SUMMARY = Summary(BitMap(range(0, 500, 3)), BitMap(), ((2, 3.0, 1.0, 2.0, 0.5, 3
 MESSAGES = [
     messages.Heartbeat(7, 1.5),
     messages.Partials(7, 2, b"digest", "grid", 100, [messages.Partial(3, 1, messages.Stage.SETTLED, SUMMARY)]),
-    messages.Batch(b"digest", 100, bytes(4), bytes(4), bytes(1), memoryview(bytes(80))),
+    messages.Batch(7, b"digest", 100, 0.35, bytes(80)),
     messages.Ping(),
 ]
 

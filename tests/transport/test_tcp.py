@@ -6,8 +6,9 @@ import pytest
 
 from ridethrough.deployment.credentials import Authority, ensure_credentials
 from ridethrough.model.config import ClientConfig, TlsConfig
+from ridethrough.model.data.operator_state import FragmentRecord
 from ridethrough.transport import tcp
-from ridethrough.transport.messages import Checkpoint
+from ridethrough.transport.messages import StateRecords
 from ridethrough.transport.tls import create_server_context
 from tests.transport.test_compression import connect_networks
 
@@ -53,7 +54,7 @@ async def test_queued_handshake_outlasts_the_connect_timeout(network, listener, 
     streams = asyncio.Queue()
     async with await start_tls_server(network, listener, streams), asyncio.timeout(30):
         reader, writer = await streams.get()
-        await reader.readuntil(b"test-token")
+        await reader.readuntil(b"Hello")
         writer.close()
 
 
@@ -73,11 +74,11 @@ async def test_certificate_of_another_host_closes_the_link(network, listener):
 
 
 async def test_a_burst_above_the_queue_limit_reaches_a_peer_that_reads():
-    server, client, link = await connect_networks(accepts_compression=False)
+    server, client, link = await connect_networks()
     state = bytes(tcp.MAX_QUEUED_BYTES // 16)
-    for window in range(20):
-        link.send(Checkpoint(b"digest", "classifier", 1, window, 1, 1.0, state))
+    for index in range(20):
+        link.send(StateRecords(client.keychain.incarnation, [FragmentRecord(index, memoryview(state))]))
     async with asyncio.timeout(60):
-        assert [(await server.node.messages.get()).window for _ in range(20)] == list(range(20))
+        assert [(await server.node.messages.get()).records[0].stream for _ in range(20)] == list(range(20))
     client.stop()
     server.stop()

@@ -2,15 +2,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.client.delivery import ResultSelector
+from ridethrough.client.subscriber.delivery import ResultSelector
 from ridethrough.model.pipeline import Operator, Output
-from ridethrough.transport.messages import Batch, Partials, Stage, Subscribe
+from ridethrough.transport.messages import Acknowledgement, Attach, Partials, Stage, Subscribe
 from ridethrough.transport.node import Instant
 from ridethrough.worker.assignment import build_assignment, limit_draining
-from ridethrough.worker.dataflow import Dataflow
 from ridethrough.worker.fusion import LeafGroups
-from tests.dataplane import DataPlane
+from tests.dataplane import DataPlane, make_batch
 from tests.epochs import RecordingLink, RecordingNetwork, make_state, make_view
+from tests.launchers import create_dataflow
 from tests.pipelines import make_inventory, make_pipeline
 
 WINDOW = 1000
@@ -27,19 +27,21 @@ def view():
 
 def compute_root_partial(view, batches, after_step=lambda dataflow: None):
     """Send one reading of 2 ** source for each source of each batch, and return the root's last partial."""
-    dataflow, subscriber = Dataflow(1, RecordingNetwork()), RecordingLink()
+    dataflow, subscriber = create_dataflow(1, RecordingNetwork()), RecordingLink()
     dataflow.activate_epoch(view.record, 0, Instant(0, WINDOW))
-    dataflow.add_subscriber(subscriber, Subscribe("grid", "root"))
+    for message in (Attach(2), Subscribe(1, "grid", ("root",))):
+        dataflow.handle_message(subscriber, message, Instant(0, WINDOW))
     for step in range(8):
         now = Instant(1 + step / 10, WINDOW + 1 + step / 10)
         if step < len(batches):
             sources = np.array(batches[step], "<i4")
-            columns = (sources.tobytes(), np.ones_like(sources).tobytes(), bytes(len(sources)))
-            dataflow.accept_batch(Batch(view.layout.schema_digest, WINDOW, *columns, (2.0**sources).tobytes()), now)
+            dataflow.accept_batch(make_batch(view.layout, WINDOW, sources, 2.0**sources), now)
         dataflow.expire_windows(now)
         dataflow.advance(now)
+        if subscriber.messages:
+            dataflow.handle_message(subscriber, Acknowledgement(subscriber.messages[-1].sequence), now)
         after_step(dataflow)
-    return subscriber.messages[-1].partials[0]
+    return subscriber.messages[-2].partials[0]
 
 
 def test_only_leaves_that_nobody_observes_separately_are_fused(view):
@@ -49,7 +51,7 @@ def test_only_leaves_that_nobody_observes_separately_are_fused(view):
 def test_a_group_counts_each_source_once_and_completes_its_consumer(view):
     partial = compute_root_partial(view, [[8, 0, 2, 5], [5, 9, 6, 1], [3, 4, 7, 0]])
     assert (partial.stage, len(partial.summary.covered)) == (Stage.COMPLETE, 10)
-    assert partial.summary.moments[0] == pytest.approx((10, 1023, 1, 512, 10 * np.var(2.0 ** np.arange(10)), 1023))
+    assert partial.summary.moments[0][:6] == pytest.approx((10, 1023, 1, 512, 10 * np.var(2.0 ** np.arange(10)), 1023))
 
 
 def test_a_silent_leaf_of_a_group_is_reported_as_silent_and_not_as_cut_off(view):

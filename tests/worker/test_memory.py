@@ -1,4 +1,4 @@
-"""A classifier's worker holds each baseline, and each window's source means, once."""
+"""A classifier's worker holds each window's source means once."""
 
 import contextlib
 import tracemalloc
@@ -6,12 +6,11 @@ import tracemalloc
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.summary import Summary
+from ridethrough.model.data.summary import Summary
 from ridethrough.transport.messages import Partial, Partials, Stage
 from ridethrough.transport.node import Instant
-from ridethrough.worker.baselines import BaselineStore
-from ridethrough.worker.dataflow import Dataflow
-from tests.epochs import RecordingNetwork, make_state, make_view, replace_epoch_fields
+from tests.epochs import RecordingNetwork, make_state, replace_epoch_fields
+from tests.launchers import create_dataflow
 
 SOURCE_COUNT = 20_000
 MEANS_BYTES = 16 * SOURCE_COUNT
@@ -33,31 +32,10 @@ def assert_retained_bytes_below(limit):
 
 
 def test_concurrent_epochs_share_equal_source_means():
-    record, dataflow, now = make_state().record, Dataflow(1, RecordingNetwork()), Instant(0, 1.1)
+    record, dataflow, now = make_state().record, create_dataflow(1, RecordingNetwork()), Instant(0, 1.1)
     with assert_retained_bytes_below(1.5 * MEANS_BYTES):
         for number in (3, 4, 5):
             record = replace_epoch_fields(record, number=number, operator_slots=np.array([1, 1, 0, 0], np.int32))
             dataflow.activate_epoch(record, 0, now)
             header = (2, number, record.digest, "grid", 0)
             dataflow.accept_partials(Partials(*header, [Partial(0, 1, Stage.COMPLETE, make_summary(1))]), now)
-
-
-def test_a_worker_keeps_no_copy_of_its_own_checkpoint_and_still_transfers_it():
-    view, store = make_view(make_state()), BaselineStore()
-    spec = view.layout.specs[view.layout.outputs["classifier"]]
-    store.get_classifier(view.layout, spec.name).learn_window(spec, {0: make_summary(1)}, 0)
-    with assert_retained_bytes_below(0.5 * MEANS_BYTES):
-        store.create_checkpoint(view.layout, spec.name, 999)
-    store.schedule_transfers(view.record, 999, 0)
-    [(_, checkpoint)] = store.collect_transfers(0)
-    assert checkpoint == store.create_checkpoint(view.layout, spec.name, 999)
-
-
-def test_a_classifier_retains_no_superseded_source_means():
-    layout = make_view(make_state()).layout
-    spec = layout.specs[layout.outputs["classifier"]]
-    classifier = BaselineStore().get_classifier(layout, spec.name)
-    classifier.learn_window(spec, {0: make_summary(1)}, 0)
-    with assert_retained_bytes_below(0.5 * MEANS_BYTES):
-        for mean in range(5):
-            classifier.classify_window(spec, {0: make_summary(mean)}, keep_source_means=False)

@@ -1,9 +1,10 @@
 import numpy as np
 
-from ridethrough.transport.messages import Batch, Partials
+from ridethrough.transport.messages import Partials
 from ridethrough.transport.node import Instant
-from ridethrough.worker.dataflow import Dataflow
+from tests.dataplane import make_batch
 from tests.epochs import RecordingNetwork, make_state, make_view, replace_epoch_fields
+from tests.launchers import create_dataflow
 
 WINDOW = 1000
 
@@ -13,11 +14,10 @@ def test_only_the_classifier_receives_source_means():
     slots = np.zeros_like(view.record.epoch.operator_slots)
     slots[[view.layout.outputs["root"], view.layout.outputs["classifier"]]] = 1, 2
     network, now = RecordingNetwork(), Instant(0, WINDOW + 1)
-    dataflow = Dataflow(1, network)
+    dataflow = create_dataflow(1, network)
     dataflow.activate_epoch(replace_epoch_fields(view.record, operator_slots=slots), 0, now)
     sources = np.arange(view.layout.source_count, dtype="<i4")
-    columns = (sources.tobytes(), np.ones_like(sources).tobytes(), bytes(len(sources)), (1.0 * sources).tobytes())
-    dataflow.accept_batch(Batch(view.layout.schema_digest, WINDOW, *columns), now)
+    dataflow.accept_batch(make_batch(view.layout, WINDOW, sources, sources), now)
     dataflow.advance(now)
     has_means = {
         address: {bool(partial.summary.source_means) for partial in message.partials}

@@ -1,5 +1,5 @@
 /** Raw readings for one leaf subtask in columnar form, grouped by source. */
-public class Batch {
+public class Batch implements java.io.Serializable {
     public int subtaskIndex;
     /** Little-endian int32 pairs: a source's position among the subtask's sources, and its reading count. */
     public byte[] runs;

@@ -10,7 +10,8 @@ import org.apache.flink.core.io.InputStatus;
 
 /**
  * Emits each window as batchesPerWindow batches per leaf subtask, never ahead of the wall clock, and a
- * watermark at the window's end. After a restart it replays every window whose deadline has not passed.
+ * watermark at the window's end. After a restart it replays every window whose deadline has not passed, or
+ * with checkpoints, everything after the last one.
  */
 class ReadingReader implements SourceReader<Batch, SourceSplit> {
     private final Workload workload;
@@ -87,8 +88,16 @@ class ReadingReader implements SourceReader<Batch, SourceSplit> {
         return new CompletableFuture<Void>().completeOnTimeout(null, getDelayMs(), TimeUnit.MILLISECONDS);
     }
 
-    @Override public List<SourceSplit> snapshotState(long checkpointId) { return List.of(); }
-    @Override public void addSplits(List<SourceSplit> splits) {}
+    @Override public List<SourceSplit> snapshotState(long checkpointId) {
+        return List.of(new ReadingSource.Position(Long.toString(windowIndex * batchesPerWindow + batchIndex)));
+    }
+
+    @Override public void addSplits(List<SourceSplit> splits) {
+        long position = Long.parseLong(splits.get(0).splitId());
+        windowIndex = position / batchesPerWindow;
+        batchIndex = (int) (position % batchesPerWindow);
+    }
+
     @Override public void start() {}
     @Override public void notifyNoMoreSplits() {}
     @Override public void close() {}

@@ -2,7 +2,7 @@ import java.util.List;
 import org.apache.flink.api.connector.source.*;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 
-/** A stateless source: each reader derives its sources from its index and its start time from the clock. */
+/** Each reader derives its sources from its index, and its start time from the clock or from a checkpoint. */
 record ReadingSource(String workloadPath, int subtaskCount, int batchesPerWindow)
         implements Source<Batch, SourceSplit, Void> {
     @Override public Boundedness getBoundedness() { return Boundedness.CONTINUOUS_UNBOUNDED; }
@@ -19,8 +19,17 @@ record ReadingSource(String workloadPath, int subtaskCount, int batchesPerWindow
         return new NoOpEnumerator();
     }
 
-    @Override public NoOpSerializer<SourceSplit> getSplitSerializer() { return new NoOpSerializer<>(); }
+    @Override public PositionSerializer getSplitSerializer() { return new PositionSerializer(); }
     @Override public NoOpSerializer<Void> getEnumeratorCheckpointSerializer() { return new NoOpSerializer<>(); }
+
+    /** splitId is the number of a reader's next batch. */
+    record Position(String splitId) implements SourceSplit {}
+
+    static class PositionSerializer implements SimpleVersionedSerializer<SourceSplit> {
+        @Override public int getVersion() { return 1; }
+        @Override public byte[] serialize(SourceSplit split) { return split.splitId().getBytes(); }
+        @Override public SourceSplit deserialize(int version, byte[] bytes) { return new Position(new String(bytes)); }
+    }
 
     static class NoOpEnumerator implements SplitEnumerator<SourceSplit, Void> {
         @Override public void start() {}

@@ -1,3 +1,4 @@
+import java.util.Arrays;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.Partitioner;
 import org.apache.flink.configuration.GlobalConfiguration;
@@ -19,13 +20,23 @@ public class RollupJob {
         var source = new ReadingSource(workloadPath, environment.getParallelism(), batchesPerWindow);
         var summaryType = org.apache.flink.api.common.typeinfo.Types.POJO(Summary.class);
         Partitioner<Integer> partitioner = (subtaskIndex, subtaskCount) -> subtaskIndex;
-        environment
+        var summaries = environment
                 .fromSource(source, WatermarkStrategy.noWatermarks(), "readings").setParallelism(readerCount)
                 .partitionCustom(partitioner, batch -> batch.subtaskIndex)
                 .transform("leaf", summaryType, new LeafStage(workloadPath))
                 .global()
-                .transform("root", summaryType, new RootStage(workloadPath)).setParallelism(1)
-                .sinkTo(new ConsumerSink(consumerPort)).setParallelism(1);
+                .transform("root", summaryType, new RootStage(workloadPath)).setParallelism(1);
+        int[] models = Arrays.stream(Workload.load(workloadPath).operators())
+                .filter(Workload.Operator::isModel).mapToInt(Workload.Operator::index).toArray();
+        if (models.length > 0) {
+            summaries.filter(summary -> Arrays.binarySearch(models, summary.operatorIndex) >= 0).setParallelism(1)
+                    .partitionCustom(partitioner, summary -> Arrays.binarySearch(models, summary.operatorIndex))
+                    .transform("model", summaryType, new ModelStage(workloadPath)).setParallelism(models.length)
+                    .sinkTo(new ConsumerSink(consumerPort)).setParallelism(models.length);
+            summaries = summaries
+                    .filter(summary -> Arrays.binarySearch(models, summary.operatorIndex) < 0).setParallelism(1);
+        }
+        summaries.sinkTo(new ConsumerSink(consumerPort)).setParallelism(1);
         System.out.println("JOB_ID " + environment.executeAsync("rollup").getJobID());
         System.exit(0);
     }

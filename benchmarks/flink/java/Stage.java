@@ -1,4 +1,7 @@
+import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
@@ -8,14 +11,15 @@ import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 
 /** Runs many pipeline operators in one Flink task, and evaluates them when the watermark ends a window. */
 abstract class Stage<T> extends AbstractStreamOperator<Summary> implements OneInputStreamOperator<T, Summary> {
-    private final String workloadPath;
-    private transient TreeMap<Long, WindowState> windows;
+    protected final String workloadPath;
+    protected TreeMap<Long, WindowState> windows = new TreeMap<>();
     private transient Map<Integer, Classifier> classifiers;
     protected transient Workload.Operator[] operators;
     protected transient int sourceCount;
 
     /** The arrays are indexed by a source's position among this subtask's sources. */
-    record WindowState(Map<Integer, Summary> summaries, double[] sourceSums, int[] sourceCounts) {
+    record WindowState(Map<Integer, Summary> summaries, double[] sourceSums, int[] sourceCounts, List<Batch> batches)
+            implements Serializable {
         Summary getSummary(int operatorIndex) {
             return summaries.computeIfAbsent(operatorIndex, key -> new Summary());
         }
@@ -28,7 +32,6 @@ abstract class Stage<T> extends AbstractStreamOperator<Summary> implements OneIn
     abstract int getSubtaskIndex();
 
     @Override public void open() {
-        windows = new TreeMap<>();
         classifiers = new HashMap<>();
         operators = Workload.load(workloadPath).selectOperators(getSubtaskIndex());
         for (var operator : operators) {
@@ -40,8 +43,8 @@ abstract class Stage<T> extends AbstractStreamOperator<Summary> implements OneIn
     }
 
     WindowState getWindow(long timestampMs) {
-        return windows.computeIfAbsent(
-                timestampMs, key -> new WindowState(new HashMap<>(), new double[sourceCount], new int[sourceCount]));
+        return windows.computeIfAbsent(timestampMs, key -> new WindowState(
+                new HashMap<>(), new double[sourceCount], new int[sourceCount], new ArrayList<>()));
     }
 
     @Override public void processWatermark(Watermark watermark) throws Exception {
@@ -52,7 +55,7 @@ abstract class Stage<T> extends AbstractStreamOperator<Summary> implements OneIn
         super.processWatermark(watermark);
     }
 
-    private void evaluateWindow(long timestampMs, WindowState window) {
+    void evaluateWindow(long timestampMs, WindowState window) {
         int position = 0;
         for (var operator : operators) {
             Summary summary = window.getSummary(operator.index());

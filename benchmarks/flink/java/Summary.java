@@ -1,5 +1,5 @@
 /** One operator's aggregate for one window. The coverage bitmap omits the words below firstWordIndex. */
-public class Summary {
+public class Summary implements java.io.Serializable {
     public int operatorIndex;
     public long count;
     public double sum;
@@ -10,6 +10,10 @@ public class Summary {
     /** The sum of the covered sources' means. */
     public double total;
     public int anomalyCount;
+    /** The largest that the detectors found. */
+    public double amplitude;
+    /** The readings that the states behind this result have received since the job's submission. */
+    public long committedCount;
     public int firstWordIndex;
     public long[] words = new long[0];
 
@@ -35,6 +39,8 @@ public class Summary {
     void addSummary(Summary other) {
         addStatistics(other.count, other.sum, other.min, other.max, other.m2);
         total += other.total;
+        amplitude = Math.max(amplitude, other.amplitude);
+        committedCount += other.committedCount;
         ensureWordRange(other.firstWordIndex, other.firstWordIndex + other.words.length);
         for (int index = 0; index < other.words.length; index++) {
             words[other.firstWordIndex - firstWordIndex + index] |= other.words[index];

@@ -9,18 +9,29 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The pipeline as encoded by workload.py. Operators are in topological order. */
-record Workload(int windowMs, int deadlineMs, int[] readingCounts, Workload.Operator[] operators) {
+record Workload(int windowMs, int deadlineMs, int modelCpuMs, int[] readingCounts, Workload.Operator[] operators) {
     /** The subtaskIndex of the operators that run in the final, non-parallel stage. */
     static final int ROOT_STAGE = -1;
 
     private static final Map<String, Workload> CACHE = new ConcurrentHashMap<>();
 
     /** isEmitted is true if the operator's summary leaves its stage, for the root stage or the sink. */
-    record Operator(int index, int subtaskIndex, boolean isAnomaly, boolean isEmitted, int[] sources, int[] inputs) {}
+    record Operator(
+            int index, int subtaskIndex, boolean isAnomaly, boolean isModel, boolean isEmitted, int[] sources, int[] inputs) {}
 
     /** Parses the file once per JVM, so that a task restart does not parse it again. */
     static Workload load(String path) {
         return CACHE.computeIfAbsent(path, Workload::parseFile);
+    }
+
+    /** A pipeline with models also has a detector on every source. */
+    boolean isStateful() {
+        return modelCpuMs > 0;
+    }
+
+    /** The replay after a restart commits such a window without evaluating it. */
+    boolean isOverdue(long timestampMs) {
+        return System.currentTimeMillis() > timestampMs + deadlineMs;
     }
 
     Operator[] selectOperators(int subtaskIndex) {
@@ -34,9 +45,11 @@ record Workload(int windowMs, int deadlineMs, int[] readingCounts, Workload.Oper
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        var workload = new Workload(buffer.get(), buffer.get(), readArray(buffer), new Operator[buffer.get()]);
+        var workload = new Workload(
+                buffer.get(), buffer.get(), buffer.get(), readArray(buffer), new Operator[buffer.get()]);
         Arrays.setAll(workload.operators, index -> new Operator(
-                index, buffer.get(), buffer.get() != 0, buffer.get() != 0, readArray(buffer), readArray(buffer)));
+                index, buffer.get(), buffer.get() != 0, buffer.get() != 0, buffer.get() != 0,
+                readArray(buffer), readArray(buffer)));
         return workload;
     }
 

@@ -2,13 +2,13 @@
 
 import contextlib
 import gc
+import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from ridethrough.cli.formatting import print_json
 from ridethrough.cli.options import (
     CLUSTER_PANEL,
     ConfigOption,
@@ -16,11 +16,12 @@ from ridethrough.cli.options import (
     JsonOption,
     PipelineArgument,
 )
+from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from ridethrough.client.admin import AdminClient
-    from ridethrough.model.status import ChangeReport
+    from ridethrough.model.reports.status import ChangeReport
 
 ResultT = TypeVar("ResultT")
 
@@ -30,6 +31,7 @@ inventory_app = typer.Typer(help="Show or change the running cluster's inventory
 app.add_typer(inventory_app, name="inventory", rich_help_panel=CLUSTER_PANEL)
 
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Show the effect without committing it.")]
+OutputOption = Annotated[str | None, typer.Option(help="Default: the pipeline's first output.")]
 TargetArgument = Annotated[str, typer.Argument(help="A domain, a cluster or worker:CLUSTER/INDEX.")]
 
 
@@ -52,8 +54,8 @@ def call_admin(config: Path | None, call: Callable[["AdminClient"], Awaitable[Re
 def _apply_change(
     config: Path | None, as_json: bool, dry_run: bool, call: Callable[["AdminClient"], Awaitable["ChangeReport"]]
 ) -> None:
-    from ridethrough.cli.cluster_views import print_change_report
-    from ridethrough.cli.terminal import error_console
+    from ridethrough.cli.views.cluster import print_change_report
+    from ridethrough.cli.views.terminal import error_console
 
     with error_console.status("Placing operators"):
         report = call_admin(config, call)
@@ -71,7 +73,7 @@ def deploy_pipeline(
     config: ConfigOption = None,
 ) -> None:
     """Deploy or update a pipeline. It is refused if it does not fit."""
-    from ridethrough.model.loading import load_pipeline
+    from ridethrough.model.documents.loading import load_pipeline
 
     document = load_pipeline(pipeline_path)
     _apply_change(config, as_json, dry_run, lambda admin: admin.deploy(document, dry_run))
@@ -109,7 +111,7 @@ def apply_inventory(
     config: ConfigOption = None,
 ) -> None:
     """Replace the inventory. It is refused if operators would be shed."""
-    from ridethrough.model.loading import load_inventory
+    from ridethrough.model.documents.loading import load_inventory
 
     document = load_inventory(inventory_path)
     _apply_change(config, as_json, dry_run, lambda admin: admin.apply_inventory(document, dry_run))
@@ -127,9 +129,9 @@ def show_status(
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """Show the epoch, the placers, the pipelines and the clusters."""
+    """Show the epoch, the placers, the pipelines, the clusters and the shortfall probabilities."""
     if watch:
-        from ridethrough.cli.cluster_views import watch_status
+        from ridethrough.cli.views.cluster import watch_status
 
         with contextlib.suppress(KeyboardInterrupt):
             call_admin(config, lambda admin: watch_status(admin, print_json if as_json else None))
@@ -138,10 +140,11 @@ def show_status(
     if as_json:
         print_json(status)
     else:
-        from ridethrough.cli.cluster_views import render_status
-        from ridethrough.cli.terminal import console
+        from ridethrough.cli.views.cluster import describe_shortfalls, render_status
+        from ridethrough.cli.views.terminal import console
 
         console.print(render_status(status))
+        console.print(call_admin(config, lambda admin: describe_shortfalls(admin, status)), end="", soft_wrap=True)
 
 
 @app.command("history", rich_help_panel=CLUSTER_PANEL)
@@ -149,24 +152,54 @@ def show_history(
     limit: Annotated[
         int | None, typer.Option(min=1, help="Number of epochs. Default: 30, or all that are retained with --json.")
     ] = None,
+    epoch: Annotated[
+        int | None, typer.Option(min=1, help="Show only this epoch, with each operator that moved.")
+    ] = None,
     as_json: JsonOption = False,
     config: ConfigOption = None,
 ) -> None:
-    """List the committed epochs and their causes."""
-    entries = call_admin(config, lambda admin: admin.get_history(limit or (1_000_000 if as_json else 30)))
+    """List the committed epochs, their causes and the operators that they moved."""
+    if epoch is None:
+        limit = limit or (1_000_000 if as_json else 30)
+        entries = call_admin(config, lambda admin: admin.get_history(limit, lists_moves=True))
+    else:
+        entries = [call_admin(config, lambda admin: admin.get_history_entry(epoch))]
     if as_json:
         print_json(entries)
     else:
-        from ridethrough.cli.cluster_views import render_history
-        from ridethrough.cli.terminal import console
+        from ridethrough.cli.views.history import render_history
+        from ridethrough.cli.views.terminal import console
 
-        console.print(render_history(entries))
+        console.print(render_history(entries, lists_all_moves=epoch is not None), soft_wrap=True)
+
+
+@app.command("explain", rich_help_panel=CLUSTER_PANEL)
+def explain_source(
+    pipeline: Annotated[str, typer.Argument(help="The name of a deployed pipeline, or its file.")],
+    source: Annotated[str, typer.Argument(help="The source's name.")],
+    output: OutputOption = None,
+    as_json: JsonOption = False,
+    config: ConfigOption = None,
+) -> None:
+    """Show whether the latest result covers a source, why not, since when, and where its operators run."""
+    if Path(pipeline).suffix in (".yaml", ".yml", ".json") and os.path.isfile(pipeline):
+        from ridethrough.model.documents.loading import load_pipeline
+
+        pipeline = load_pipeline(pipeline).name
+    explanation = call_admin(config, lambda admin: admin.explain_source(pipeline, source, output))
+    if as_json:
+        print_json(explanation)
+    else:
+        from ridethrough.cli.views.explanation import render_explanation
+        from ridethrough.cli.views.terminal import console
+
+        console.print(render_explanation(explanation))
 
 
 @app.command("results", rich_help_panel=CLUSTER_PANEL)
 def stream_results(
     name: str,
-    output: Annotated[str | None, typer.Option(help="Default: the pipeline's first output.")] = None,
+    output: OutputOption = None,
     min_coverage: Annotated[float, typer.Option(help="Deliver a window once it has this coverage.")] = 1.0,
     count: Annotated[int | None, typer.Option(min=1, help="Exit after this many results.")] = None,
     as_json: JsonOption = False,
@@ -175,12 +208,12 @@ def stream_results(
     """Print a pipeline's results as they arrive, one line per window."""
     import asyncio
 
-    from ridethrough.cli.cluster_views import format_result
+    from ridethrough.cli.views.cluster import format_result
     from ridethrough.client.connection import connect
 
     async def print_results() -> None:
         async with connect(config) as client:
-            operator = output or (await client.admin.get_pipeline(name)).outputs[0].operator
+            operator = output or (await client.admin.get_pipeline(name, allow_stale=True)).outputs[0].operator
             result_count = 0
             async for result in client.subscribe(name, operator, min_coverage):
                 if as_json:

@@ -9,13 +9,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from ridethrough.cli.clients import call_admin
-from ridethrough.cli.formatting import print_json
 from ridethrough.cli.options import (
     DEPLOYMENT_PANEL,
     ConfigOption,
     InventoryArgument,
     JsonOption,
 )
+from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 _LISTED_HOST_COUNT = 8
 
 app = typer.Typer()
+placers_app = typer.Typer(help="Change or recover the placers of a running cluster.", no_args_is_help=True)
+app.add_typer(placers_app, name="placers", rich_help_panel=DEPLOYMENT_PANEL)
 
 
 class RotationChoice(StrEnum):
@@ -44,7 +46,7 @@ def configure_hosts(
     ] = None,
     credential: Annotated[
         list[str] | None,
-        typer.Option(help="Rotate only: admin, producer, reader, worker, placer, gateway, cluster-ca or etcd-ca."),
+        typer.Option(help="Rotate only this token (a role, gateway or a named one), cluster-ca or etcd-ca."),
     ] = None,
     renew_certificates: Annotated[
         bool, typer.Option("--renew-certificates", help="Issue a new key and certificate to every process.")
@@ -64,6 +66,8 @@ def configure_hosts(
         backup_path=restore,
     )
     report = configure_deployment(inventory, hosts, output_directory, options)
+    if rotate is not None and not report.rotated_credentials:
+        print(f"warning: --rotate {rotate} was already the last step, so no credential changed", file=sys.stderr)
     if report.quorum_risks:
         names = " or ".join(report.quorum_risks)
         print(f"warning: a failure of {names} leaves no placer majority to repair it", file=sys.stderr)
@@ -88,6 +92,27 @@ def wait_for_cluster(
     print("The cluster is ready.")
 
 
+@placers_app.command("apply")
+def apply_placer_changes(
+    site_directory: Annotated[Path, typer.Argument(help="The output of `configure`. Install its new placers first.")],
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds until it exits with status 1.")] = 300,
+) -> None:
+    """Make the running placers match the directory, one member at a time."""
+    import asyncio
+
+    from ridethrough.deployment.placers import apply_placers
+
+    asyncio.run(apply_placers(site_directory, timeout, partial(print, file=sys.stderr)))
+    print("The placers match the directory.")
+
+
+@placers_app.command("proceed")
+def override_evidence(config: ConfigOption = None) -> None:
+    """Continue without the absent placers and relays. Changes that only they hold are lost."""
+    call_admin(config, lambda admin: admin.override_evidence())
+    print("The placers no longer wait. Check `ridethrough history`, and repeat any change that it lacks.")
+
+
 def _format_hosts(hosts: list[str]) -> str:
     remainder = f" and {len(hosts) - _LISTED_HOST_COUNT:,} more" if len(hosts) > _LISTED_HOST_COUNT else ""
     return ", ".join(hosts[:_LISTED_HOST_COUNT]) + remainder or "none"
@@ -101,5 +126,7 @@ def _print_report(report: "ConfigureReport", output_directory: Path) -> None:
         print(f"Removed hosts, whose services you must disable: {', '.join(report.removed_hosts)}")
     print(f"Client files: {'changed' if report.have_clients_changed else 'unchanged'}")
     print(f"First certificate expiry: {report.certificate_expiry}")
+    if report.rotated_credentials:
+        print(f"Credentials in this rotation: {', '.join(report.rotated_credentials)}")
     if report.next_rotation_step:
         print(f"Once every host and client has these files, continue with --rotate {report.next_rotation_step}.")

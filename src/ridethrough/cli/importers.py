@@ -1,6 +1,7 @@
 """Commands that create and check pipeline, inventory and scenario files."""
 
 import sys
+import time
 from datetime import datetime
 from enum import StrEnum
 from pathlib import Path
@@ -61,9 +62,21 @@ def build_pipeline_file(
     decimal_mark: Annotated[DecimalMark | None, typer.Option(help="Needed only if the numbers are ambiguous.")] = None,
     window_ms: Annotated[int, typer.Option(min=1, help="Window length.")] = 1000,
     deadline_ms: Annotated[int, typer.Option(help="Time after a window's end at which its result is due.")] = 1000,
-    metrics: Annotated[list[str] | None, typer.Option("--metric", help="Metric name; repeatable.")] = None,
+    metrics: Annotated[
+        list[str] | None,
+        typer.Option("--metric", help="Metric name; repeatable. Default: those of the metrics column, or value."),
+    ] = None,
     output_level: Annotated[str | None, typer.Option(help="Also publish each aggregate of this level.")] = None,
     anomaly_level: Annotated[str | None, typer.Option(help="Add a classifier over this level's aggregates.")] = None,
+    restrict_level: Annotated[
+        str | None, typer.Option(help="Run each group of this level only in the cluster or domain of its name.")
+    ] = None,
+    inventory_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--inventory", help="Inventory with the spelling of those names (default: lower case) and the resources."
+        ),
+    ] = None,
     max_leaf_sources: Annotated[int, typer.Option(help="Most substations in one leaf.")] = 16,
     max_leaf_rate: Annotated[float, typer.Option(help="Most readings/s per metric in one leaf.")] = 5000,
     max_fan_in: Annotated[int, typer.Option(help="Most inputs of one aggregate.")] = 16,
@@ -71,6 +84,12 @@ def build_pipeline_file(
     units_per_core: Annotated[
         int, typer.Option(min=1, max=10**12, help="Demand of an operator that keeps one core busy.")
     ] = 1_000_000,
+    resources: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--resource", help="units or cpu; repeatable. Default: those that --inventory declares, or units."
+        ),
+    ] = None,
     cost_model_path: Annotated[
         Path | None, typer.Option("--cost-model", help="Output of measure-costs. Default: measure on this machine.")
     ] = None,
@@ -79,16 +98,21 @@ def build_pipeline_file(
     from ridethrough.importers.cost_model import CostModel
     from ridethrough.importers.pipeline_builder import BuildOptions, build_pipeline
     from ridethrough.importers.substations import read_substations
-    from ridethrough.model.loading import load_document
+    from ridethrough.model.documents.loading import load_document, load_inventory
+    from ridethrough.model.resources import CPU, UNITS, expand_resources
 
     _check_output_path(output_path, substations_path)
     level_names = None if levels is None else [level for level in levels.split(",") if level.strip()]
     table = read_substations(substations_path, level_names, _parse_column_overrides(columns), decimal_mark)
+    inventory = load_inventory(inventory_path) if inventory_path else None
+    declared = (
+        {name for item in inventory.clusters for name in expand_resources(item.capacity)} if inventory else {UNITS}
+    )
     options = BuildOptions(
         name=name,
         window_ms=window_ms,
         deadline_ms=deadline_ms,
-        metrics=tuple(metrics or ["value"]),
+        metrics=tuple(metrics or ()),
         max_leaf_sources=max_leaf_sources,
         max_leaf_rate=max_leaf_rate,
         max_fan_in=max_fan_in,
@@ -96,6 +120,11 @@ def build_pipeline_file(
         units_per_core=units_per_core,
         output_level=output_level,
         anomaly_level=anomaly_level,
+        restrict_level=restrict_level,
+        resources=tuple(resources or declared.intersection((UNITS, CPU))),
+        location_names=(*(item.name for item in inventory.clusters), *(item.name for item in inventory.failure_domains))
+        if inventory
+        else (),
     )
     if cost_model_path is None:
         from ridethrough.testbed.cost_measurement import measure_costs
@@ -147,8 +176,8 @@ def estimate_probabilities(
     from ridethrough.importers.outages import read_epoch_history, read_outage_csv
     from ridethrough.importers.probabilities import EstimationOptions, apply_estimates, estimate_failures
     from ridethrough.importers.timestamps import convert_to_timestamp
-    from ridethrough.model.loading import is_json_path, load_inventory
-    from ridethrough.model.messages import quote_value
+    from ridethrough.model.documents.loading import is_json_path, load_inventory
+    from ridethrough.model.documents.messages import quote_value
 
     _check_output_path(output_path, outages_path)
     inventory = load_inventory(inventory_path)
@@ -157,15 +186,17 @@ def estimate_probabilities(
     else:
         log = read_outage_csv(outages_path, inventory, _parse_column_overrides(columns), date_order)
     start = convert_to_timestamp(since) if since else log.first_timestamp
-    end = convert_to_timestamp(until) if until else log.last_timestamp
+    end = min(convert_to_timestamp(until), time.time()) if until else log.last_timestamp
     if start is None or end is None:
         raise InvalidInputError(f"{outages_path}: the log has no entries; give its period with --since and --until")
     options = EstimationOptions(
         since=start, until=end, horizon_seconds=horizon_hours * 3600, correlation_seconds=correlation_seconds
     )
-    estimates = estimate_failures(inventory, log.outages, options)
+    estimates = estimate_failures(inventory, log.outages, options, log.unobserved)
     _emit_document(apply_estimates(inventory, estimates), output_path)
     _report_estimates(estimates, f"{len(log.outages):,} outages in {(end - start) / 86_400:,.1f} days", horizon_hours)
+    if log.ignored_headers:
+        typer.echo(f"Ignored columns (see --column): {', '.join(map(quote_value, log.ignored_headers))}", err=True)
     if log.ignored_targets:
         typer.echo(f"Ignored, not in the inventory: {', '.join(map(quote_value, log.ignored_targets))}", err=True)
 
@@ -177,18 +208,20 @@ def validate_files(
     scenario_path: Annotated[Path | None, typer.Option("--scenario", "-s", help="Scenario file.")] = None,
 ) -> None:
     """Check files, and the names in a pipeline or scenario against the inventory. Use plan to check capacity."""
-    from ridethrough.model.loading import load_inventory, load_pipeline, load_scenario
-    from ridethrough.model.messages import prefix_errors
-    from ridethrough.model.validation import validate_deployment, validate_scenario
+    from ridethrough.model.documents.loading import load_inventory, load_pipeline, load_scenario
+    from ridethrough.model.documents.messages import prefix_errors
+    from ridethrough.model.documents.validation import validate_deployment, validate_scenario
 
     if not (pipeline_path or inventory_path or scenario_path):
         raise InvalidInputError("no file to validate; pass --pipeline, --inventory or --scenario")
     inventory = None
     if inventory_path:
+        from ridethrough.model.resources import format_totals
+
         inventory = load_inventory(inventory_path)
-        capacity = sum(cluster.capacity for cluster in inventory.clusters)
+        capacity = format_totals(cluster.capacity for cluster in inventory.clusters)
         counts = f"clusters {len(inventory.clusters):,}, domains {len(inventory.failure_domains):,}"
-        typer.echo(f"{inventory_path}: valid; {counts}, total capacity {capacity:,}")
+        typer.echo(f"{inventory_path}: valid; {counts}, total capacity {capacity}")
     if pipeline_path:
         pipeline = load_pipeline(pipeline_path)
         if inventory:
@@ -206,10 +239,10 @@ def validate_files(
 @app.command("schema", rich_help_panel=PLANNING_PANEL)
 def print_schema(kind: DocumentKind) -> None:
     """Print the JSON Schema of pipeline, inventory or scenario files."""
+    from ridethrough.model.documents.writing import format_schema
     from ridethrough.model.inventory import Inventory
     from ridethrough.model.pipeline import Pipeline
     from ridethrough.model.scenario import Scenario
-    from ridethrough.model.writing import format_schema
 
     types = {DocumentKind.PIPELINE: Pipeline, DocumentKind.INVENTORY: Inventory, DocumentKind.SCENARIO: Scenario}
     sys.stdout.write(format_schema(types[kind]))
@@ -231,7 +264,7 @@ def _check_output_path(output_path: Path | None, input_path: Path) -> None:
 
 
 def _emit_document(document: object, output_path: Path | None) -> None:
-    from ridethrough.model.writing import format_yaml, write_document
+    from ridethrough.model.documents.writing import format_yaml, write_document
 
     if output_path is None:
         sys.stdout.write(format_yaml(document))
@@ -240,12 +273,14 @@ def _emit_document(document: object, output_path: Path | None) -> None:
 
 
 def _summarize_pipeline(pipeline: "Pipeline") -> str:
-    demand = sum(operator.demand for operator in pipeline.operators)
-    return f"sources {len(pipeline.sources):,}, operators {len(pipeline.operators):,}, total demand {demand:,}"
+    from ridethrough.model.resources import format_totals
+
+    demand = format_totals(operator.demand for operator in pipeline.operators)
+    return f"sources {len(pipeline.sources):,}, operators {len(pipeline.operators):,}, total demand {demand}"
 
 
 def _report_import(table: "SubstationTable", pipeline: "Pipeline") -> None:
-    from ridethrough.model.messages import quote_value
+    from ridethrough.model.documents.messages import quote_value
 
     lines = [
         f'Built "{pipeline.name}": {_summarize_pipeline(pipeline)}',
@@ -260,7 +295,7 @@ def _report_import(table: "SubstationTable", pipeline: "Pipeline") -> None:
 
 
 def _report_estimates(estimates: "list[FailureEstimate]", title: str, horizon_hours: float) -> None:
-    from ridethrough.cli.terminal import create_table, error_console
+    from ridethrough.cli.views.terminal import create_table, error_console
 
     headers = ("Failures", "Days up", f"P(failure in {horizon_hours:g} h)")
     table = create_table("Name", "Kind", *headers, numeric=slice(2, None))

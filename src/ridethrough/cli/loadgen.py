@@ -6,13 +6,14 @@ from typing import Annotated
 import typer
 from typer import Option
 
-from ridethrough.cli.formatting import print_json
 from ridethrough.cli.options import (
     CLUSTER_PANEL,
     ConfigOption,
     JsonOption,
 )
+from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.testbed.load.signal_kind import SignalKind
 
 app = typer.Typer()
 
@@ -35,6 +36,7 @@ def generate_load(
     max_delay_ms: Annotated[int, Option(help="The largest delay of a late source.")] = 300,
     silent_share: Annotated[float, Option(help="Share of the sources that send nothing.")] = 0.0,
     incomplete_share: Annotated[float, Option(help="Share of the sources that send half their readings.")] = 0.0,
+    signal: Annotated[SignalKind, Option(help="Ordinary variation of the sources.")] = "white",
     step_sigma: Annotated[float, Option(help="Size of the steps in classifier inputs; 0 disables them.")] = 6.0,
     history: Annotated[Path | None, Option(help="Keep the history in a new subdirectory of this one.")] = None,
     check: Annotated[bool, Option("--check", help="Also subscribe, and check every result.")] = False,
@@ -50,7 +52,7 @@ def generate_load(
     import msgspec
 
     from ridethrough.client.admin import load_client_config
-    from ridethrough.model.loading import load_pipeline
+    from ridethrough.model.documents.loading import load_pipeline
     from ridethrough.testbed.history.checker import check_history
     from ridethrough.testbed.history.files import read_history
     from ridethrough.testbed.history.recorder import RecorderConfig
@@ -74,6 +76,7 @@ def generate_load(
         max_delay_ms=max_delay_ms,
         silent_share=silent_share,
         incomplete_share=incomplete_share,
+        signal=signal,
         step_sigma=step_sigma,
     )
     try:

@@ -1,20 +1,19 @@
-"""The offline commands `plan` and `evaluate`."""
+"""The offline commands `plan`, `evaluate` and `plan-capacity`."""
 
 import enum
 import gc
 import math
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from ridethrough.cli.formatting import print_json
 from ridethrough.cli.options import (
     PLANNING_PANEL,
     InventoryArgument,
     PipelineArgument,
 )
+from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 
 if TYPE_CHECKING:
@@ -33,14 +32,22 @@ class Solver(enum.StrEnum):
 
 
 def _load_deployment(pipeline_path: Path, inventory_path: Path) -> tuple["Pipeline", "Inventory"]:
-    from ridethrough.model.loading import load_inventory, load_pipeline
-    from ridethrough.model.messages import prefix_errors
-    from ridethrough.model.validation import validate_deployment
+    from ridethrough.model.documents.loading import load_inventory, load_pipeline
+    from ridethrough.model.documents.messages import prefix_errors
+    from ridethrough.model.documents.validation import validate_deployment
 
     pipeline, inventory = load_pipeline(pipeline_path), load_inventory(inventory_path)
     with prefix_errors(pipeline_path):
         validate_deployment(pipeline, inventory)
     return pipeline, inventory
+
+
+def _parse_startup(text: str) -> tuple[str, float]:
+    kind, _, seconds = text.rpartition("=")
+    try:
+        return kind, float(seconds)
+    except ValueError:
+        raise InvalidInputError(f"--startup is {text!r}; expected KIND=SECONDS") from None
 
 
 @app.command("plan", rich_help_panel=PLANNING_PANEL)
@@ -67,58 +74,35 @@ def plan_placement(
     if previous is not None and solver is not Solver.AUTO:
         typer.echo(f"note: --solver {solver} has no effect on a repair, which is the same for every solver", err=True)
 
-    from ridethrough.cli import planning_views
-    from ridethrough.cli.terminal import error_console
-    from ridethrough.model.graph import build_graph
-    from ridethrough.model.messages import quote_value
-    from ridethrough.model.placement import Placement, load_placement
+    from ridethrough.cli.views import planning as planning_views
+    from ridethrough.cli.views.terminal import error_console
+    from ridethrough.model.documents.placement import load_placement
 
     pipeline, inventory = _load_deployment(pipeline_path, inventory_path)
-    previous_clusters = None if previous is None else load_placement(previous, pipeline, inventory)
-    failed_clusters = []
-    for name in failed or ():
-        if not (members := inventory.find_clusters(name)) and all(name != d.name for d in inventory.failure_domains):
-            raise InvalidInputError(f"--failed {quote_value(name)}: {inventory_path} has no such cluster or domain")
-        failed_clusters += members
+    previous_placement = None if previous is None else load_placement(previous, pipeline, inventory)
+    with error_console.status("Solving; the first run compiles the solver"):
+        from ridethrough.solver import library
 
-    with error_console.status("Loading the solver; the first run compiles it") as progress:
-        import numpy as np
-
-        from ridethrough.solver import planner
-        from ridethrough.solver.objective import compute_expected_loss
-        from ridethrough.solver.problem import SHED, Problem
-
-        planner.warm_up((solver.value,) if previous is None else ())
-        gc.freeze()  # a full collection of Numba's objects takes 0.1 s, several times a repair
-        progress.update("Solving")
-        start = time.perf_counter()
-        problem = Problem([build_graph(pipeline)], inventory)
-        capacities = problem.capacities.copy()
-        capacities[failed_clusters] = 0
-        if previous_clusters is None:
-            remaining = max(0.0, time_limit - (time.perf_counter() - start))
-            solution = planner.plan(
-                problem, capacities, solver=solver.value, time_limit=remaining, seed=seed, thread_count=threads
-            )
-            clusters, expected_loss, lower_bound = solution.clusters, solution.expected_loss, solution.lower_bound
-        else:
-            clusters = planner.repair(problem, np.array(previous_clusters), capacities)
-            expected_loss, lower_bound = compute_expected_loss(problem, clusters), None
-        solve_seconds = time.perf_counter() - start
-
-    pairs = list(zip(pipeline.operators, clusters.tolist(), strict=True))
-    placement = Placement(
-        assignments={operator.name: inventory.clusters[cluster].name for operator, cluster in pairs if cluster != SHED},
-        shed=tuple(operator.name for operator, cluster in pairs if cluster == SHED),
-        expected_loss=expected_loss,
-        lower_bound=lower_bound,
-        solve_seconds=solve_seconds,
-        expected_loss_is_estimate=not problem.is_loss_exact,
-    )
+        gc.disable()  # a full collection of Numba's objects takes 0.1 s, several times a repair
+        try:
+            if previous_placement is None:
+                placement = library.plan_placement(
+                    pipeline,
+                    inventory,
+                    solver=solver.value,
+                    time_limit=time_limit,
+                    seed=seed,
+                    thread_count=threads,
+                    failed=failed or (),
+                )
+            else:
+                placement = library.repair_placement(pipeline, inventory, previous_placement, failed or ())
+        finally:
+            gc.enable()
     if as_json:
         print_json(placement)
     else:
-        planning_views.print_plan(problem, placement, clusters, capacities, previous_clusters)
+        planning_views.print_plan(pipeline, inventory, placement, failed or (), previous_placement)
 
 
 @app.command("evaluate", rich_help_panel=PLANNING_PANEL)
@@ -126,39 +110,71 @@ def evaluate_placement(
     pipeline_path: PipelineArgument,
     inventory_path: InventoryArgument,
     placement_path: Annotated[Path, typer.Argument(metavar="PLACEMENT", help="The output of plan --json.")],
+    failures: Annotated[int, typer.Option(min=1, max=2, help="With 2, also fail each pair of domains.")] = 1,
+    placers: Annotated[
+        list[str] | None, typer.Option("--placer", metavar="CLUSTER", help="The host of one placer. Repeatable.")
+    ] = None,
+    gateways: Annotated[
+        list[str] | None,
+        typer.Option("--gateway", metavar="CLUSTER[,CLUSTER]", help="The hosts of one gateway shard. Repeatable."),
+    ] = None,
+    startup: Annotated[
+        list[str] | None,
+        typer.Option(metavar="KIND=SECONDS", help="The time that such operators take to load. Repeatable."),
+    ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the full table as JSON.")] = False,
 ) -> None:
     """Show a placement's expected loss, and what the failure of each domain and cluster would cost."""
-    from ridethrough.cli import planning_views
-    from ridethrough.cli.terminal import error_console
-    from ridethrough.model.graph import build_graph
-    from ridethrough.model.placement import find_violations, load_placement
+    from ridethrough.cli.views import planning as planning_views
+    from ridethrough.cli.views.terminal import error_console
+    from ridethrough.model.documents.placement import load_placement
 
     pipeline, inventory = _load_deployment(pipeline_path, inventory_path)
-    clusters = load_placement(placement_path, pipeline, inventory)
-    violations = find_violations(pipeline, inventory, clusters)
+    placement = load_placement(placement_path, pipeline, inventory)
     with error_console.status("Evaluating"):
-        import numpy as np
+        from ridethrough.solver import library
 
-        from ridethrough.solver import planner
-        from ridethrough.solver.objective import compute_expected_loss
-        from ridethrough.solver.problem import Problem
-
-        problem = Problem([build_graph(pipeline)], inventory)
-        expected_loss = compute_expected_loss(problem, np.array(clusters))
-        rows = planner.compute_what_if(problem, np.array(clusters), problem.capacities)
-    if as_json:
-        print_json(
-            {
-                "expected_loss": expected_loss,
-                "expected_loss_is_estimate": not problem.is_loss_exact,
-                "violations": violations,
-                "what_if": rows,
-            }
+        evaluation = library.evaluate_placement(
+            pipeline,
+            inventory,
+            placement,
+            failures=failures,
+            placers=placers or (),
+            gateways=[shard.split(",") for shard in gateways or ()],
+            startup_seconds=dict(map(_parse_startup, startup or ())),
         )
+    if as_json:
+        print_json(evaluation)
     else:
-        planning_views.print_evaluation(problem, expected_loss, rows)
-    if violations:
+        planning_views.print_evaluation(inventory, evaluation)
+    if violations := evaluation.violations:
         raise RidethroughError(
             f"{placement_path}: {len(violations)} violated constraint(s): {'; '.join(violations[:10])}"
         )
+
+
+@app.command("plan-capacity", rich_help_panel=PLANNING_PANEL)
+def plan_capacity(
+    pipeline_path: PipelineArgument,
+    inventory_path: InventoryArgument,
+    survive: Annotated[int, typer.Option(metavar="N", min=0, help="Number of domains that fail together.")],
+    kind: Annotated[str, typer.Option(help="Their kind, or cluster.")],
+    output_path: Annotated[Path | None, typer.Option("--output", "-o", help="Write the enlarged inventory.")] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the plan as JSON.")] = False,
+) -> None:
+    """Find the least capacity to add so that any N domains of a kind can fail without shedding."""
+    from ridethrough.cli.views import planning as planning_views
+    from ridethrough.cli.views.terminal import error_console
+    from ridethrough.model.documents.writing import write_document
+
+    pipeline, inventory = _load_deployment(pipeline_path, inventory_path)
+    with error_console.status("Solving, and running every repair"):
+        from ridethrough.solver import library
+
+        plan = library.plan_capacity(pipeline, inventory, survive=survive, kind=kind)
+    if output_path is not None:
+        write_document(plan.inventory, output_path)
+    if as_json:
+        print_json(plan)
+    else:
+        planning_views.print_capacity_plan(plan)

@@ -29,10 +29,11 @@ def start_placer(
         from ridethrough.placer.launcher import run_placer
 
         run_placer(config)
-    elif config.etcd is not None and not config.etcd.external:
-        from ridethrough.store.supervisor import mark_bootstrap
+    else:
+        from ridethrough.store.replica import has_store, mark_bootstrap
 
-        mark_bootstrap(Path(config.data_directory) / "etcd")
+        if len(config.placers) > 1 or not has_store(Path(config.data_directory)):
+            mark_bootstrap(Path(config.data_directory))
 
 
 @app.command("worker", rich_help_panel=PROCESS_PANEL)

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from ridethrough.cli.formatting import print_json
 from ridethrough.cli.options import (
     TESTBED_PANEL,
     InventoryArgument,
@@ -14,13 +13,14 @@ from ridethrough.cli.options import (
     PipelineArgument,
     ScenarioArgument,
 )
+from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 
 if TYPE_CHECKING:
     from ridethrough.model.inventory import Inventory
     from ridethrough.model.pipeline import Pipeline
     from ridethrough.model.scenario import Scenario
-    from ridethrough.testbed.configuration import ClusterOptions
+    from ridethrough.testbed.hosting.configuration import ClusterOptions
     from ridethrough.testbed.scenario import ScenarioOptions
 
 
@@ -67,21 +67,37 @@ def start_cluster(
     gateways: Annotated[
         list[str] | None, typer.Option("--gateway", metavar="CLUSTER", help="Also start a gateway in this cluster.")
     ] = None,
+    gateway_tier: Annotated[
+        Path | None,
+        typer.Option(metavar="SETTINGS", help="Also start two gateways for each shard, with these settings."),
+    ] = None,
+    device_table: Annotated[Path | None, typer.Option(help="CSV of the tier's C37.118.2 devices.")] = None,
+    shard_count: Annotated[int | None, typer.Option(min=1, max=1000, help="Shards of the tier.")] = None,
     settings: SettingsOption = None,
 ) -> None:
     """Start every process of an inventory on this machine, and write DIR/client.toml."""
     import asyncio
     import contextlib
 
-    from ridethrough.cli.testbed_output import print_cluster, show_progress
+    from ridethrough.cli.views.testbed import print_cluster, show_progress
     from ridethrough.client.connection import connect
-    from ridethrough.model.loading import load_inventory
+    from ridethrough.deployment.gateway_tier import plan_gateway_tier
+    from ridethrough.model.documents.loading import load_inventory
     from ridethrough.testbed.cluster import LocalCluster
 
+    if gateway_tier is None and (device_table or shard_count):
+        raise typer.BadParameter("--device-table and --shard-count need --gateway-tier")
+    inventory, gateways = load_inventory(inventory_path), gateways or []
+    tier = plan_gateway_tier(inventory, gateway_tier, device_table, shard_count) if gateway_tier else []
     options = create_cluster_options(
-        placer_count, workers_per_cluster, tls, settings, gateway_clusters=tuple(gateways or ())
+        placer_count,
+        workers_per_cluster,
+        tls,
+        settings,
+        gateway_clusters=(*gateways, *(gateway.cluster for gateway in tier)),
+        gateway_settings={index: gateway.settings for index, gateway in enumerate(tier, len(gateways))},
     )
-    cluster = LocalCluster(load_inventory(inventory_path), options, data_directory)
+    cluster = LocalCluster(inventory, options, data_directory)
 
     async def run_cluster() -> None:
         async with contextlib.AsyncExitStack() as cleanup:
@@ -105,7 +121,7 @@ def start_cluster(
 @app.command("down", rich_help_panel=TESTBED_PANEL)
 def stop_cluster(data_directory: DataDirectoryOption) -> None:
     """Stop every process that `up` started. The store stays, and `up` resumes it."""
-    from ridethrough.testbed.control import DataDirectory, stop_testbed
+    from ridethrough.testbed.hosting.control import DataDirectory, stop_testbed
 
     directory = DataDirectory(data_directory)
     directory.read_topology()
@@ -140,7 +156,7 @@ def inject_fault(
     """Apply a fault, or its reversal, to all of the targets at once."""
     import asyncio
 
-    from ridethrough.testbed.control import DataDirectory
+    from ridethrough.testbed.hosting.control import DataDirectory
     from ridethrough.testbed.injector import inject_fault
 
     parameters = {
@@ -186,7 +202,7 @@ def run_scenario_file(
     as_json: JsonOption = False,
 ) -> None:
     """Start a cluster, deploy, send load, inject the scenario's faults, and check every result."""
-    from ridethrough.model.loading import load_inventory, load_pipeline, load_scenario
+    from ridethrough.model.documents.loading import load_inventory, load_pipeline, load_scenario
     from ridethrough.testbed.load.profile import LoadProfile
     from ridethrough.testbed.scenario import ScenarioOptions
 
@@ -219,7 +235,7 @@ def create_cluster_options(
     placer_count: int, workers_per_cluster: int | None, tls: bool, settings: list[str] | None, **fields: Any
 ) -> "ClusterOptions":
     from ridethrough.placer.config import PlacerSettings
-    from ridethrough.testbed.configuration import ClusterOptions
+    from ridethrough.testbed.hosting.configuration import ClusterOptions
 
     return ClusterOptions(
         placer_count=placer_count,
@@ -242,7 +258,7 @@ def _run_and_report(
     import asyncio
     import dataclasses
 
-    from ridethrough.cli import testbed_output as output
+    from ridethrough.cli.views import testbed as output
     from ridethrough.testbed.report import ScenarioReport
     from ridethrough.testbed.scenario import ScenarioRun
 

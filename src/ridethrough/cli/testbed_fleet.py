@@ -7,7 +7,6 @@ from typing import Annotated
 import typer
 
 from ridethrough.cli import testbed
-from ridethrough.cli.formatting import print_json
 from ridethrough.cli.options import (
     TESTBED_PANEL,
     InventoryArgument,
@@ -15,6 +14,7 @@ from ridethrough.cli.options import (
     PipelineArgument,
     ScenarioArgument,
 )
+from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError
 
 app = typer.Typer()
@@ -60,9 +60,9 @@ def run_host(
     import asyncio
     import contextlib
 
-    from ridethrough.cli.testbed_output import print_step, show_progress
-    from ridethrough.model.loading import load_inventory, load_pipeline, load_scenario
-    from ridethrough.testbed.configuration import FleetOptions, plan_topology
+    from ridethrough.cli.views.testbed import print_step, show_progress
+    from ridethrough.model.documents.loading import load_inventory, load_pipeline, load_scenario
+    from ridethrough.testbed.hosting.configuration import FleetOptions, plan_topology
     from ridethrough.testbed.load.profile import LoadProfile
     from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
 
@@ -111,7 +111,7 @@ def merge_histories(
     as_json: JsonOption = False,
 ) -> None:
     """Merge the hosts' histories, check every result, and list each loss episode and epoch."""
-    from ridethrough.cli.testbed_output import print_report
+    from ridethrough.cli.views.testbed import print_report
     from ridethrough.testbed.report import check_run
 
     report = check_run(directory)

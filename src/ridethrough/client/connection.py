@@ -1,5 +1,6 @@
 """`connect` and the client that it returns."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator
 from os import PathLike
@@ -8,26 +9,28 @@ from weakref import WeakSet, WeakValueDictionary
 from ridethrough.client.admin import AdminClient, load_client_config
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
-from ridethrough.client.producer import Producer
-from ridethrough.client.producer_core import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS, ProducerCore
-from ridethrough.client.subscriber import Subscriber
-from ridethrough.client.subscriber_core import SubscriberCore
+from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS, Producer, load_kernels
+from ridethrough.client.reachability import ReachabilityProbe
+from ridethrough.client.subscriber.api import Subscriber
+from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.config import ClientConfig, Role
+from ridethrough.model.data.result import Result
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.layout import MAX_LEAD_MS
-from ridethrough.model.result import Result
+from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.node import Node
-from ridethrough.transport.tcp import TcpLink, TcpNetwork
+from ridethrough.transport.tcp import TcpNetwork, read_clock
 
 
 class Client:
     """Producers and subscriptions run on the caller's event loop, so blocking that loop delays them."""
 
-    def __init__(self, config: ClientConfig, link_type: type[TcpLink] = TcpLink) -> None:
+    def __init__(self, config: ClientConfig) -> None:
         self.config = config
+        self.clock = FleetClock()
         self.admin = AdminClient(config)
-        self._link_type = link_type
+        self._probe: ReachabilityProbe | None = None
         self._placer_addresses = [placer.address for placer in config.placers]
         self._drivers: WeakSet[ClientDriver] = WeakSet()
         self._subscribers: WeakValueDictionary[str, Subscriber] = WeakValueDictionary()  # by pipeline
@@ -45,6 +48,9 @@ class Client:
                 f"allowed_lateness_ms ({allowed_lateness_ms}) must not be negative, and max_lead_ms ({max_lead_ms}) "
                 f"must be between 0 and {MAX_LEAD_MS // 2}"
             )
+        await asyncio.to_thread(load_kernels)
+        from ridethrough.client.producer.core import ProducerCore  # deferred, because it imports Numba
+
         network = self._create_network(Role.PRODUCER)
         core = ProducerCore(self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms)
         with self._create_driver(network, core, core.follower).run_node() as driver:
@@ -68,15 +74,30 @@ class Client:
             while True:
                 yield await subscriber.receive_result(subscription)
 
-    async def watch_epochs(self) -> AsyncGenerator[EpochRecord]:
-        """Yield the current epoch and each later one. Epochs that are superseded before they are read are skipped."""
+    async def watch_epochs(self, probes_relays: bool = False) -> AsyncGenerator[EpochRecord]:
+        """Yield the current epoch and each later one. Epochs that are superseded before they are read are skipped.
+
+        With `probes_relays`, also maintain `is_cut_off`.
+        """
         network = self._create_network(None)
-        follower = EpochFollower(self._placer_addresses, None, network)
-        with self._create_driver(network, follower, follower).run_node() as driver:
+        probe = ReachabilityProbe(self._placer_addresses, network)
+        follower = probe.follower
+        if probes_relays:
+            self._probe = probe
+        with self._create_driver(network, probe if probes_relays else follower, follower).run_node() as driver:
             await driver.wait_until_connected(lambda: follower.feed.record)
             while record := follower.feed.record:
                 yield record
                 await driver.wait_until(lambda: follower.feed.record is not record)
+
+    @property
+    def is_cut_off(self) -> bool:
+        """Whether most relays of the latest epoch do not answer."""
+        return self._probe is not None and not self._probe.reaches_majority
+
+    def read_time(self) -> float:
+        """Return fleet time in Unix seconds. The client learns it while a producer or subscription is open."""
+        return self.clock.convert_time(read_clock()).wall
 
     async def close(self) -> None:
         for driver in self._drivers:
@@ -84,7 +105,9 @@ class Client:
         await self.admin.close()
 
     def _create_network(self, role: Role | None) -> TcpNetwork:
-        return TcpNetwork(self.config, self._link_type, role)
+        network = TcpNetwork(self.config, role)
+        network.clock = self.clock
+        return network
 
     def _create_driver(self, network: TcpNetwork, node: Node, follower: EpochFollower) -> ClientDriver:
         driver = ClientDriver(network, node, follower)
@@ -93,11 +116,9 @@ class Client:
 
 
 @contextlib.asynccontextmanager
-async def connect(
-    config: str | PathLike[str] | ClientConfig | None = None, link_type: type[TcpLink] = TcpLink
-) -> AsyncIterator[Client]:
+async def connect(config: str | PathLike[str] | ClientConfig | None = None) -> AsyncIterator[Client]:
     """Open a client from a `client.toml` path, by default the one that `RIDETHROUGH_CONFIG` names."""
-    client = Client(config if isinstance(config, ClientConfig) else load_client_config(config), link_type)
+    client = Client(config if isinstance(config, ClientConfig) else load_client_config(config))
     try:
         yield client
     finally:

@@ -27,8 +27,9 @@ class ClientDriver:
         self._node = node
         self._follower = follower
         self._advanced = asyncio.Event()
+        self._waiting_events: set[asyncio.Event] = set()
         follower.relay_position = random.SystemRandom().random()  # spreads the clients over the relays
-        network.failure.add_done_callback(lambda _: self._advanced.set())
+        network.failure.add_done_callback(lambda _: self._notify_waiters())
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         self._node.handle_message(link, message, now)
@@ -39,6 +40,8 @@ class ClientDriver:
     def advance(self, now: Instant) -> float:
         self.advance_time = now.monotonic
         self._advanced.set()
+        if self._follower.error is not None:
+            self._notify_waiters()
         return self._node.advance(now)
 
     @contextlib.contextmanager
@@ -53,7 +56,7 @@ class ClientDriver:
         """Close the connections. Every pending and later call raises `RidethroughError`."""
         self.is_stopped = True
         self._network.stop()
-        self._advanced.set()
+        self._notify_waiters()
 
     @property
     def has_error(self) -> bool:
@@ -67,16 +70,26 @@ class ClientDriver:
         if self._follower.error is not None:
             raise self._follower.error.with_traceback(None)
 
-    async def wait_until(self, condition: Callable[[], object]) -> None:
-        while not condition():
-            self._advanced.clear()
-            if self.is_stopped:
-                self.check_errors()
-            if self.has_error:
-                await asyncio.sleep(ERROR_GRACE_PERIOD)
-                self.check_errors()
-            else:
-                await self._advanced.wait()
+    async def wait_until(self, condition: Callable[[], object], changed: asyncio.Event | None = None) -> None:
+        """Test `condition` whenever `changed` is set, or by default after each call of `advance`."""
+        event = changed or self._advanced
+        self._waiting_events.add(event)
+        try:
+            while not condition():
+                event.clear()
+                if self.is_stopped:
+                    self.check_errors()
+                if self.has_error:
+                    await asyncio.sleep(ERROR_GRACE_PERIOD)
+                    self.check_errors()
+                else:
+                    await event.wait()
+        finally:
+            self._waiting_events.discard(event)
+
+    def _notify_waiters(self) -> None:
+        for event in (self._advanced, *self._waiting_events):
+            event.set()
 
     async def wait_until_connected(self, condition: Callable[[], object]) -> None:
         try:

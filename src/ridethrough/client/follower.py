@@ -5,11 +5,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Catalog
-from ridethrough.model.result import PipelineView
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.messages import CatalogReply, CatalogRequest, EpochUpdate, Message, Refusal, Watch
 from ridethrough.transport.node import Instant, Link, Network
@@ -32,7 +32,8 @@ class EpochFollower:
         self.placer_links = LinkPool(network, self.send_watch)
         self._relay_links = LinkPool(network, self.send_watch)
         self._relay_slots: set[int] = set()
-        self._placer_addresses = placer_addresses
+        self._placer_addresses = self._seeds = placer_addresses
+        self._keychain = network.keychain
         self._pipeline = pipeline
         self._is_started = False
         self._refusing_placers: set[str] = set()
@@ -51,7 +52,10 @@ class EpochFollower:
         match message:
             case EpochUpdate():
                 if record := self.feed.receive_update(link, message):
-                    if placer_address is not None:  # it is known to be up, so ask it first for the catalog
+                    self._placer_addresses = record.epoch.placers.merge_seeds(self._seeds)
+                    self._keychain.placer_addresses = set(self._placer_addresses)
+                    self.placer_links.set_addresses(self._placer_addresses, now.monotonic)
+                    if placer_address in self._placer_addresses:  # it is up, so ask it first for the catalog
                         self._request_count = self._placer_addresses.index(placer_address)
                     self._watch_relays(record, now)
                     self._update_view(record, now)

@@ -7,14 +7,15 @@ from typing import Any
 import msgspec
 
 from ridethrough.deployment.credentials import Authority, CertificateFiles
+from ridethrough.deployment.gateway_tier import build_gateway_config
 from ridethrough.deployment.hosts import HostsFile, Process, format_address, is_ip_address
 from ridethrough.deployment.keyring import Keyring
 from ridethrough.deployment.systemd import get_state_directory
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, ServerConfig, TlsConfig
+from ridethrough.model.config import ClientConfig, PlacerEndpoint, TlsConfig
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.placer.config import PlacerConfig
-from ridethrough.store.config import EtcdConfig, EtcdMember, EtcdTls
+from ridethrough.store.etcd.config import EtcdConfig, EtcdMember, EtcdTls
 from ridethrough.worker.config import WorkerConfig
 
 # File names in a process's directory.
@@ -30,14 +31,15 @@ class ConfigBuilder:
     def __init__(self, hosts_file: HostsFile, placers: Sequence[Process], keyring: Keyring) -> None:
         self._hosts_file, self._placers, self._keyring = hosts_file, placers, keyring
         self._token_digests = keyring.compute_token_digests()
+        self._token_names = keyring.compute_token_names()
         self._endpoints = tuple(
             PlacerEndpoint(format_address(placer.host, placer.ports["placer"]), _format_url(placer, "placer_http"))
             for placer in placers
         )
 
-    def create_client_config(self, role: Role) -> ClientConfig:
+    def create_client_config(self, token_name: str) -> ClientConfig:
         tls = TlsConfig(CERTIFICATE_FILES[Authority.CLUSTER].ca_file)
-        return ClientConfig(placers=self._endpoints, token=self._keyring.get_token(role), tls=tls)
+        return ClientConfig(placers=self._endpoints, token=self._keyring.get_token(token_name), tls=tls)
 
     def create_worker_config(self, process: Process) -> WorkerConfig:
         assert process.cluster is not None
@@ -53,23 +55,19 @@ class ConfigBuilder:
         return PlacerConfig(
             **self._create_server_fields(process),
             index=process.index,
+            placer_keys=self._keyring.derive_placer_keys(),
+            placer_indices=tuple(placer.index for placer in self._placers),
             http_listen=self._format_listen_address(process, "placer_http"),
             data_directory=get_state_directory(process),
             inventory_file=INVENTORY_FILE,
             restore_file=RESTORE_FILE if has_backup else None,
             cluster=process.cluster,
-            etcd=self._create_etcd_config(process) if len(self._placers) > 1 else None,
+            etcd=self._create_etcd_config(process),  # a single placer starts etcd when it gets a peer
             settings=self._hosts_file.placer_settings,
         )
 
     def create_gateway_config(self, process: Process, settings: dict[str, Any]) -> GatewayConfig:
-        if reserved := sorted(settings.keys() & ServerConfig.__struct_fields__):
-            raise InvalidInputError(f"remove the generated keys: {', '.join(reserved)}")
-        fields = {"name": f"gateway:{process.index}"} | settings | self._create_server_fields(process)
-        try:
-            config = msgspec.convert(fields, GatewayConfig)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(str(error)) from None
+        config = build_gateway_config(f"gateway:{process.index}", settings, self._create_server_fields(process))
         if config.archive is None:
             return config
         state_directory = get_state_directory(process)
@@ -86,6 +84,7 @@ class ConfigBuilder:
             "tls": TlsConfig(*CERTIFICATE_FILES[Authority.CLUSTER]),
             "listen": self._format_listen_address(process, process.kind),
             "token_digests": self._token_digests,
+            "token_names": self._token_names,
         }
 
     def _create_etcd_config(self, process: Process) -> EtcdConfig:
@@ -95,13 +94,12 @@ class ConfigBuilder:
         ]
         return EtcdConfig(
             members,
-            process.index,
+            self._placers.index(process),
             tls=EtcdTls(*CERTIFICATE_FILES[Authority.ETCD]),
             listen_peer_url=f"https://{self._format_listen_address(process, 'etcd_peer')}",
             listen_client_url=f"https://{self._format_listen_address(process, 'etcd_client')}",
             executable=self._hosts_file.etcd_executable,
             election_timeout_ms=self._hosts_file.etcd_election_timeout_ms,
-            cold_start_timeout_ms=self._hosts_file.etcd_cold_start_timeout_ms,
         )
 
     def _format_listen_address(self, process: Process, port_name: str) -> str:

@@ -7,27 +7,40 @@ and atomically, so an interrupted run can be repeated.
 import contextlib
 import datetime
 import fcntl
+import itertools
 import os
-import tomllib
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
 
 from ridethrough.deployment.configuration import CERTIFICATE_FILES, INVENTORY_FILE, RESTORE_FILE, ConfigBuilder
 from ridethrough.deployment.credentials import Authority, KeyPair, sign_certificate, write_private_file
-from ridethrough.deployment.hosts import HostsFile, Process, list_quorum_risks, plan_processes
+from ridethrough.deployment.gateway_tier import (
+    TierGateway,
+    list_shard_clusters,
+    plan_gateway_tier,
+    read_gateway_settings,
+)
+from ridethrough.deployment.hosts import (
+    HostsFile,
+    Process,
+    format_address,
+    keep_identities,
+    list_quorum_risks,
+    plan_processes,
+)
 from ridethrough.deployment.keyring import Keyring, RotationStep, create_keyring
 from ridethrough.deployment.systemd import GENERATED_NOTICE, render_service_files
 from ridethrough.model.config import ClientConfig, Role
+from ridethrough.model.documents.loading import load_document, load_inventory, read_file
+from ridethrough.model.documents.messages import prefix_errors
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.loading import load_document, load_inventory, read_file
-from ridethrough.model.messages import prefix_errors
+from ridethrough.model.placers import Placer
 from ridethrough.store.backup import decode_backup
 
 SECRETS_FILE = "secrets.json"
@@ -40,6 +53,9 @@ class DirectoryState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     keyring: Keyring
     placer_hosts: tuple[str, ...] = ()
     generated_files: tuple[str, ...] = ()  # no other file is ever deleted
+    placer_indices: tuple[int, ...] = ()  # of `placer_hosts`; by default their positions
+    known_placers: tuple[Placer, ...] = ()  # also the removed ones, which `placers apply` may still have to call
+    worker_hosts: dict[str, list[str]] = {}  # by cluster and index; "" where a machine was retired
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,6 +73,7 @@ class ConfigureReport(msgspec.Struct, frozen=True):
     removed_hosts: list[str]
     have_clients_changed: bool
     next_rotation_step: RotationStep | None
+    rotated_credentials: list[str]  # to which this run applied a step
     certificate_expiry: datetime.date  # the earliest
     quorum_risks: list[str]  # clusters and domains whose failure leaves no placer majority
 
@@ -67,23 +84,35 @@ def configure_deployment(
     """Create or update `output_directory`. A second run with the same input changes no file."""
     options = options or ConfigureOptions()
     inventory, hosts_file = load_inventory(inventory_path), load_document(hosts_path, HostsFile)
+    tier = []
+    if (entry := hosts_file.gateway_tier) is not None:
+        table_path = hosts_path.parent / entry.device_table if entry.device_table else None
+        tier = plan_gateway_tier(inventory, hosts_path.parent / entry.settings_file, table_path, entry.shard_count)
+        settings = hosts_file.placer_settings
+        settings = msgspec.structs.replace(
+            settings, gateway_clusters=settings.gateway_clusters or list_shard_clusters(tier)
+        )
+        hosts_file = msgspec.structs.replace(hosts_file, placer_settings=settings)
     with _lock_directory(output_directory):
-        previous = _read_state(output_directory)
-        keyring = previous.keyring
+        previous = read_state(output_directory)
+        with prefix_errors(hosts_path):
+            named_roles = {name: Role(role) for name, role in hosts_file.tokens.items()}
+            keyring = unrotated = previous.keyring.set_named_tokens(named_roles)
         if options.rotation_step is not None:
             keyring = keyring.rotate_credentials(options.rotation_step, options.credential_names)
         with prefix_errors(hosts_path):
-            processes = plan_processes(inventory, hosts_file, previous.placer_hosts)
+            processes = plan_processes(inventory, hosts_file, previous.placer_hosts, [item.cluster for item in tier])
+            indices = dict(zip(previous.placer_hosts, previous.placer_indices or itertools.count(), strict=False))
+            next_index = 1 + max([-1, *indices.values(), *(placer.index for placer in previous.known_placers)])
+            worker_hosts = previous.worker_hosts or _tabulate_workers(_read_workers(output_directory))
+            processes = keep_identities(processes, indices, next_index, worker_hosts)
             placers = [process for process in processes if process.kind == "placer"]
             placer_hosts = [placer.host for placer in placers]
-            if previous.placer_hosts and options.backup_path is None:
-                _check_placer_change(previous.placer_hosts, placer_hosts)
         renderer = _Renderer(output_directory, hosts_file, placers, keyring, options)
-        renderer.add_hosts(processes, inventory, hosts_path.parent)
+        renderer.add_hosts(processes, inventory, hosts_path.parent, tier)
         renderer.add_clients()
-        changed_files = _write_files(
-            output_directory, renderer.files, DirectoryState(keyring, tuple(placer_hosts), previous.generated_files)
-        )
+        state = _update_state(previous, keyring, processes, indices, hosts_file)
+        changed_files = _write_files(output_directory, renderer.files, state)
     hosts = dict.fromkeys(process.host for process in processes)
     # Only a new store reads the inventory file, so a running placer does not need the update.
     changed_hosts = {
@@ -96,9 +125,47 @@ def configure_deployment(
         removed_hosts=sorted(changed_hosts - hosts.keys()),
         have_clients_changed=any(name.startswith("clients/") for name in changed_files),
         next_rotation_step=keyring.next_step if keyring.alternate else None,
+        rotated_credentials=[] if keyring is unrotated else sorted(keyring.alternate or keyring.retired_names),
         certificate_expiry=renderer.certificate_expiry,
         quorum_risks=list_quorum_risks(inventory, placers),
     )
+
+
+def _update_state(
+    previous: DirectoryState,
+    keyring: Keyring,
+    processes: Sequence[Process],
+    previous_indices: dict[str, int],
+    hosts_file: HostsFile,
+) -> DirectoryState:
+    indices = {process.host: process.index for process in processes if process.kind == "placer"}
+    known, ports = {placer.index: placer for placer in previous.known_placers}, hosts_file.ports
+    for host, index in (previous_indices | indices).items():
+        known[index] = Placer(
+            index, format_address(host, ports.placer), f"https://{format_address(host, ports.placer_http)}"
+        )
+    worker_hosts = _tabulate_workers(
+        (item.cluster, item.index, item.host) for item in processes if item.kind == "worker" and item.cluster
+    )
+    return DirectoryState(
+        keyring, tuple(indices), previous.generated_files, tuple(indices.values()), tuple(known.values()), worker_hosts
+    )
+
+
+def _tabulate_workers(workers: Iterable[tuple[str, int, str]]) -> dict[str, list[str]]:
+    table: dict[str, list[str]] = {}
+    for cluster, index, host in sorted(workers):
+        hosts = table.setdefault(cluster, [])
+        hosts += [""] * (index - len(hosts)) + [host]
+    return table
+
+
+def _read_workers(directory: Path) -> Iterator[tuple[str, int, str]]:
+    """Release 0.1 recorded each worker's cluster and index only in its configuration file."""
+    for path in directory.glob("hosts/*/worker*/config.toml"):
+        with contextlib.suppress(ValueError, KeyError):
+            config = msgspec.toml.decode(path.read_bytes())
+            yield config["cluster"], config["index"], path.parents[1].name
 
 
 class _Renderer:
@@ -123,43 +190,50 @@ class _Renderer:
         self.files["placers.txt"] = "".join(f"{placer.host}\n" for placer in placers).encode()
 
     def add_clients(self) -> None:
-        for role in (Role.ADMIN, Role.PRODUCER, Role.READER):
-            directory = f"clients/{role}"
-            self._add_config(f"{directory}/client.toml", self._builder.create_client_config(role))
+        for name in (Role.ADMIN, Role.PRODUCER, Role.READER, *self._keyring.named_roles):
+            directory = f"clients/{name}"
+            self._add_config(f"{directory}/client.toml", self._builder.create_client_config(name))
             self._add_trust_bundle(directory, Authority.CLUSTER)
-            token = self._keyring.get_token(role)
+            token = self._keyring.get_token(name)
             self.files[f"{directory}/token"] = token.encode()
             # `curl -H @FILE` keeps the token out of the process's arguments.
             self.files[f"{directory}/header"] = f"Authorization: Bearer {token}\n".encode()
 
-    def add_hosts(self, processes: Sequence[Process], inventory: Inventory, base_directory: Path) -> None:
+    def add_hosts(
+        self, processes: Sequence[Process], inventory: Inventory, base_directory: Path, tier: Sequence[TierGateway]
+    ) -> None:
         host_processes: dict[str, list[Process]] = defaultdict(list)
         for process in processes:
             host_processes[process.host].append(process)
-            self._add_process(process, inventory, base_directory)
+            self._add_process(process, inventory, base_directory, tier)
         for host, members in host_processes.items():
-            for name, text in render_service_files(members, self._hosts_file.executable).items():
+            for name, text in render_service_files(
+                members, self._hosts_file.executable, self._hosts_file.ports
+            ).items():
                 self.files[f"hosts/{host}/{name}"] = text.encode()
         self.files["hosts.txt"] = "".join(f"{host}\n" for host in host_processes).encode()
 
-    def _add_process(self, process: Process, inventory: Inventory, base_directory: Path) -> None:
+    def _add_process(
+        self, process: Process, inventory: Inventory, base_directory: Path, tier: Sequence[TierGateway]
+    ) -> None:
         directory = f"hosts/{process.host}/{process.name}"
         config: ClientConfig
         match process.kind:
             case "worker":
                 config = self._builder.create_worker_config(process)
+            case "gateway" if (tier_index := process.index - len(self._hosts_file.gateways)) >= 0:
+                config = self._builder.create_gateway_config(process, tier[tier_index].settings)
             case "gateway":
                 settings_file = self._hosts_file.gateways[process.index].settings_file
+                settings = read_gateway_settings(base_directory / settings_file) if settings_file else {}
                 with prefix_errors(settings_file):
-                    settings = _read_toml(base_directory / settings_file) if settings_file else {}
                     config = self._builder.create_gateway_config(process, settings)
             case "placer":
                 config = self._builder.create_placer_config(process, self._backup is not None)
                 self.files[f"{directory}/{INVENTORY_FILE}"] = msgspec.json.encode(inventory)
                 if self._backup is not None:
                     self.files[f"{directory}/{RESTORE_FILE}"] = self._backup
-                if config.etcd is not None:
-                    self._add_certificate(directory, process, Authority.ETCD)
+                self._add_certificate(directory, process, Authority.ETCD)
         self._add_config(f"{directory}/config.toml", config)
         self._add_certificate(directory, process, Authority.CLUSTER)
 
@@ -197,24 +271,6 @@ def _read_valid_pair(certificate_path: Path, key_path: Path, issuer: KeyPair) ->
     return pair if has_matching_key and is_current else None
 
 
-def _read_toml(path: Path) -> dict[str, Any]:
-    try:
-        return tomllib.loads(read_file(path).decode("utf-8-sig"))
-    except ValueError as error:
-        raise InvalidInputError(str(error)) from None
-
-
-def _check_placer_change(previous_hosts: Sequence[str], hosts: Sequence[str]) -> None:
-    """Refuse a change after which the unchanged placers are no majority of the store's members."""
-    unchanged_count = sum(map(str.__eq__, previous_hosts, hosts))
-    if len(hosts) != len(previous_hosts) or unchanged_count < max(len(hosts) - 1, len(hosts) // 2 + 1):
-        raise InvalidInputError(
-            f"the placers would change from {', '.join(previous_hosts)} to {', '.join(hosts)}. Keep their number and "
-            "order and replace one of at least three at a time, or pass --restore BACKUP to found a new store. "
-            "If nothing is installed yet, use a new output directory"
-        )
-
-
 @contextlib.contextmanager
 def _lock_directory(directory: Path) -> Iterator[None]:
     try:
@@ -229,7 +285,7 @@ def _lock_directory(directory: Path) -> Iterator[None]:
         raise RidethroughError(f"{error.filename or directory}: {error.strerror}") from None
 
 
-def _read_state(directory: Path) -> DirectoryState:
+def read_state(directory: Path) -> DirectoryState:
     path = directory / SECRETS_FILE
     if not path.exists():
         if any(not entry.name.startswith(".") for entry in directory.iterdir()):

@@ -1,24 +1,27 @@
 """The hosts file, and the processes that it assigns to each host. Performs no I/O."""
 
 import ipaddress
+import itertools
 import re
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
 from ridethrough.deployment.placer_selection import select_disjoint_clusters
+from ridethrough.model.documents.messages import format_entry, prefix_errors, quote_value, suggest_name
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.messages import format_entry, prefix_errors, quote_value, suggest_name
 from ridethrough.placer.config import PlacerSettings
 
 MAX_PLACER_COUNT = 9
 MAX_WORKER_COUNT = 200_000
+MAX_SHARD_COUNT = 1000
 
 Port = Annotated[int, Meta(ge=1024, le=65535)]  # the services run unprivileged
+TokenName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
 ProcessKind = Literal["placer", "worker", "gateway"]
 
 _HOST_NAME_PATTERN = re.compile(r"(?![\d.]+$)(?=.{1,253}$)[a-z0-9][a-z0-9-]{0,62}(\.[a-z0-9][a-z0-9-]{0,62})*")
@@ -39,7 +42,7 @@ class Ports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ClusterHosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str
-    hosts: tuple[str, ...]  # by worker index
+    hosts: tuple[str, ...]  # by worker index in the first run; each then keeps its index
 
 
 class PlacerHost(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,6 +55,14 @@ class GatewayHost(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     settings_file: str | None = None  # TOML with further keys of `GatewayConfig`, relative to the hosts file
 
 
+class GatewayTier(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Two gateways for each shard, on worker hosts. Paths are relative to the hosts file."""
+
+    settings_file: str
+    device_table: str | None = None
+    shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] | None = None
+
+
 class HostsFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """The machines of a deployment."""
 
@@ -60,12 +71,14 @@ class HostsFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     placers: Annotated[tuple[PlacerHost, ...], Meta(max_length=MAX_PLACER_COUNT)] = ()
     placer_count: Annotated[int, Meta(ge=1, le=MAX_PLACER_COUNT)] | None = None
     gateways: tuple[GatewayHost, ...] = ()
+    gateway_tier: GatewayTier | None = None
+    tokens: Annotated[dict[TokenName, Literal["admin", "producer", "reader"]], Meta(max_length=1000)] = {}
     ports: Ports = Ports()
     listen_host: str | None = None  # by default a host's own IP address, or 0.0.0.0 for a host name
     executable: str = "/opt/ridethrough/bin/ridethrough"
     etcd_executable: str = "etcd"
     etcd_election_timeout_ms: Annotated[int, Meta(ge=100, le=50_000)] = 100
-    etcd_cold_start_timeout_ms: Annotated[int, Meta(ge=0, le=2**62)] = 3000
+    etcd_cold_start_timeout_ms: Annotated[int, Meta(ge=0, le=2**62)] = 3000  # has no effect; release 0.1 used it
     placer_settings: PlacerSettings = PlacerSettings()
 
 
@@ -103,7 +116,10 @@ def format_address(host: str, port: int) -> str:
 
 
 def plan_processes(
-    inventory: Inventory, hosts_file: HostsFile, previous_placer_hosts: Sequence[str] = ()
+    inventory: Inventory,
+    hosts_file: HostsFile,
+    previous_placer_hosts: Sequence[str] = (),
+    tier_clusters: Sequence[str] = (),
 ) -> list[Process]:
     """Return the placers, workers and gateways, in that order. An earlier selection of placer hosts is kept."""
     if not re.fullmatch(r"/[\w./+@-]+", hosts_file.executable, re.ASCII):
@@ -141,7 +157,49 @@ def plan_processes(
     for index, gateway in enumerate(hosts_file.gateways):
         with prefix_errors(f"gateways[{index}]"):
             add_process("gateway", _normalize_host(gateway.host), index, None)
+    for index, cluster in enumerate(tier_clusters, len(hosts_file.gateways)):
+        host = min(worker_hosts[cluster], key=lambda host: process_counts[host, "gateway"])
+        add_process("gateway", host, index, cluster)
     return processes
+
+
+def keep_identities(
+    processes: Sequence[Process],
+    placer_indices: dict[str, int],
+    next_placer_index: int,
+    worker_hosts: dict[str, list[str]],
+) -> list[Process]:
+    """Return `processes` with the indices of the previous run, whose `worker_hosts` are by cluster and index.
+
+    A new placer gets an index that none has had, and a new worker the lowest that is free in its cluster.
+    """
+    previous: dict[tuple[str | None, str], list[int]] = {}
+    for cluster, hosts in worker_hosts.items():
+        for index, host in enumerate(hosts):
+            previous.setdefault((cluster, host), []).append(index)
+    indices: dict[int, int] = {}  # by position in `processes`
+    used: set[tuple[str | None, int]] = set()
+    for position, process in enumerate(processes):
+        if process.kind == "worker" and (kept := previous.get((process.cluster, process.host))):
+            indices[position] = kept.pop(0)
+            used.add((process.cluster, indices[position]))
+    new_placer_indices, counters = (
+        itertools.count(next_placer_index),
+        defaultdict[str | None, Iterator[int]](itertools.count),
+    )
+    for position, process in enumerate(processes):
+        if process.kind == "placer":
+            indices[position] = (
+                placer_indices[process.host] if process.host in placer_indices else next(new_placer_indices)
+            )
+        elif process.kind == "worker" and position not in indices:
+            indices[position] = next(
+                index for index in counters[process.cluster] if (process.cluster, index) not in used
+            )
+    return [
+        msgspec.structs.replace(item, index=indices.get(position, item.index))
+        for position, item in enumerate(processes)
+    ]
 
 
 def list_quorum_risks(inventory: Inventory, placers: Sequence[Process]) -> list[str]:
@@ -220,7 +278,10 @@ def _select_placers(
         raise InvalidInputError(
             f"{count} placers need {count} hosts, got {len(all_hosts)}; set placer_count or placers"
         )
-    selected: list[str] = []
-    for cluster in select_disjoint_clusters(inventory, count):
+    selected = [host for host in previous_hosts if host in all_hosts][:count]
+    clusters = sorted(
+        select_disjoint_clusters(inventory, count), key=lambda name: bool(set(selected) & set(worker_hosts[name]))
+    )
+    for cluster in clusters[: count - len(selected)]:
         selected.append(next(host for host in (*reversed(worker_hosts[cluster]), *all_hosts) if host not in selected))
     return [PlacerHost(host) for host in selected]

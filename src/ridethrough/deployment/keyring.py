@@ -7,15 +7,17 @@ A rotation has three steps, and processes that are one step apart accept each ot
     retire  the old credential is refused
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Literal, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from ridethrough.deployment.credentials import Authority, KeyPair, create_authority, generate_token
 from ridethrough.model.config import Role, hash_token
+from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.messages import quote_value
+from ridethrough.transport.keychain import derive_placer_key
 
 RotationStep = Literal["add", "switch", "retire"]
 
@@ -29,10 +31,12 @@ class Keyring(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     active: dict[str, str | KeyPair]  # by credential name
     alternate: dict[str, str | KeyPair] = {}  # also accepted: the new after `add`, the old after `switch`
     last_step: RotationStep = "retire"
+    retired_names: tuple[str, ...] = ()  # that the last rotation replaced, once it is finished
+    named_roles: dict[str, Role] = {}  # of the further tokens that the hosts file names
 
     def __post_init__(self) -> None:
-        if self.active.keys() != set(CREDENTIAL_NAMES):
-            raise ValueError(f"expected the credentials {', '.join(CREDENTIAL_NAMES)}")
+        if self.active.keys() != {*CREDENTIAL_NAMES, *self.named_roles}:
+            raise ValueError(f"expected the credentials {', '.join((*CREDENTIAL_NAMES, *self.named_roles))}")
 
     def __repr__(self) -> str:
         return f"Keyring(<redacted>, last_step={self.last_step!r})"
@@ -48,29 +52,62 @@ class Keyring(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def compute_token_digests(self) -> dict[Role, tuple[str, ...]]:
         digests: dict[Role, list[str]] = {role: [] for role in Role}
-        for name, roles in TOKEN_ROLES.items():
+        for name, roles in (TOKEN_ROLES | {name: (role,) for name, role in self.named_roles.items()}).items():
             for role in roles:
                 digests[role] += (hash_token(cast(str, token)) for token in self._list_accepted(name))
         return {role: tuple(sorted(values)) for role, values in digests.items()}
 
+    def compute_token_names(self) -> dict[str, str]:
+        """Return the name of each token that is not named for its role, by digest."""
+        names = ("gateway", *self.named_roles)
+        return dict(sorted((hash_token(cast(str, item)), name) for name in names for item in self._list_accepted(name)))
+
+    def derive_placer_keys(self) -> tuple[bytes, ...]:
+        return tuple(sorted(derive_placer_key(cast(str, token)) for token in self._list_accepted(Role.PLACER)))
+
+    def set_named_tokens(self, roles: Mapping[str, Role]) -> "Keyring":
+        """Return the keyring with exactly these further tokens. A new name, or a changed role, gets a new token."""
+        if reserved := sorted(roles.keys() & CREDENTIAL_NAMES):
+            raise InvalidInputError(f"tokens: {', '.join(reserved)} is a built-in credential; choose another name")
+        kept = {*CREDENTIAL_NAMES, *(name for name, role in roles.items() if self.named_roles.get(name) == role)}
+        active, alternate = (
+            {name: secret for name, secret in secrets.items() if name in kept}
+            for secrets in (self.active, self.alternate)
+        )
+        active |= _generate_credentials(sorted(roles.keys() - kept))
+        return replace(self, active=active, alternate=alternate, named_roles=dict(sorted(roles.items())))
+
     def rotate_credentials(self, step: RotationStep, names: Sequence[str] = ()) -> "Keyring":
-        """Return the keyring after `step`. `names` defaults to all, or to those being rotated. A repeat is a no-op."""
+        """Return the keyring after `step`, or this one if it repeats the last step for the same credentials.
+
+        `names` defaults to all credentials for `add`, and to those of that `add` for the other steps.
+        """
         for name in names:
-            if name not in CREDENTIAL_NAMES:
-                raise InvalidInputError(f"unknown credential {quote_value(name)}; use {', '.join(CREDENTIAL_NAMES)}")
-        if names and self.alternate and set(names) != self.alternate.keys():
-            raise InvalidInputError(f"a rotation of {', '.join(self.alternate)} is in progress; finish it first")
+            if name not in self.active:
+                raise InvalidInputError(f"unknown credential {quote_value(name)}; use {', '.join(self.active)}")
+        pending = ", ".join(self.alternate)
+        selected = set(names or (self.active if step == "add" else self.alternate or self.retired_names))
+        if not self.alternate:
+            if step == "add":
+                return replace(
+                    self, alternate=_generate_credentials(sorted(selected)), last_step=step, retired_names=()
+                )
+            if step == "retire" and selected and selected == set(self.retired_names):
+                return self
+            raise InvalidInputError(f"no rotation is in progress, so the next rotation step is add, not {step}")
+        if selected != self.alternate.keys():
+            raise InvalidInputError(
+                f"a rotation of {pending} is in progress; finish it with --rotate {self.next_step}, and then rotate "
+                f"{', '.join(sorted(selected))}"
+            )
         if step == self.last_step:
             return self
         if step != self.next_step:
             raise InvalidInputError(f"the next rotation step is {self.next_step}, not {step}")
-        match step:
-            case "add":
-                return Keyring(self.active, _generate_credentials(names or CREDENTIAL_NAMES), step)
-            case "switch":
-                return Keyring(self.active | self.alternate, {name: self.active[name] for name in self.alternate}, step)
-            case "retire":
-                return Keyring(self.active)
+        if step == "switch":
+            previous = {name: self.active[name] for name in self.alternate}
+            return replace(self, active=self.active | self.alternate, alternate=previous, last_step=step)
+        return replace(self, alternate={}, last_step=step, retired_names=tuple(self.alternate))
 
     @property
     def next_step(self) -> RotationStep:

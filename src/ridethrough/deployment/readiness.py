@@ -35,10 +35,13 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
         status = await admin.get_status()
     except RidethroughError as error:
         return str(error)
+    readiness = {health.index: health.is_ready for health in await admin.get_health() if health}
+    members = [placer.index for placer in status.placers]
+    # A placer that is not a member yet may be the replacement of one that is down, so the two count once.
+    unready = [index for index in members if not readiness.get(index)]
+    unready = max(unready, sorted(readiness.keys() - members), key=len)
     placer_states = [
-        f"placer {index} {'is not ready' if health else 'does not answer'}"
-        for index, health in enumerate(await admin.get_health())
-        if not (health and health.is_ready)
+        f"placer {index} {'is not ready' if index in readiness else 'does not answer'}" for index in unready
     ]
     if len(placer_states) > max_down_placers:
         return ", ".join(placer_states)

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from importlib.resources import files
 
-from ridethrough.deployment.hosts import Process
+from ridethrough.deployment.hosts import Ports, Process
 
 GENERATED_NOTICE = "# Written by `ridethrough configure`, which overwrites any edit.\n"
 
@@ -16,9 +16,15 @@ StartLimitIntervalSec=0
 [Service]
 Type=exec
 User=ridethrough-{kind}
+# time-sync.target waits only if a wait service is enabled. This waits for the clock until 120 s after the boot.
+ExecStartPre=-/bin/sh -c 'while [ "$$(cut -d. -f1 /proc/uptime)" -lt 120 ] && \
+[ "$$(timedatectl show --property NTPSynchronized --value)" = no ]; do sleep 1; done'
+TimeoutStartSec=150
 ExecStart={executable} {kind} /etc/ridethrough/{name}/config.toml
 Restart=always
 RestartSec=1
+# The main process restarts a child that the kernel kills for memory.
+OOMPolicy=continue
 # SIGTERM goes to the main process only: a worker hands its operators over, and a placer stops its etcd member.
 KillMode=mixed
 TimeoutStopSec=20
@@ -40,7 +46,7 @@ ProtectKernelTunables=yes
 ProtectKernelModules=yes
 ProtectControlGroups=yes
 RestrictSUIDSGID=yes
-
+{denied_ports}
 [Install]
 WantedBy=multi-user.target
 """
@@ -50,7 +56,16 @@ def get_state_directory(process: Process) -> str:
     return f"/var/lib/ridethrough-{process.name}"
 
 
-def render_service_files(processes: Sequence[Process], executable: str) -> dict[str, str]:
+def _deny_ports(process: Process, ports: Ports) -> str:
+    """A worker's certificate names its host, so on the port of a stopped placer or gateway it would receive tokens."""
+    if process.kind != "worker":
+        return ""
+    first, _, last = sorted((ports.placer, ports.placer_http, ports.gateway))
+    allowed = "".join(f"SocketBindAllow={port}\n" for port in process.ports.values() if first <= port <= last)
+    return f"SocketBindDeny={first}-{last}\n{allowed}"
+
+
+def render_service_files(processes: Sequence[Process], executable: str, ports: Ports) -> dict[str, str]:
     """Return the units and `install.sh` of the host that runs `processes`, by file name."""
     script = files("ridethrough.deployment").joinpath("install.sh").read_text()
     # The placer restarts last, because a worker's handover needs a placer majority.
@@ -58,6 +73,8 @@ def render_service_files(processes: Sequence[Process], executable: str) -> dict[
     script = script.replace("@PROCESSES@", " ".join(names))
     return {"install.sh": script.replace("@EXECUTABLE@", executable)} | {
         f"ridethrough-{process.name}.service": GENERATED_NOTICE
-        + _UNIT_TEMPLATE.format(name=process.name, kind=process.kind, executable=executable)
+        + _UNIT_TEMPLATE.format(
+            name=process.name, kind=process.kind, executable=executable, denied_ports=_deny_ports(process, ports)
+        )
         for process in processes
     }

@@ -19,7 +19,7 @@ class IngestLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     """Limits of HTTP ingest. The rates apply to each client, which is one token at one IP address."""
 
     max_request_bytes: PositiveInt = 64 * MEBIBYTE
-    max_bytes_per_second: PositiveInt = 256 * MEBIBYTE
+    max_bytes_per_second: PositiveInt = 1024 * MEBIBYTE  # above the capacity, so that shedding acts first
     max_requests_per_second: PositiveInt = 10_000
     request_timeout_s: PositiveFloat = 30.0
 
@@ -45,7 +45,7 @@ class PmuChannel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
 
 
 class PmuConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
-    """One IEEE C37.118.2 stream over TCP, from a PMU or a phasor data concentrator."""
+    """One IEEE C37.118.2 stream, from a PMU or a phasor data concentrator."""
 
     address: str
     id_code: Annotated[int, Meta(ge=1, le=65534)]
@@ -53,7 +53,10 @@ class PmuConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     channels: Annotated[dict[str, PmuChannel], Meta(min_length=1)]  # by metric
     sources: dict[str, str] = {}  # station IDCODE or name to source; by default the station name is the source
     max_time_error_s: PositiveFloat = 0.01
-    timeout_s: PositiveFloat = 2.0  # time without a data frame before reconnecting
+    timeout_s: PositiveFloat = 5.0  # for which a data frame may be overdue before the gateway reconnects
+    transport: Literal["tcp", "udp"] = "tcp"
+    data_port: Annotated[int, Meta(ge=1, le=65535)] | None = None  # a local UDP port to which the device sends data
+    configuration_frame: Literal[2, 3] = 2
 
     def __post_init__(self) -> None:
         split_address(self.address)
@@ -81,10 +84,21 @@ class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         for broker in self.brokers:
             split_address(broker)
         if len({(entry.topic, entry.pipeline) for entry in self.inputs}) < len(self.inputs):
-            raise ValueError("two inputs have the same topic and pipeline, which would count each reading twice")
+            raise ValueError("two inputs have the same topic and pipeline; remove one")
 
     def __repr__(self) -> str:
         return f"KafkaConfig(brokers={self.brokers!r}, properties=<redacted>)"
+
+
+class Shard(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A gateway reads the Kafka partitions whose number modulo `count` is `index`."""
+
+    index: Annotated[int, Meta(ge=0)] = 0
+    count: PositiveInt = 1
+
+    def __post_init__(self) -> None:
+        if self.index >= self.count:
+            raise ValueError(f"index ({self.index}) must be below count ({self.count})")
 
 
 class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
@@ -98,3 +112,4 @@ class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     archive: ArchiveConfig | None = None
     pmus: tuple[PmuConfig, ...] = ()
     kafka: KafkaConfig | None = None
+    shard: Shard = Shard()

@@ -1,32 +1,49 @@
 """Passes decoded readings to one producer per pipeline, which every input adapter shares."""
 
-import asyncio
 import codecs
-import hashlib
 import importlib
-import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+import logging
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cache, lru_cache, partial
 from typing import Literal
 
 import msgspec
 import numpy as np
 
-from ridethrough.client.producer import Producer
-from ridethrough.gateway.admission import ClientLoad
+from ridethrough.client.producer.api import Producer
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.gateway.json_lines import TimestampNs, decode_json_lines
-from ridethrough.gateway.limits import ExpiringMap
+from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
+from ridethrough.gateway.formats.json_lines import decode_json_lines
+from ridethrough.gateway.formats.readings import (
+    EXPIRED,
+    UNKNOWN,
+    Readings,
+    Schema,
+    concatenate_readings,
+    resolve_names,
+    select_used_rows,
+)
+from ridethrough.gateway.formats.records import TimestampNs
+from ridethrough.gateway.http.common import HttpError
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.readings import MAX_INLINE_BYTES, UNKNOWN, Readings, Schema, resolve_names
-from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
-from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.messages import quote_value
+from ridethrough.gateway.overload import OverloadController
+from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
+from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.layout import Layout
+
+logger = logging.getLogger(__name__)
 
 Decoder = Callable[[bytes, Schema], Awaitable[Readings]]
-MAX_READINGS_PER_CALL = 2**17
+InputFormat = Literal["json", "arrow"]
+# Nanoseconds of each message, and of each shed and used reading. See journal/gateway-overload.md.
+FORMAT_COSTS = {"json": InputCosts(3000, 50, 250), "arrow": InputCosts(100_000, 25, 110)}
 MAX_REFUSED_RANGES = 10_000
-_OUTCOMES = ("accepted", "late", "future", "non_finite", "unknown", "failed")
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
+_CACHED_LIST_COUNT = 16
+_OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "duplicate", "unknown", "shed")
 
 
 class IngestReport(msgspec.Struct):
@@ -34,16 +51,19 @@ class IngestReport(msgspec.Struct):
     late: int = 0
     future: int = 0
     non_finite: int = 0
+    out_of_range: int = 0
+    duplicate: int = 0  # the gateway already has a reading with the same source, metric and timestamp
     unknown: int = 0  # readings of a source or metric that the pipeline does not have
-    failed: int = 0  # the producer failed, for example on its buffer limit, after it had accepted other readings
+    shed: int = 0
+    failed: int = 0  # always 0: a request is applied whole or fails whole
     refused: msgspec.Raw = msgspec.Raw(b"[]")  # [start, stop) ranges of positions among the request's readings
     unknown_names: tuple[str, ...] = ()
-    duplicate: bool = False  # the same body was already applied, and this is its report
+    hint: str | msgspec.UnsetType = msgspec.UNSET  # the likely cause of the refusals
 
 
 class Watermark(msgspec.Struct, forbid_unknown_fields=True):
     timestamp_ns: TimestampNs
-    sources: list[str]  # required, so that a sender cannot seal the windows of other senders by omission
+    sources: msgspec.Raw  # names; required, so that a sender cannot seal the windows of other senders by omission
 
 
 def require_extra(module_name: str, extra: str) -> None:
@@ -55,66 +75,132 @@ def require_extra(module_name: str, extra: str) -> None:
         ) from None
 
 
-def load_decoder(input_format: Literal["json", "arrow"]) -> Decoder:
+def load_decoder(input_format: InputFormat) -> Decoder:
     if input_format == "json":
         return decode_json_lines
     require_extra("pyarrow", "arrow")
-    from ridethrough.gateway.arrow import decode_arrow
+    from ridethrough.gateway.formats.arrow import decode_arrow
 
     return decode_arrow
 
 
-def compute_body_digest(body: bytes) -> bytes:
-    return hashlib.sha256(body).digest()
+def _encode_refused_ranges(sources: IndexArray, refused: IntArray) -> msgspec.Raw:
+    """`refused` has positions among the rows that are not SHED or EXPIRED."""
+    padded = np.zeros(len(sources) + 2, np.bool_)
+    is_refused = np.less(sources, UNKNOWN, out=padded[1:-1])
+    if len(refused):
+        is_refused[(~is_refused).nonzero()[0][refused]] = True
+    boundaries = (padded[1:] != padded[:-1]).nonzero()[0][: 2 * MAX_REFUSED_RANGES]
+    return msgspec.Raw(msgspec.json.encode(boundaries.reshape(-1, 2).tolist()))
 
 
-def _encode_ranges(mask: BoolArray) -> msgspec.Raw:
-    boundaries = np.diff(mask, prepend=False, append=False).nonzero()[0][: 2 * MAX_REFUSED_RANGES].tolist()
-    return msgspec.Raw(msgspec.json.encode(list(zip(boundaries[::2], boundaries[1::2], strict=True))))
+def _resolve_source_list(schema: Schema, encoded: bytes) -> tuple[IndexArray, tuple[str, ...]]:
+    try:
+        return resolve_names(schema.sources, msgspec.json.decode(encoded, type=list[str]))
+    except ValueError as error:
+        raise InvalidInputError(f"invalid watermark: sources: {str(error)[:200]}") from None
 
 
-def _sort_by_window(rows: IntArray, timestamps: IntArray, window_ms: int) -> IntArray:
-    """Order `rows` so that no producer call seals a window of which a later call has readings."""
-    return rows[(timestamps[rows] // (window_ms * 10**6)).argsort(kind="stable")]
+@dataclass(frozen=True)
+class IngestContext:
+    """What the inputs of all pipelines share."""
+
+    config: GatewayConfig
+    metrics: GatewayMetrics
+    read_time: Callable[[], float]  # the fleet's Unix time
+    early_readings: EarlyReadingRecord
+    overload: OverloadController
 
 
 class PipelineInput:
-    """The producer of one pipeline, with its name indices."""
+    """The producer of one pipeline, with its name indices and its input streams."""
 
-    def __init__(self, name: str, producer: Producer, config: GatewayConfig, metrics: GatewayMetrics) -> None:
-        self._name = name
+    def __init__(self, name: str, producer: Producer, context: IngestContext, start_ns: int) -> None:
+        self.name = name
+        self.start_ns = start_ns  # every reading that has arrived since then has reached `producer`
+        self.is_closed = False
+        self.problems: dict[str, str] = {}  # why each input is blocked; empty while it works
+        self.max_lead_ns = context.config.max_lead_ms * 10**6
+        self.declare_gap = producer.declare_gap
+        self.streams = StreamTable(producer.declare_gap, self.read_time_ns, self.max_lead_ns)
+        self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value
+        self.required_metrics: BoolArray = np.zeros((0, 0), np.bool_)  # by source and by metric of the schema
         self._producer = producer
-        self._config = config
-        self._metrics = metrics
+        self._context = context
+        self._config = context.config
         self._schema = Schema()
-        self._schema_digest = b""
-        self._reports: ExpiringMap[IngestReport] = ExpiringMap()
-        self._report_lock = asyncio.Lock()
+        self._digests = (b"", b"")
+        self._metric_indices: IndexArray | None = None  # the producer's for each of the schema's, if they differ
+        self._early_slots = NO_INDICES
+        self._newest_ns = 0
+        self._logged_hints: set[str] = set()
+        self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
+        # A sender repeats its list in every window, and a name costs as much to resolve as a reading to use.
+        self._resolve_source_list = lru_cache(_CACHED_LIST_COUNT)(partial(_resolve_source_list, self._schema))
+        self.get_schema()
 
     @property
-    def acceptance_period_s(self) -> float:
-        """The longest time for which the producer would accept one particular reading."""
-        layout = self._producer.view.layout
-        return (self._config.max_lead_ms + layout.window_ms + layout.deadline_ms) / 1000
+    def layout(self) -> Layout:
+        return self._producer.view.layout
+
+    def read_time_ns(self) -> int:
+        return int(self._context.read_time() * 1e9)
+
+    def compute_replay_start_ms(self) -> int:
+        """Return the earliest time at which a reading of an open window can have been sent."""
+        return self.get_schema().expiry_ms - self._config.max_lead_ms
 
     def get_schema(self) -> Schema:
-        view = self._producer.view
-        if view.layout.schema_digest != self._schema_digest:
-            self._schema_digest = view.layout.schema_digest
-            names = self._producer.source_names
-            self._schema.update_names(names, view.layout.metrics, set(names).difference(view.catalog.source_names))
+        deployment = self._producer.view.deployment
+        if (digests := (deployment.layout_digest, deployment.catalog_digest)) != self._digests:
+            self._digests = digests
+            self._update_schema()
+        self._schema.expiry_ms = self.layout.find_first_open_window(self._context.read_time()) * self.layout.window_ms
         return self._schema
 
-    def get_max_timestamp_ns(self) -> int:
-        return time.time_ns() + self._config.max_lead_ms * 10**6
+    def _update_schema(self) -> None:
+        schema, view, names = self._schema, self._producer.view, self._producer.source_names
+        previous_sources, previous_metrics = schema.sources, schema.metrics
+        schema.update_names(names, view.layout.metrics, set(names).difference(view.catalog.source_names))
+        self._resolve_source_list.cache_clear()
+        schema.angle_metrics = view.layout.angle_metrics
+        if len(schema.is_shed):
+            schema.is_shed = np.pad(schema.is_shed, (0, len(names) - len(schema.is_shed)))
+        self.streams.extend_sources(len(names))
+        sources = resolve_names(schema.sources, view.catalog.source_names)[0]
+        metrics = resolve_names(schema.metrics, view.layout.metrics)[0]
+        self.source_values = np.zeros(len(names))
+        self.source_values[sources] = view.catalog.source_values / view.catalog.source_values.sum()
+        schema.has_hold = np.zeros(0 if view.catalog.hold_ms is None else len(names), np.bool_)
+        if view.catalog.hold_ms is not None:
+            schema.has_hold[sources] = view.catalog.hold_ms > 0
+        self.required_metrics = np.zeros((len(names), len(schema.metric_names)), np.bool_)
+        mask = view.catalog.has_metrics
+        self.required_metrics[np.ix_(sources, metrics)] = True if mask is None else mask.reshape(len(sources), -1)
+        self._metric_indices = None
+        if tuple(schema.metric_names) != view.layout.metrics:
+            self._metric_indices = np.full(len(schema.metric_names) + 1, UNKNOWN, np.int32)
+            self._metric_indices[metrics] = np.arange(len(metrics))
+        self._early_slots = compute_slots(self.name, names)
+        if not previous_sources:
+            until_ns = self._context.early_readings.read_timestamps(self._early_slots, self.read_time_ns()) + 1
+            self._producer.declare_gap(until_ns, np.arange(len(names)))
+        else:  # readings with the added names were refused until now
+            has_new_metric = not schema.metrics.keys() <= previous_metrics.keys() | {None}
+            added = [index for name, index in schema.sources.items() if has_new_metric or name not in previous_sources]
+            self._declare_input_gap(np.array(added, np.int64))
+
+    def _declare_input_gap(self, sources: IntArray) -> None:
+        """Readings of `sources` have been dropped until now, possibly also of a window that has not begun."""
+        self._producer.declare_gap(max(self.read_time_ns(), self._newest_ns + 1), sources)
 
     def parse_watermark(self, text: str) -> int:
         """Validate a watermark before the readings that it accompanies are applied."""
-        limit_ns = self.get_max_timestamp_ns() + self._producer.window_ms * 10**6
+        limit_ns = self.read_time_ns() + (self._config.max_lead_ms + self.layout.window_ms) * 10**6
         if not (text.isdecimal() and len(text) == 19 and int(text) <= limit_ns):
             raise InvalidInputError(
                 f"the watermark is {quote_value(text)}; expected Unix nanoseconds, at most {limit_ns} "
-                "(this machine's clock plus max_lead_ms and one window)"
+                "(the fleet's time plus max_lead_ms and one window)"
             )
         return int(text)
 
@@ -126,96 +212,117 @@ class PipelineInput:
             )
         try:
             watermark = msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=Watermark)
-        except ValueError as error:
+        except (ValueError, RecursionError) as error:
             raise InvalidInputError(f"invalid watermark: {str(error)[:200]}") from None
-        sources, unknown_names = resolve_names(self.get_schema().sources, watermark.sources)
+        self.get_schema()
+        sources, unknown_names = self._resolve_source_list(bytes(watermark.sources))
         return self.parse_watermark(str(watermark.timestamp_ns)), sources, unknown_names
 
-    async def advance_watermark(self, timestamp_ns: int, sources: IndexArray) -> None:
-        """`sources` may contain repeats and UNKNOWN."""
-        is_selected = np.zeros(sources.max(initial=0) + 2, dtype=np.bool_)  # the last entry absorbs UNKNOWN
+    def advance_watermark(self, timestamp_ns: int, sources: IndexArray, stream: InputStream) -> None:
+        """`sources` may contain repeats and negative indices."""
+        is_selected = np.zeros(len(self.source_values) - EXPIRED, np.bool_)  # the last entries absorb negative indices
         is_selected[sources] = True
-        await self._producer.advance_watermark(timestamp_ns, is_selected[:-1].nonzero()[0])
+        selected = is_selected[:EXPIRED].nonzero()[0]
+        self.streams.record_rows(stream, selected.astype(np.int32), timestamp_ns)
+        self.set_watermarks(np.full(len(selected), timestamp_ns), selected)
 
-    async def submit_body(
-        self, body: bytes, decode: Decoder, watermark_ns: int | None, client: ClientLoad
-    ) -> IngestReport:
-        """Apply an HTTP body at most once, so that a sender may retry a request whose outcome it does not know."""
-        readings = await decode(body, self.get_schema())
-        is_small = len(body) <= MAX_INLINE_BYTES
-        digest = compute_body_digest(body) if is_small else await asyncio.to_thread(compute_body_digest, body)
-        async with self._report_lock:
-            self._record_load(readings, client)
-            readings = self._expire_truncated_windows(readings, client.refused_until_ns)
-            self._reports.expire_entries(time.monotonic(), self.acceptance_period_s)
-            if (first_report := self._reports.get(digest)) is not None:
-                self._metrics.dropped_messages.labels("http", "duplicate").inc()
-                report = msgspec.structs.replace(first_report, duplicate=True)
-            elif (report := await self.submit_readings(readings, "http")).accepted:
-                self._reports[digest] = report
+    def set_watermarks(self, timestamps: IntArray, sources: IntArray) -> None:
+        if len(is_shed := self._schema.is_shed):
+            timestamps, sources = timestamps[~is_shed[sources]], sources[~is_shed[sources]]
+        if len(sources):
+            self._producer.set_watermark(timestamps, sources)
+
+    def set_shed_sources(self, is_shed: BoolArray) -> None:
+        """Drop the readings of these sources from now on. Call this again in each interval while any is shed."""
+        is_affected = is_shed | self._schema.is_shed if len(self._schema.is_shed) else is_shed
+        self._declare_input_gap(is_affected.nonzero()[0])
+        self.streams.is_interrupted |= is_affected
+        self._schema.is_shed = is_shed if is_shed.any() else is_shed[:0]
+        source_streams = self.streams.source_streams
+        used, admitted = (np.bincount(part + 1).nonzero()[0] - 1 for part in (source_streams, source_streams[~is_shed]))
+        shed_streams = set(used.tolist()).difference(admitted.tolist())
+        for stream in self.streams.streams.values():
+            if stream.is_shed:  # it may have had sources that are not known yet
+                stream.complete_since_ns = self.read_time_ns()
+            stream.is_shed = stream.index in shed_streams
+        self._context.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
+
+    def submit_request(self, readings: Readings, watermark_ns: int | None, stream: InputStream) -> IngestReport:
+        """Apply an HTTP request, whose sender will not send the accepted readings again."""
+        if self.is_closed:
+            raise HttpError(503, f"the input of {quote_value(self.name)} has restarted; the request was not applied")
+        self._record_early_readings(readings)
+        report, refused = self._submit_parts([(stream, readings)], "http")
+        if report.accepted < len(readings.sources):
+            report.refused = _encode_refused_ranges(readings.sources, refused)
         if watermark_ns is not None:
-            await self.advance_watermark(watermark_ns, readings.sources)
+            self.advance_watermark(watermark_ns, readings.sources, stream)
         return report
 
-    def _record_load(self, readings: Readings, client: ClientLoad) -> None:
-        timestamps, layout = readings.timestamps, self._producer.view.layout
-        newest_ns = int(timestamps.max(initial=0))
-        if newest_ns > (limit_ns := self.get_max_timestamp_ns()):
-            newest_ns = int(timestamps[timestamps <= limit_ns].max(initial=0))
-        if newest_ns:
-            window_s, deadline_s = layout.window_ms / 1000, layout.deadline_ms / 1000
-            client.record_readings(len(timestamps), newest_ns / 1e9, window_s, deadline_s, time.time())
-
-    def _expire_truncated_windows(self, readings: Readings, refused_until_ns: int) -> Readings:
-        """Make the producer refuse as late the readings of each window that starts by `refused_until_ns`.
-
-        If a sender does not retry a refused request, the remainder of its window could pass `min_completeness`.
-        """
-        if not refused_until_ns:
-            return readings
-        window_ns = self._producer.window_ms * 10**6
-        resume_ns = (refused_until_ns // window_ns + 1) * window_ns
-        return readings._replace(timestamps=np.where(readings.timestamps < resume_ns, 0, readings.timestamps))
-
-    async def submit_readings(self, readings: Readings, protocol: str) -> IngestReport:
-        reading_count = len(readings.values)
-        report = IngestReport(unknown=reading_count, unknown_names=readings.unknown_names)
-        is_refused = np.ones(reading_count, dtype=np.bool_)
-        async for metric_name, rows in self._split_readings(readings):
-            sources = readings.sources[rows]
-            report.unknown -= len(sources)
+    def _record_early_readings(self, readings: Readings) -> None:
+        now_ns, window_ns, timestamps = self.read_time_ns(), self.layout.window_ms * 10**6, readings.timestamps
+        self._context.early_readings.record_time(now_ns)
+        if timestamps.max(initial=0) >= (next_window_ns := (now_ns // window_ns + 1) * window_ns):
+            max_timestamp_ns = now_ns + (self._config.max_lead_ms + 1000) * 10**6  # the producer reads the clock later
+            is_early = (timestamps >= next_window_ns) & (timestamps <= max_timestamp_ns) & (readings.sources >= 0)
+            if not is_early.any():
+                return
             try:
-                outcome = await self._producer.send(
-                    sources, readings.timestamps[rows], readings.values[rows], metric_name
-                )
-            except RidethroughError:
-                if not report.accepted:
-                    raise
-                report.failed += len(sources)  # an error status would invite a retry of the accepted part
-                continue
-            is_refused[rows] = False
-            is_refused[rows[outcome.refused]] = True
-            report.accepted += outcome.accepted
-            report.late += outcome.late
-            report.future += outcome.future
-            report.non_finite += outcome.non_finite
-        if report.accepted < reading_count:
-            report.refused = _encode_ranges(is_refused)
-        self.count_readings(protocol, {outcome: getattr(report, outcome) for outcome in _OUTCOMES})
-        return report
+                slots = self._early_slots[readings.sources[is_early]]
+                self._context.early_readings.record_timestamps(slots, timestamps[is_early])
+            except OSError as error:
+                raise HttpError(503, f"cannot record readings of a window that has not begun: {error}") from None
 
-    async def _split_readings(self, readings: Readings) -> AsyncIterator[tuple[str, IntArray]]:
-        """Yield the rows that have a known source and metric, in groups that block the event loop only briefly."""
-        has_source = readings.sources != UNKNOWN
-        metric_indices = self.get_schema().metrics
-        for metric_name in self._producer.metrics:
-            rows = (has_source & (readings.metrics == metric_indices[metric_name])).nonzero()[0]
-            if len(rows) > MAX_READINGS_PER_CALL:
-                rows = await asyncio.to_thread(_sort_by_window, rows, readings.timestamps, self._producer.window_ms)
-            for start in range(0, len(rows), MAX_READINGS_PER_CALL):
-                yield metric_name, rows[start : start + MAX_READINGS_PER_CALL]
+    def submit_readings(self, parts: Sequence[tuple[InputStream, Readings]], protocol: str) -> None:
+        """Apply readings whose sender gets no report."""
+        report, _ = self._submit_parts(parts, protocol)
+        if report.hint and protocol not in self._logged_hints:
+            self._logged_hints.add(protocol)
+            logger.warning("readings were refused", extra={"pipeline": self.name, "hint": report.hint})
+
+    def _submit_parts(
+        self, parts: Sequence[tuple[InputStream, Readings]], protocol: str
+    ) -> tuple[IngestReport, IntArray]:
+        """Return the report, and the refused rows among those that are not SHED or EXPIRED."""
+        self.get_schema()
+        report, kept_parts = IngestReport(), []
+        for stream, part in parts:
+            kept_parts.append(kept := self._remove_skipped_rows(part, report))
+            self.streams.record_rows(stream, kept.sources, kept.timestamps)
+            self._newest_ns = max(self._newest_ns, newest_ns := self._find_newest_time(part.timestamps))
+            if newest_ns > stream.complete_since_ns:  # an earlier backlog, as of a readmitted stream, is no overload
+                self.record_lag(stream, len(part.sources), newest_ns)
+        sources, metrics, timestamps, values, report.unknown_names = concatenate_readings(kept_parts)
+        if self._metric_indices is not None:
+            metrics = self._metric_indices[metrics]
+        sent = self._producer.add_readings(sources, metrics, timestamps, values)
+        for outcome in _OUTCOMES[:-1]:
+            setattr(report, outcome, getattr(report, outcome) + getattr(sent, outcome))
+        report.unknown, report.hint = report.unknown + sent.removed, sent.hint or msgspec.UNSET
+        self.count_readings(protocol, {outcome: getattr(report, outcome) for outcome in _OUTCOMES})
+        return report, sent.refused
+
+    def record_lag(self, stream: InputStream, reading_count: int, newest_ns: int) -> None:
+        lag_s = (self.read_time_ns() - newest_ns) / 1e9 + stream.poll_duration_s
+        self._context.overload.record_batch(reading_count, lag_s, self.layout.deadline_ms / 1000)
+
+    def _find_newest_time(self, timestamps: IntArray) -> int:
+        """Ignore the timestamps that the producer refuses as `future`."""
+        newest_ns, limit_ns = int(timestamps.max(initial=0)), self.read_time_ns() + self.max_lead_ns
+        return newest_ns if newest_ns <= limit_ns else int(timestamps.max(initial=0, where=timestamps <= limit_ns))
+
+    def _remove_skipped_rows(self, readings: Readings, report: IngestReport) -> Readings:
+        """Count the SHED and EXPIRED rows, and mark those of shed sources that the decoder has kept."""
+        sources, metrics, timestamps, values, unknown_names = readings
+        if not len(self._schema.is_shed) and sources.min(initial=0) >= UNKNOWN:
+            return readings
+        rows = np.empty(len(sources), np.int64)
+        used_count, shed_count = select_used_rows(sources, self._schema.is_shed, rows)
+        report.shed, report.late = report.shed + shed_count, report.late + len(sources) - used_count - shed_count
+        rows = rows[:used_count]
+        return Readings(sources.take(rows), metrics.take(rows), timestamps.take(rows), values.take(rows), unknown_names)
 
     def count_readings(self, protocol: str, counts: Mapping[str, int]) -> None:
         for outcome, count in counts.items():
             if count:
-                self._metrics.readings.labels(self._name, protocol, outcome).inc(count)
+                self._get_reading_counter(protocol, outcome).inc(count)

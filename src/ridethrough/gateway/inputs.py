@@ -1,6 +1,7 @@
 """Opens and closes each pipeline's producer and configured adapters as the pipeline is deployed and undeployed."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -8,13 +9,16 @@ from functools import partial
 
 from ridethrough.client.connection import Client
 from ridethrough.gateway.c37118.adapter import receive_pmu_streams
-from ridethrough.gateway.c37118.ordering import DuplicateFilter
+from ridethrough.gateway.c37118.standby import StandbyMonitor
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.gateway.http_common import HttpError
-from ridethrough.gateway.ingest import PipelineInput
+from ridethrough.gateway.early_readings import EarlyReadingRecord, find_default_path
+from ridethrough.gateway.http.common import HttpError
+from ridethrough.gateway.ingest import IngestContext, PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_busy_seconds
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.model.messages import quote_value
+from ridethrough.gateway.shedding import Shedder
+from ridethrough.model.documents.messages import quote_value
 
 OPEN_TIMEOUT_S = 5.0
 _CHECK_INTERVAL_S = 1.0
@@ -32,14 +36,18 @@ class InputRegistry:
         self._client = client
         self._config = config
         self._metrics = metrics
-        self._deployed_names: set[str] = set()
+        self._start_times: dict[str, int] = {}  # of the deployed pipelines; see `PipelineInput.start_ns`
+        early_readings = EarlyReadingRecord(find_default_path(config.listen))
+        overload = OverloadController(read_busy_seconds(), time.monotonic())
+        self._context = IngestContext(config, metrics, client.read_time, early_readings, overload)
         self._entries: dict[str, _Entry] = {}
         kafka_inputs = config.kafka.inputs if config.kafka else ()
         self._configured_names = {pmu.pipeline for pmu in config.pmus} | {entry.pipeline for entry in kafka_inputs}
 
     def update_pipelines(self, deployed_names: set[str]) -> list[asyncio.Task[None]]:
         """Adopt the deployed pipelines, and return the cancelled tasks of the others."""
-        self._deployed_names = deployed_names
+        now_ns = int(self._client.read_time() * 1e9)
+        self._start_times = {name: self._start_times.get(name, now_ns) for name in deployed_names}
         tasks = [self._entries.pop(name).task for name in self._entries.keys() - deployed_names]
         for task in tasks:
             task.cancel()
@@ -48,7 +56,7 @@ class InputRegistry:
         return tasks
 
     async def open_input(self, name: str) -> PipelineInput:
-        if name not in self._deployed_names:
+        if name not in self._start_times:
             raise HttpError(404, f"pipeline {quote_value(name)} is not deployed")
         entry = self._start_input(name)
         if entry.pipeline is None:
@@ -57,6 +65,17 @@ class InputRegistry:
         if entry.pipeline is None:
             raise HttpError(503, f"no placer sent the source list of {quote_value(name)} within {OPEN_TIMEOUT_S:g} s")
         return entry.pipeline
+
+    async def control_overload(self) -> None:
+        """Adjust the shed sources of all pipelines to the load, until cancelled."""
+        controller, shedder = self._context.overload, Shedder()
+        while True:
+            await asyncio.sleep(INTERVAL_S)
+            controller.close_interval(read_busy_seconds(), time.monotonic(), shedder.admitted_share)
+            shedder.apply_budget(self.list_pipelines(), controller.budget)
+
+    def list_pipelines(self) -> list[PipelineInput]:
+        return [entry.pipeline for entry in self._entries.values() if entry.pipeline]
 
     def _start_input(self, name: str) -> _Entry:
         if name not in self._entries:
@@ -68,7 +87,7 @@ class InputRegistry:
         config, entry = self._config, self._entries[name]
         time_limits = {"allowed_lateness_ms": config.allowed_lateness_ms, "max_lead_ms": config.max_lead_ms}
         async with self._client.producer(name, **time_limits) as producer, asyncio.TaskGroup() as tasks:
-            entry.pipeline = PipelineInput(name, producer, config, self._metrics)
+            entry.pipeline = pipeline = PipelineInput(name, producer, self._context, self._start_times[name])
             entry.opened.set()
             for adapter, run in self._create_adapters(name, entry.pipeline):
                 tasks.create_task(run_with_retries(adapter, run, self._metrics))
@@ -77,20 +96,24 @@ class InputRegistry:
                     await asyncio.sleep(_CHECK_INTERVAL_S)
                     await producer.advance_watermark(0, [])  # changes nothing, but raises if the producer has failed
             finally:
-                entry.pipeline = None
+                entry.pipeline, pipeline.is_closed = None, True
+                if name in self._start_times:  # the unsealed readings are lost
+                    self._start_times[name] = pipeline.read_time_ns()
                 entry.opened.clear()
                 await producer.flush()
 
     def _create_adapters(
         self, name: str, pipeline: PipelineInput
     ) -> Iterator[tuple[str, Callable[[], Awaitable[None]]]]:
-        """An adapter's record of the readings that it has passed on outlives its restarts, as the producer does."""
         if pmus := [pmu for pmu in self._config.pmus if pmu.pipeline == name]:
-            yield "c37118", partial(receive_pmu_streams, pipeline, pmus, DuplicateFilter(), self._metrics)
+            client = self._client
+            standby = StandbyMonitor(pipeline, client.subscribe, lambda: not client.is_cut_off, self._metrics)
+            yield "c37118", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
         if self._config.kafka is not None:
-            from ridethrough.gateway.kafka import TopicReader, build_properties
+            from ridethrough.gateway.kafka.clients import build_properties
+            from ridethrough.gateway.kafka.reader import read_topic
 
             properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
             for entry in self._config.kafka.inputs:
                 if entry.pipeline == name:
-                    yield "kafka", partial(TopicReader(entry, pipeline, self._metrics).read_topic, properties)
+                    yield "kafka", partial(read_topic, entry, self._config.shard, pipeline, properties, self._metrics)

@@ -4,13 +4,14 @@ from typing import Any
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, ProcessCollector
 
+NAMESPACE = "ridethrough_gateway"
+
 
 class GatewayMetrics:
     def __init__(self) -> None:
         self.registry = CollectorRegistry()
         ProcessCollector(registry=self.registry)
-        options: dict[str, Any] = {"namespace": "ridethrough_gateway", "registry": self.registry}
-        output_labels = ["pipeline", "output"]
+        options: dict[str, Any] = {"namespace": NAMESPACE, "registry": self.registry}
         self.epoch = Gauge("epoch", "Number of the latest epoch received", **options)
         self.readings = Counter("readings", "Readings received", ["pipeline", "protocol", "outcome"], **options)
         self.responses = Counter("http_responses", "HTTP responses", ["status"], **options)
@@ -21,14 +22,21 @@ class GatewayMetrics:
             **options,
         )
         self.pmu_up = Gauge("pmu_up", "1 while a PMU stream delivers data frames", ["address", "id_code"], **options)
-        self.results = Counter("results", "Results received", output_labels, **options)
-        self.coverage = Gauge("coverage_ratio", "Coverage of the latest result", output_labels, **options)
-        self.window_end = Gauge(
-            "window_end_timestamp_seconds", "End of the latest result's window", output_labels, **options
+        self.connected = Gauge("connected", "0 while the gateway is cut off from the cluster", **options)
+        self.shed_sources = Gauge("shed_sources", "Sources dropped because of overload", ["pipeline"], **options)
+        self.blocked_partitions = Gauge(
+            "kafka_blocked_partitions", "Partitions that cannot be read", ["topic", "pipeline", "reason"], **options
         )
+        self.errors = Counter("errors", "Failures of an adapter, after which it retries", ["adapter"], **options)
+        options["registry"] = self.output_registry = CollectorRegistry()  # served by the output process
         self.result_streams = Gauge("result_streams", "Open HTTP result streams", **options)
         self.sink_results = Counter(
             "sink_results", "Results written to a sink, or lost", ["sink", "outcome"], **options
         )
         self.archive_bytes = Gauge("archive_bytes", "Size of the archive", **options)
-        self.errors = Counter("errors", "Failures of an adapter, after which it retries", ["adapter"], **options)
+
+    def take_error_counts(self) -> dict[str, float]:
+        """Return the value of `errors` for each adapter, and reset it."""
+        samples = [sample for family in self.errors.collect() for sample in family.samples]
+        self.errors.clear()
+        return {sample.labels["adapter"]: sample.value for sample in samples if sample.name.endswith("_total")}

@@ -1,35 +1,44 @@
-"""Subscribes once to each output in use, and passes its results to HTTP readers and sinks."""
+"""Subscribes once to each output in use, archives its results, and then passes them to HTTP readers and sinks."""
 
 import asyncio
 import time
 from bisect import bisect_right
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import Protocol
 
 import msgspec
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from ridethrough.gateway.archive import EncodedResult
 from ridethrough.gateway.config import MEBIBYTE
-from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.metrics import NAMESPACE, GatewayMetrics
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.model.result import Result
+from ridethrough.gateway.sinks.archive import EncodedResult, OutputDescription
+from ridethrough.gateway.sinks.archive_sink import ArchiveSink
+from ridethrough.model.data.result import Result
 
 MAX_BUFFERED_RESULTS = 3600
 MAX_BUFFERED_BYTES = 64 * MEBIBYTE
 IDLE_TIMEOUT_S = 600  # a subscription outlives its last reader by this long, so that the reader can resume
+_MAX_ENCODING_S = 0.002  # before the inputs get a turn
 
 OutputKey = tuple[str, str]  # pipeline and output
 
 
 class ResultSink(Protocol):
+    name: str
+
     def accepts_output(self, key: OutputKey) -> bool: ...
 
     def enqueue_result(self, result: EncodedResult) -> None:
         """Queue `result` without blocking or raising."""
 
     async def write_results(self) -> None:
-        """Write the queued results, and return after one last attempt once `request_stop` was called."""
+        """Write the queued results, and return after one last attempt once `request_stop` was called.
+
+        After an exception, it is called again.
+        """
 
     def request_stop(self) -> None: ...
 
@@ -38,18 +47,20 @@ class ResultBuffer:
     """The latest results of one output. Readers hold only a cursor, so a slow reader costs no memory."""
 
     def __init__(self) -> None:
-        self.read_time = time.monotonic()
+        self.read_time = -float("inf")  # monotonic
         self.is_closed = False
         self.changed = asyncio.Event()
         self._results: deque[EncodedResult] = deque()
         self._byte_count = 0
 
-    def append_result(self, result: EncodedResult) -> None:
+    @property
+    def is_idle(self) -> bool:
+        return time.monotonic() - self.read_time > IDLE_TIMEOUT_S
+
+    def append_result(self, result: EncodedResult, capacity: int = MAX_BUFFERED_RESULTS) -> None:
         self._results.append(result)
         self._byte_count += len(result.data)
-        while len(self._results) > 1 and (
-            len(self._results) > MAX_BUFFERED_RESULTS or self._byte_count > MAX_BUFFERED_BYTES
-        ):
+        while len(self._results) > 1 and (len(self._results) > capacity or self._byte_count > MAX_BUFFERED_BYTES):
             self._byte_count -= len(self._results.popleft().data)
         self.changed.set()
         self.changed.clear()
@@ -68,61 +79,123 @@ class ResultBuffer:
         self.changed.set()
 
 
+@dataclass
+class _Subscription:
+    buffer: ResultBuffer
+    task: asyncio.Task[None]
+    archive: ArchiveSink | None
+    sinks: list[ResultSink]
+    result_count: int = 0
+    window_end_ms: int = 0
+    coverage: float = 0.0
+    expiry_time: float = 0.0  # monotonic; the next window's deadline
+    source_names: tuple[str, ...] = ()  # the source list that the archive's description is based on
+
+
 class ResultHub:
     def __init__(
         self,
         subscribe: Callable[[str, str], AsyncIterator[Result]],
         sinks: Sequence[ResultSink],
         metrics: GatewayMetrics,
+        archive: ArchiveSink | None = None,
     ) -> None:
         self.deployed_outputs: set[OutputKey] = set()
         self._subscribe = subscribe
         self._sinks = sinks
         self._metrics = metrics
-        self._subscriptions: dict[OutputKey, tuple[ResultBuffer, asyncio.Task[None]]] = {}
+        self._archive = archive
+        self._subscriptions: dict[OutputKey, _Subscription] = {}
+        self._unencoded: deque[tuple[Result, _Subscription]] = deque()
+        metrics.output_registry.register(self)
+        if archive is not None:
+            archive.publish_result = self._publish_result
 
     def update_outputs(self, deployed_outputs: set[OutputKey]) -> None:
         """Subscribe to the deployed outputs that a sink needs, and end the streams of the undeployed ones."""
-        self.deployed_outputs = deployed_outputs
+        added_outputs, self.deployed_outputs = deployed_outputs - self.deployed_outputs, deployed_outputs
         for key in self._subscriptions.keys() - deployed_outputs:
             self._close_subscription(key)
-        for key in deployed_outputs:
-            if any(sink.accepts_output(key) for sink in self._sinks):
-                self.open_buffer(key)
+        for key in added_outputs:
+            if any(sink and sink.accepts_output(key) for sink in (self._archive, *self._sinks)):
+                self._open_subscription(key)
 
     def open_buffer(self, key: OutputKey) -> ResultBuffer:
-        if key not in self._subscriptions:
-            buffer = ResultBuffer()
-            service = run_with_retries("subscriber", lambda: self._follow_output(key, buffer), self._metrics)
-            self._subscriptions[key] = buffer, asyncio.create_task(service)
-        return self._subscriptions[key][0]
+        buffer = (self._subscriptions.get(key) or self._open_subscription(key)).buffer
+        buffer.read_time = time.monotonic()
+        return buffer
+
+    def collect(self) -> Iterator[Metric]:
+        """Implements `prometheus_client.registry.Collector`."""
+        labels, now = ["pipeline", "output"], time.monotonic()
+        counts = CounterMetricFamily(f"{NAMESPACE}_results", "Results received", labels=labels)
+        coverage = GaugeMetricFamily(
+            f"{NAMESPACE}_coverage_ratio", "Coverage of the latest result; 0 once the next is overdue", labels=labels
+        )
+        window_ends = GaugeMetricFamily(
+            f"{NAMESPACE}_window_end_timestamp_seconds", "End of the latest result's window", labels=labels
+        )
+        for key, subscription in self._subscriptions.copy().items():  # this runs in a thread
+            if subscription.result_count:
+                counts.add_metric(key, subscription.result_count)
+                coverage.add_metric(key, subscription.coverage if now < subscription.expiry_time else 0)
+                window_ends.add_metric(key, subscription.window_end_ms / 1000)
+        yield from (counts, coverage, window_ends)
+
+    def _open_subscription(self, key: OutputKey) -> _Subscription:
+        task = asyncio.create_task(run_with_retries("subscriber", lambda: self._follow_output(key), self._metrics))
+        archive = self._archive if self._archive and self._archive.accepts_output(key) else None
+        sinks = [sink for sink in self._sinks if sink.accepts_output(key)]
+        self._subscriptions[key] = _Subscription(ResultBuffer(), task, archive, sinks)
+        return self._subscriptions[key]
 
     def _close_subscription(self, key: OutputKey) -> None:
-        buffer, task = self._subscriptions.pop(key)
-        buffer.close()
-        task.cancel()
-        for gauge in (self._metrics.coverage, self._metrics.window_end):
-            gauge.labels(*key)  # `remove` of older prometheus_client releases needs an existing series
-            gauge.remove(*key)
+        subscription = self._subscriptions.pop(key)
+        subscription.buffer.close()
+        subscription.task.cancel()
 
-    async def _follow_output(self, key: OutputKey, buffer: ResultBuffer) -> None:
-        sinks = [sink for sink in self._sinks if sink.accepts_output(key)]
+    async def _follow_output(self, key: OutputKey) -> None:
+        subscription = self._subscriptions[key]
         async for result in self._subscribe(*key):
-            self._publish_result(result, buffer, sinks)
-            if not sinks and time.monotonic() - buffer.read_time > IDLE_TIMEOUT_S:
+            if result.window_end_ms <= subscription.window_end_ms:
+                continue  # a renewed subscription can repeat a window
+            lifetime_ms = result.window_end_ms - result.window_start_ms + result.layout.deadline_ms - result.latency_ms
+            subscription.expiry_time = time.monotonic() + lifetime_ms / 1000
+            subscription.window_end_ms, subscription.coverage = result.window_end_ms, result.coverage
+            subscription.result_count += 1
+            if not self._unencoded:
+                asyncio.get_running_loop().call_soon(self._encode_results)
+            self._unencoded.append((result, subscription))
+            if not (subscription.archive or subscription.sinks) and subscription.buffer.is_idle:
                 self._close_subscription(key)
                 return
 
-    def _publish_result(self, result: Result, buffer: ResultBuffer, sinks: Sequence[ResultSink]) -> None:
-        latest = buffer.get_latest_result()
-        if latest is not None and result.window_end_ms <= latest.window_end_ms:
-            return  # a renewed subscription can repeat a window
-        key = result.pipeline, result.output
+    def _encode_results(self) -> None:
+        """Thousands of outputs complete a window together, so their results are encoded over several loop turns."""
+        end_time = time.monotonic() + _MAX_ENCODING_S
+        try:
+            while self._unencoded and time.monotonic() < end_time:
+                self._encode_result(*self._unencoded.popleft())
+        finally:
+            if self._unencoded:
+                asyncio.get_running_loop().call_soon(self._encode_results)
+
+    def _encode_result(self, result: Result, subscription: _Subscription) -> None:
         data = msgspec.json.encode(result.to_dict(), enc_hook=repr)
-        encoded = EncodedResult(*key, result.window_start_ms, result.window_end_ms, result.coverage, data)
-        buffer.append_result(encoded)
-        for sink in sinks:
-            sink.enqueue_result(encoded)
-        self._metrics.results.labels(*key).inc()
-        self._metrics.coverage.labels(*key).set(result.coverage)
-        self._metrics.window_end.labels(*key).set(result.window_end_ms / 1000)
+        window = result.window_start_ms, result.window_end_ms
+        encoded = EncodedResult(result.pipeline, result.output, *window, result.coverage, data)
+        if subscription.archive is None:
+            self._publish_result(encoded)
+            return
+        if subscription.source_names is not result.source_names:
+            subscription.source_names = result.source_names
+            sources = sorted([*map(result.source_names.__getitem__, result.covered), *result.missing])
+            subscription.archive.enqueue_description(encoded, OutputDescription(sources, result.layout.angle_metrics))
+        subscription.archive.enqueue_result(encoded)
+
+    def _publish_result(self, result: EncodedResult) -> None:
+        if subscription := self._subscriptions.get((result.pipeline, result.output)):
+            needs_history = subscription.archive is None or not subscription.buffer.is_idle
+            subscription.buffer.append_result(result, MAX_BUFFERED_RESULTS if needs_history else 1)
+            for sink in subscription.sinks:
+                sink.enqueue_result(result)

@@ -12,8 +12,10 @@ logger = logging.getLogger(__name__)
 RETRY_DELAY_S = 0.5
 
 
-async def run_with_retries(adapter: str, run: Callable[[], Awaitable[None]], metrics: GatewayMetrics) -> None:
-    """Call `run` again whenever it ends, until cancelled."""
+async def run_with_retries(
+    adapter: str, run: Callable[[], Awaitable[None]], metrics: GatewayMetrics, stop: asyncio.Event | None = None
+) -> None:
+    """Call `run` again whenever it ends, until cancelled or `stop` is set."""
     while True:
         try:
             await run()
@@ -23,4 +25,6 @@ async def run_with_retries(adapter: str, run: Callable[[], Awaitable[None]], met
             logger.error(
                 "adapter failed; restarting it", extra=fields, exc_info=not isinstance(error, RidethroughError)
             )
+        if stop is not None and stop.is_set():
+            return
         await asyncio.sleep(RETRY_DELAY_S)

@@ -6,32 +6,35 @@ group leaves the operators of the others unchanged. A group that is too large fo
 because an additional hop would add latency and risk.
 """
 
+import dataclasses
 import math
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
 from itertools import pairwise
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from ridethrough.importers.cost_model import CostModel
 from ridethrough.importers.substations import SubstationTable, convert_to_name
 from ridethrough.importers.table import normalize_header
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.documents.validation import validate_pipeline
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.messages import quote_value
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, MAX_RATE, Operator, Output, Pipeline
-from ridethrough.model.validation import validate_pipeline
+from ridethrough.model.resources import CPU, SCALE, UNITS, Resources
 
 ItemT = TypeVar("ItemT")
 
 _ROOT_WEIGHT = 0.8  # if there are other outputs; they share the remainder equally
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclasses.dataclass(frozen=True, kw_only=True)
 class BuildOptions:
     name: str
     window_ms: int
     deadline_ms: int
-    metrics: tuple[str, ...]
+    metrics: tuple[str, ...]  # if empty, those that the table names, or else `value`
     max_leaf_sources: int
     max_leaf_rate: float  # readings per second per metric; a single faster source gets its own leaf
     max_fan_in: int
@@ -39,6 +42,9 @@ class BuildOptions:
     units_per_core: int  # the demand of an operator that keeps one core busy
     output_level: str | None  # the level whose aggregates are outputs too
     anomaly_level: str | None  # the level whose aggregates feed a classifier
+    restrict_level: str | None = None  # the level whose groups run only in the cluster or domain of their name
+    location_names: tuple[str, ...] = ()  # of the inventory's clusters and domains, if it is known
+    resources: tuple[str, ...] = (UNITS,)  # in which the demands are written
 
 
 def build_pipeline(table: SubstationTable, costs: CostModel, options: BuildOptions) -> Pipeline:
@@ -53,8 +59,15 @@ def build_pipeline(table: SubstationTable, costs: CostModel, options: BuildOptio
             f"max_leaf_sources {options.max_leaf_sources} must be at least 1, "
             f"and max_fan_in {options.max_fan_in} at least 2"
         )
+    if not options.resources or not {UNITS, CPU}.issuperset(options.resources):
+        names = ", ".join(map(quote_value, options.resources)) or "neither in the inventory"
+        raise InvalidInputError(f"--resource: expected {UNITS} or {CPU}, got {names}")
+    table_metrics = dict.fromkeys(metric for source in table.sources for metric in source.metrics or ())
+    options = dataclasses.replace(options, metrics=options.metrics or tuple(table_metrics) or ("value",))
     builder = _TreeBuilder(table, costs, options)
     builder.add_group("root", (), list(range(len(table.sources))))
+    if options.restrict_level:
+        builder.get_level_operators(options.restrict_level)  # rejects an unknown level
     output_names = list(builder.get_level_operators(options.output_level)) if options.output_level else []
     if options.anomaly_level:
         output_names.append(builder.add_classifier(builder.get_level_operators(options.anomaly_level)))
@@ -85,6 +98,7 @@ class _TreeBuilder:
         self._rates = [options.assumed_rate if source.rate is None else source.rate for source in table.sources]
         self._levels = list(table.labels_by_level.items())
         self._operators_by_level: dict[str, list[str]] = {level: [] for level in table.labels_by_level}
+        self._cells_by_level = table.cells_by_level
         self._costs = costs
         self._options = options
 
@@ -108,7 +122,11 @@ class _TreeBuilder:
         for label, subgroup in sorted(subgroups.items()):
             child_path = (*path, label)
             child_names.append(name if len(subgroups) == 1 else f"{convert_to_name(level)}-{'.'.join(child_path)}")
+            first_index = len(self.operators)
             self.add_group(child_names[-1], child_path, subgroup)
+            if level == normalize_header(self._options.restrict_level or ""):
+                allowed = (self._find_location(self._cells_by_level[level][subgroup[0]]),)
+                self.operators[first_index:] = [replace(item, allowed=allowed) for item in self.operators[first_index:]]
         self._operators_by_level[level] += child_names
         if len(subgroups) > 1:
             self._add_merge_tree(name, child_names)
@@ -118,6 +136,17 @@ class _TreeBuilder:
         demand = self._compute_demand(cost_us + self._costs.anomaly_source_us * len(self._source_names))
         self.operators.append(Operator("classifier", ANOMALY_KIND, demand, inputs=tuple(inputs)))
         return "classifier"
+
+    def _find_location(self, group: str) -> str:
+        """Return the name of the cluster or domain to which `group` is restricted."""
+        name, names = convert_to_name(group).lower(), self._options.location_names
+        matches = [item for item in names or (name,) if normalize_header(item) == normalize_header(name)]
+        if len(matches) != 1:
+            raise InvalidInputError(
+                f"--restrict-level: the group {quote_value(group)} matches {len(matches)} clusters or domains; "
+                "give exactly one of them the group's name"
+            )
+        return matches[0]
 
     def _add_leaves(self, name: str, members: list[int]) -> None:
         members = sorted(members, key=self._source_names.__getitem__)
@@ -159,7 +188,13 @@ class _TreeBuilder:
         self.operators.append(Operator(name, AGGREGATE_KIND, demand, inputs=tuple(inputs)))
         return name
 
-    def _compute_demand(self, cost_us: float) -> int:
+    def _compute_demand(self, cost_us: float) -> Resources:
         """Convert the cost of one window and metric to demand. Charging every metric in full is an upper bound."""
-        window_us = self._options.window_ms * 1000
-        return max(1, math.ceil(cost_us * len(self._options.metrics) * self._options.units_per_core / window_us))
+        options, window_us = self._options, self._options.window_ms * 1000
+        units, scaled_cores = (
+            max(1, math.ceil(cost_us * len(options.metrics) * scale / window_us))
+            for scale in (options.units_per_core, SCALE)
+        )
+        if CPU not in options.resources:
+            return units
+        return {UNITS: units, CPU: scaled_cores / SCALE} if UNITS in options.resources else {CPU: scaled_cores / SCALE}

@@ -12,6 +12,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import chain
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -43,24 +44,31 @@ class FailureEstimate:
     probability: float
 
 
-def estimate_failures(inventory: Inventory, outages: list[Outage], options: EstimationOptions) -> list[FailureEstimate]:
-    """Return an estimate for every domain and cluster. Every outage must name one of them."""
+def estimate_failures(
+    inventory: Inventory, outages: list[Outage], options: EstimationOptions, unobserved: Iterable[Outage] = ()
+) -> list[FailureEstimate]:
+    """Return an estimate for every domain and cluster. Each outage names one of them. `unobserved` is no uptime."""
     _check_options(options)
     attribution = _Attribution(inventory, outages, options.correlation_seconds)
     failure_counts = Counter(
         name for name, start in attribution.find_failures() if options.since <= start <= options.until
     )
+    excluded = _merge_outages(chain(unobserved, *attribution.downtimes.values()))
     domains_by_kind = defaultdict(list)
     for domain in inventory.failure_domains:
         domains_by_kind[domain.kind].append(domain.name)
     estimates = []
     for kind, names in [*domains_by_kind.items(), ("cluster", [cluster.name for cluster in inventory.clusters])]:
-        uptimes = {name: _compute_uptime(attribution.downtimes[name], options) for name in names}
+        uptimes = {name: _compute_uptime(excluded[name], options) for name in names}
         pooled_count = sum(failure_counts[name] for name in names) + _POOLED_PRIOR_FAILURE_COUNT
         prior_seconds = _PRIOR_FAILURE_COUNT * sum(uptimes.values()) / pooled_count
         for name, uptime in uptimes.items():
             # An entry that was never up must not look as reliable as its peers.
-            rate = (failure_counts[name] + _PRIOR_FAILURE_COUNT) / (uptime + prior_seconds) if uptime else math.inf
+            rate = (
+                (failure_counts[name] + _PRIOR_FAILURE_COUNT) / (uptime + prior_seconds)
+                if uptime or (prior_seconds and not attribution.downtimes[name])
+                else math.inf
+            )
             probability = float(f"{-math.expm1(-rate * options.horizon_seconds):.3g}")
             estimates.append(FailureEstimate(name, kind, failure_counts[name], uptime, probability))
     return estimates

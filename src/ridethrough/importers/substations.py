@@ -1,9 +1,11 @@
-"""Reads a CSV of substations with their hierarchy, value and rate."""
+"""Reads a CSV of substations with their hierarchy and their source keys."""
 
 import re
 import unicodedata
+import zlib
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
 
@@ -12,15 +14,18 @@ from anyascii import anyascii
 from ridethrough.importers.conventions import DecimalMark
 from ridethrough.importers.numbers import infer_decimal_mark, parse_numbers
 from ridethrough.importers.table import Table, normalize_header, read_table
+from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.fields import MAX_MAGNITUDE, MAX_NAME_LENGTH, NAME_PATTERN
-from ridethrough.model.messages import prefix_errors, quote_value
-from ridethrough.model.pipeline import MAX_RATE, Source
+from ridethrough.model.pipeline import MAX_HOLD_MS, MAX_RATE, Source
 
 DEFAULT_LEVELS = ("interconnection", "region", "area", "zone", "district")
 MAX_LEVEL_COUNT = 16
 
-_HEADERS = {"name": ("substation", "substation_name", "name", "source"), "value": ("value",), "rate": ("rate",)}
+_HEADERS = {
+    "name": ("substation", "substation_name", "name", "source"),
+    **{role: (role,) for role in ("value", "rate", "metrics", "hold_ms")},
+}
 _SUMMARY_NAMES = {"total", "totals", "subtotal", "grand-total", "sum"}
 _NAME_REGEX = re.compile(NAME_PATTERN)
 _CONTROL_REGEX = re.compile(r"[\x00-\x08\x0e-\x1f\x7f]")
@@ -32,6 +37,7 @@ class SubstationTable:
     labels_by_level: dict[str, list[str]]  # from the widest level to the narrowest: each source's group label
     ignored_headers: list[str]
     renamed_sources: dict[str, str]  # the source name of each cell that was not a valid name
+    cells_by_level: dict[str, list[str]] = field(default_factory=dict)  # from which the labels were derived
 
 
 def read_substations(
@@ -56,8 +62,11 @@ def read_substations(
         if levels is None:
             _check_level_order(labels_by_level)
         return SubstationTable(
-            sources=_read_sources(table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate"))),
+            sources=_read_sources(
+                table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate", "hold_ms"))
+            ),
             labels_by_level=labels_by_level,
+            cells_by_level={role: table.columns[role] for role in labels_by_level},
             ignored_headers=table.ignored_headers,
             renamed_sources={
                 cell: name for cell, name in zip(table.columns["name"], names, strict=True) if cell != name
@@ -73,8 +82,23 @@ def convert_to_name(text: str) -> str:
     return re.sub(r"[^A-Za-z0-9._]+", "-", transliterated).lstrip("._-").rstrip("-")
 
 
+def _separate_homophones(names: dict[str, str]) -> dict[str, str]:
+    """Add a checksum to the names of cells that have different letters but the same transliteration."""
+    cells_by_name = defaultdict(list)
+    for cell, name in names.items():
+        if name and not cell.isascii():
+            cells_by_name[name.lower()].append(cell)
+    for cells in cells_by_name.values():
+        letters = {cell: "".join(filter(str.isalnum, unicodedata.normalize("NFKD", cell.casefold()))) for cell in cells}
+        if len(set(letters.values())) > 1:
+            names.update({cell: f"{names[cell]}-{zlib.crc32(letters[cell].encode()):08x}" for cell in cells})
+    return names
+
+
 def _read_names(table: Table) -> list[str]:
-    names = list(map(convert_to_name, table.require_cells("name", "name the substation or remove the row")))
+    cells = table.require_cells("name", "name the substation or remove the row")
+    names_by_cell = _separate_homophones({cell: convert_to_name(cell) for cell in cells})
+    names = [names_by_cell[cell] for cell in cells]
     row_indices: dict[str, int] = {}
     for row_index, name in enumerate(names):
         key = name.lower()
@@ -94,11 +118,13 @@ def _read_names(table: Table) -> list[str]:
 def _read_labels(table: Table, role: str) -> list[str]:
     """Return lower-case labels of letters, digits and hyphens. Cells that differ in case or spacing are one group."""
     cells = table.require_cells(role, "repeat the group's name in every row, and remove summary rows")
-    labels: dict[str, str] = {}
+    folded = {cell: " ".join(unicodedata.normalize("NFC", cell).casefold().split()) for cell in dict.fromkeys(cells)}
+    labels = _separate_homophones(
+        {cell: re.sub(r"[^a-z0-9]+", "-", anyascii(text).lower()).strip("-") for cell, text in folded.items()}
+    )
     spellings: dict[str, str] = {}
-    for cell in dict.fromkeys(cells):
-        spelling = " ".join(unicodedata.normalize("NFC", cell).casefold().split())
-        labels[cell] = label = re.sub(r"[^a-z0-9]+", "-", anyascii(spelling).lower()).strip("-")
+    for cell, spelling in folded.items():
+        label = labels[cell]
         if not label:
             table.reject_cell(role, cells.index(cell), "needs a letter or digit")
         if spellings.setdefault(label, spelling) != spelling:
@@ -128,4 +154,24 @@ def _read_sources(table: Table, names: list[str], decimal_mark: DecimalMark) -> 
         values = [value or 0.0 for value in parse_numbers(table, "value", decimal_mark, MAX_MAGNITUDE)]
     if "rate" in table.columns:
         rates = parse_numbers(table, "rate", decimal_mark, MAX_RATE)
-    return list(map(Source, names, values, rates))
+    metrics = _read_metrics(table) if "metrics" in table.columns else [None] * len(names)
+    hold_times = _read_hold_times(table, decimal_mark) if "hold_ms" in table.columns else [None] * len(names)
+    return list(map(Source, names, values, rates, metrics, hold_times))
+
+
+def _read_metrics(table: Table) -> list[tuple[str, ...] | None]:
+    cells = table.columns["metrics"]
+    metrics = {cell: tuple(dict.fromkeys(filter(None, re.split(r"[\s,;|]+", cell)))) for cell in dict.fromkeys(cells)}
+    for cell, names in metrics.items():
+        if not all(_NAME_REGEX.fullmatch(name) and len(name) <= MAX_NAME_LENGTH for name in names):
+            cause = f"is not a list of names that match {NAME_PATTERN}; separate them with spaces"
+            table.reject_cell("metrics", cells.index(cell), cause)
+    return [metrics[cell] or None for cell in cells]
+
+
+def _read_hold_times(table: Table, decimal_mark: DecimalMark) -> list[int | None]:
+    numbers = parse_numbers(table, "hold_ms", decimal_mark, MAX_HOLD_MS)
+    for row_index, number in enumerate(numbers):
+        if number and not number.is_integer():
+            table.reject_cell("hold_ms", row_index, "is not a whole number of milliseconds")
+    return [int(number) if number else None for number in numbers]

@@ -14,13 +14,13 @@ from itertools import islice
 from pathlib import Path
 from typing import NoReturn
 
+from ridethrough.model.documents.loading import read_file
+from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.loading import read_file
-from ridethrough.model.messages import quote_value
 
 MAX_ROW_COUNT = 4_000_000
 _MAX_HEADER_LINE = 100
-_DELIMITERS = ",;\t|"
+_DELIMITERS = ",;\t|#"
 
 
 @dataclass(frozen=True)
@@ -28,6 +28,7 @@ class Table:
     delimiter: str
     columns: dict[str, list[str]]  # the stripped cells of each column that was found, by role
     line_numbers: list[int]  # the line on which each row starts
+    headers: dict[str, str]  # of the columns that were found, by role
     ignored_headers: list[str]
 
     def reject_cell(self, role: str, row_index: int, cause: str) -> NoReturn:
@@ -72,6 +73,7 @@ def read_table(
         delimiter=delimiter,
         columns={role: [row[index] if index < len(row) else "" for row in rows] for role, index in indices.items()},
         line_numbers=line_numbers,
+        headers={role: header[index] for role, index in indices.items()},
         ignored_headers=_list_ignored_headers(header, indices),
     )
 
@@ -99,9 +101,22 @@ def _find_header(lines: list[str], expected_headers: set[str]) -> tuple[int, str
     return max(candidates, key=score_candidate, default=(0, ","))
 
 
+def _find_quote(lines: list[str], delimiter: str) -> str:
+    """Return the quotation mark that encloses the most cells; of equals, the double one."""
+    text, boundary = "".join(lines), f"[^{re.escape(delimiter)}\\r\\n]"
+
+    def count_cells(quote: str) -> int:
+        return len(re.findall(f"(?<!{boundary}) *+(?:{quote}[^{quote}\\n]*+{quote})++(?!{boundary})", text))
+
+    return max("\"'", key=count_cells) if "'" in text else '"'
+
+
 def _read_rows(lines: list[str], header_index: int, delimiter: str) -> tuple[list[list[str]], list[int]]:
     """Return the header and the data rows, without their trailing empty cells, and their line numbers."""
-    reader = csv.reader(islice(lines, header_index, None), delimiter=delimiter, skipinitialspace=True, strict=True)
+    quote = _find_quote(lines[header_index:], delimiter)
+    reader = csv.reader(
+        islice(lines, header_index, None), delimiter=delimiter, quotechar=quote, skipinitialspace=True, strict=True
+    )
     rows: list[list[str]] = []
     line_numbers = []
     line_number = header_index + 1
@@ -146,12 +161,20 @@ def _match_columns(header: list[str], headers_by_role: dict[str, list[str]], req
     # An optional column that is misspelt, or has a unit in its header, must not silently fall back to the default.
     for role, accepted in headers_by_role.items():
         for ignored in _list_ignored_headers(header, indices) if accepted and role not in indices else ():
-            if difflib.get_close_matches(role, normalize_header(ignored).split("_")[:1], cutoff=0.8):
+            if _resembles_role(ignored, role):
                 raise InvalidInputError(
                     f'the column {quote_value(ignored)} resembles "{role}"; '
                     f"use it with --column {role}={quote_value(ignored)}, or ignore it with --column {role}="
                 )
     return indices
+
+
+def _resembles_role(header: str, role: str) -> bool:
+    """Whether `header` is `role` misspelt, or followed by a unit. In `rated_mva`, the first word is another word."""
+    first_word, *other_words = normalize_header(header).split("_")
+    if other_words:
+        return role.partition("_")[0] in (first_word, first_word.removesuffix("s"))
+    return bool(difflib.get_close_matches(role, [first_word], cutoff=0.8))
 
 
 def _list_ignored_headers(header: list[str], indices: dict[str, int]) -> list[str]:

@@ -22,6 +22,13 @@ def compute_offsets(lengths: ArrayLike) -> IntArray:
     return offsets
 
 
+def sum_by_index(indices: IntArray, rows: IntArray, count: int) -> IntArray:
+    """Return the sum of the `rows` with each index below `count`. Rows with the index -1 are omitted."""
+    sums = np.zeros((count + 1, *rows.shape[1:]), np.int64)
+    np.add.at(sums, indices, rows)
+    return sums[:-1]
+
+
 def expand_ranges(starts: IntArray, lengths: IntArray) -> IntArray:
     """Return the concatenation of `arange(start, start + length)` for each pair."""
     offsets = compute_offsets(lengths)

@@ -51,10 +51,19 @@ class ClientConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 class ServerConfig(ClientConfig, frozen=True, kw_only=True):
     listen: str  # HOST:PORT; port 0 selects a free port
     token_digests: dict[Role, tuple[str, ...]]  # accepted tokens, from `hash_token`; several during a rotation
+    token_names: dict[str, str] = {}  # by digest, for the audit trail; the default is the token's role
+    placer_keys: tuple[bytes, ...] = ()  # that verify epochs, besides the answering placers' own; for a rotation
 
     def find_roles(self, token: str) -> frozenset[Role]:
-        """Return the roles that `token` grants. An admin may also produce and read, and a placer may read."""
+        return self.find_digest_roles(hash_token(token)) if token.strip() else frozenset()
+
+    def find_token_name(self, token: str) -> str | None:
         digest = hash_token(token)
+        roles = (role.value for role in Role if digest in self.token_digests.get(role, ()))
+        return self.token_names.get(digest) or next(roles, None)
+
+    def find_digest_roles(self, digest: str) -> frozenset[Role]:
+        """Return the roles of the token with `digest`. An admin may also produce and read, and a placer may read."""
         roles = {role for role, digests in self.token_digests.items() if digest in digests}
         if Role.ADMIN in roles:
             roles |= {Role.PRODUCER, Role.READER}
@@ -80,11 +89,22 @@ def load_config(path: str | PathLike[str], config_type: type[ConfigT]) -> Config
     try:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         _resolve_paths(table, path.absolute().parent)
-        return msgspec.convert(table, config_type)
+        config = msgspec.convert(table, config_type)
+        if isinstance(config, ClientConfig):
+            _check_tokens(config)
+        return config
     except OSError as error:
         raise InvalidInputError(f"{path}: {error.strerror}") from None
     except (ValueError, msgspec.ValidationError) as error:
         raise InvalidInputError(f"{path}: {error}") from None
+
+
+def _check_tokens(config: ClientConfig) -> None:
+    if not config.token.strip() or not config.token.isprintable():
+        raise ValueError("token is empty or has a control character, such as a line ending")
+    for role, digests in config.token_digests.items() if isinstance(config, ServerConfig) else ():
+        if hash_token("") in digests or hash_token("\n") in digests:
+            raise ValueError(f"token_digests.{role} has the digest of an empty token; compute it with the token set")
 
 
 def _resolve_paths(table: dict[str, Any], base_directory: Path) -> None:

@@ -1,10 +1,19 @@
 """The epoch: one immutable assignment of every pipeline's operators to worker incarnations.
 
-A *slot* is a machine's index in the fleet: `slot_offsets[cluster] + index`. An *incarnation* is the random positive
-identifier of one worker process. Operator indices run through all deployments in order.
+A *slot* is a machine's position in the fleet, from `slot_offsets[cluster]` on. The machine keeps its *index*, which is
+part of its name, while others are retired. An *incarnation* is the random positive identifier of one worker process.
+Operator indices run through all deployments in order.
+
+An operator has up to three *replicas*, each on its own worker. The primary produces its output. The standby holds its
+state in another failure domain, and if it is warm, has also loaded the operator. The learner is the target of a planned
+move: it loads the operator and receives the state, but its acknowledgements do not count.
 """
 
 from dataclasses import dataclass
+from enum import StrEnum
+from functools import cached_property
+from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
@@ -14,10 +23,43 @@ from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
 from ridethrough.model.encoding import compute_digest, decode_blob, make_decoder
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.layout import Layout
+from ridethrough.model.placers import PlacerSet
+from ridethrough.model.reports.operator_report import OperatorRole
+from ridethrough.model.resources import select_memory
 
 FORMAT_VERSION = 1
 UNASSIGNED = -1
-FAILURE_CAUSE = "failure"
+
+
+class CauseKind(StrEnum):
+    REQUEST = "request"  # of an administrator; also stands for the unknown kind of an epoch that lacks the field
+    START = "start"
+    FAILURE = "failure"
+    LEAVE = "leave"
+    JOIN = "join"
+    EVACUATION = "evacuation"
+    REBALANCE = "rebalance"
+    RESTORE = "restore"
+    ADJUSTMENT = "adjustment"  # of standbys and measured demands
+    PREPARATION = "preparation"  # starts the replicas that a planned change needs
+
+
+class Symptom(StrEnum):
+    """In increasing severity."""
+
+    SLOW = "late probe replies"
+    LATE_LINKS = "late data links"
+    STALLED = "very late probe replies"
+    UNREACHABLE = "unreachable data path"
+
+
+class Evacuation(msgspec.Struct, frozen=True):
+    """Workers that run, but were removed from the epoch because they are slow."""
+
+    target: str  # a domain, a cluster or `worker:CLUSTER/INDEX`
+    symptom: Symptom
+    start_ms: int
+    release_ms: int  # the earliest time of their readmission
 
 
 class Deployment(msgspec.Struct, frozen=True):
@@ -29,15 +71,38 @@ class Deployment(msgspec.Struct, frozen=True):
     operator_count: int
 
     @property
+    def digests(self) -> tuple[bytes, bytes, bytes]:
+        return self.pipeline_digest, self.layout_digest, self.catalog_digest
+
+    @property
     def operators(self) -> slice:
         return slice(self.operator_offset, self.operator_offset + self.operator_count)
+
+
+class Replica(NamedTuple):
+    role: OperatorRole
+    is_warm: bool  # whether the worker loads the operator
+    start: int  # the epoch since which the worker has had one of the roles without interruption
+    term: int  # the epoch in which the operator's primary or standby last changed
+
+
+class RunningReplicas(msgspec.Struct, frozen=True, eq=False):
+    """What the workers keep running, because they ignore an epoch without workers. See `Replica`."""
+
+    members: IntArray  # `Epoch.incarnations` of the last epoch with workers
+    incarnations: tuple[IntArray, ...]  # of each operator's worker, or 0; one array for each role, as in `starts`
+    starts: tuple[IntArray, ...]
+    terms: IntArray
+    warm_standbys: BoolArray
 
 
 class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     format_version: int = FORMAT_VERSION
     number: int
     previous_digest: bytes
-    cause: str
+    cause: str  # for display only
+    cause_kind: CauseKind = CauseKind.REQUEST
+    evacuations: tuple[Evacuation, ...] = ()  # that are in effect
     created_ms: int
     detected_ms: int | None  # when the failure that caused this epoch was detected
     inventory_digest: bytes
@@ -51,13 +116,63 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     schedulable: BoolArray  # whether each slot is up and not drained
     relay_slots: IndexArray
     operator_slots: IndexArray  # UNASSIGNED if the operator is shed
+    machine_indices: IndexArray | None = None  # of each slot; None if each is the slot's position in its cluster
     standby_slots: IndexArray | None = None
-    planned_clusters: IndexArray | None = None  # with repair off or no worker left: where each operator returns
-    checkpoint_slots: dict[int, int] = {}  # classifier to the slot that keeps a copy of its baseline
+    # With repair off or no worker left: where each operator returns. After a rebalance's first step: its second.
+    planned_clusters: IndexArray | None = None
     lower_bound: float | None = None  # on the expected loss, if a full solve produced this epoch
     solve_seconds: float = 0.0
     # Where each operator moves if the main output's domain is lost, or UNASSIGNED. Its links are opened in advance.
     fallback_slots: IndexArray | None = None
+    cluster_domains: tuple[tuple[int, ...], ...] = ()  # for each cluster, the indices of its failure domains
+    learner_slots: IndexArray | None = None
+    # The fields of each operator's `Replica`. They are 0 for an aggregate, and None stands for all 0.
+    warm_standbys: BoolArray | None = None
+    terms: IntArray | None = None
+    primary_starts: IntArray | None = None
+    standby_starts: IntArray | None = None
+    learner_starts: IntArray | None = None
+    running_replicas: RunningReplicas | None = None  # once every worker has been removed, until the next join
+    staged_deployments: tuple[Deployment, ...] = ()  # updates whose operators load before the update is committed
+    # The machine resources. Each array has one column for each name, is flattened, and is None without a name.
+    resource_names: tuple[str, ...] = ()
+    machine_capacities: IntArray | None = None  # of one worker of each cluster
+    machine_demands: IntArray | None = None  # of each operator's primary: the larger of declared and measured
+    warm_demands: IntArray | None = None  # of its warm standby; its learner counts only the memory
+    cold_demands: IntArray | None = None  # of its standby otherwise
+    placers: PlacerSet = PlacerSet()  # empty in an epoch of release 0.1, where configuration files named them
+
+    def get_standby_slot(self, operator: int) -> int:
+        return UNASSIGNED if self.standby_slots is None else self.standby_slots.item(operator)
+
+    def get_learner_slot(self, operator: int) -> int:
+        return UNASSIGNED if self.learner_slots is None else self.learner_slots.item(operator)
+
+    def find_replica(self, operator: int, slot: int) -> Replica | None:
+        """Return the replica of `operator` that the worker in `slot` has."""
+        term = _get_item(self.terms, operator)
+        if slot == UNASSIGNED:
+            return None
+        if slot == self.operator_slots.item(operator):
+            return Replica(OperatorRole.PRIMARY, True, _get_item(self.primary_starts, operator), term)
+        if slot == self.get_standby_slot(operator):
+            is_warm = bool(_get_item(self.warm_standbys, operator))
+            return Replica(OperatorRole.STANDBY, is_warm, _get_item(self.standby_starts, operator), term)
+        if slot == self.get_learner_slot(operator):
+            return Replica(OperatorRole.LEARNER, True, _get_item(self.learner_starts, operator), term)
+        return None
+
+    def list_replica_operators(self, slot: int) -> list[int]:
+        """Return the operators of which the worker in `slot` has a replica."""
+        tables = (self.operator_slots, self.standby_slots, self.learner_slots)
+        matches = ((slots == slot).nonzero()[0].tolist() for slots in tables if slots is not None)
+        return sorted({operator for operators in matches for operator in operators})
+
+    def get_machine_capacities(self) -> IntArray:
+        return self.unflatten_resources(self.machine_capacities, len(self.cluster_names))
+
+    def unflatten_resources(self, amounts: IntArray | None, row_count: int) -> IntArray:
+        return np.zeros((row_count, 0), np.int64) if amounts is None else amounts.reshape(-1, len(self.resource_names))
 
     def get_address(self, slot: int) -> str:
         width = len(self.addresses) // len(self.incarnations)
@@ -72,6 +187,14 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     def find_slot(self, incarnation: int) -> int | None:
         slots = (self.incarnations == incarnation).nonzero()[0]
         return int(slots[0]) if len(slots) else None
+
+    def format_worker_name(self, slot: int) -> str:
+        return f"{self.cluster_names[self.find_cluster(slot)]}/{self.get_machine_index(slot)}"
+
+    def get_machine_index(self, slot: int) -> int:
+        if self.machine_indices is None:
+            return slot - self.slot_offsets.item(self.find_cluster(slot))
+        return self.machine_indices.item(slot)
 
     def find_cluster(self, slot: int) -> int:
         return int(self.slot_offsets.searchsorted(slot, side="right")) - 1
@@ -98,10 +221,20 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     @property
     def report_interval(self) -> float:
         """Seconds between a relay's reports. It grows with the fleet to limit each placer's message rate."""
-        return min(max(len(self.relay_slots) / 2400, 0.025), 0.2)
+        return min(max(len(self.relay_slots) / 2400, 0.05), 0.2)
 
 
-_EPOCH_DECODER = make_decoder(Epoch)
+def _get_item(values: IntArray | BoolArray | None, index: int) -> int:
+    return 0 if values is None else values.item(index)
+
+
+def _add_loads(loads: IntArray, slot_range: slice, slots: IndexArray | None, demands: IntArray) -> None:
+    if slots is not None:
+        operators = ((slots >= slot_range.start) & (slots < slot_range.stop)).nonzero()[0]
+        np.add.at(loads, slots[operators] - slot_range.start, demands[operators])
+
+
+_EPOCH_DECODER = make_decoder(Epoch, accepts_runs=True)
 
 
 @dataclass(frozen=True, eq=False)
@@ -118,14 +251,34 @@ class EpochRecord:
         demands = [self.layouts[deployment.layout_digest].demands for deployment in self.epoch.deployments]
         return np.concatenate([np.zeros(0, dtype=np.int64), *demands])
 
+    def get_machine_demands(self) -> IntArray:
+        return self.epoch.unflatten_resources(self.epoch.machine_demands, len(self.epoch.operator_slots))
+
+    @cached_property
+    def is_aggregate(self) -> BoolArray:
+        is_aggregate = np.ones(len(self.epoch.operator_slots), np.bool_)
+        for deployment in self.epoch.deployments:
+            is_aggregate[deployment.operators][list(self.layouts[deployment.layout_digest].specs)] = False
+        return is_aggregate
+
     def compute_slot_loads(self, slot_range: slice) -> IntArray:
-        """Return the demand assigned to each slot of `slot_range`, standbys included."""
-        demands = self.get_demands()
+        """Return the `units` assigned to each slot of `slot_range`: those of primaries, and of aggregates' standbys."""
+        epoch, demands = self.epoch, self.get_demands()
         loads = np.zeros(slot_range.stop - slot_range.start, dtype=np.int64)
-        for slots in (self.epoch.operator_slots, self.epoch.standby_slots):
-            if slots is not None:
-                operators = ((slots >= slot_range.start) & (slots < slot_range.stop)).nonzero()[0]
-                np.add.at(loads, slots[operators] - slot_range.start, demands[operators])
+        _add_loads(loads, slot_range, epoch.operator_slots, demands)
+        _add_loads(loads, slot_range, epoch.standby_slots, demands * self.is_aggregate)
+        return loads
+
+    def compute_machine_loads(self, slot_range: slice | None = None) -> IntArray:
+        """Return the machine resources of all replicas, with one row for each slot of `slot_range`."""
+        epoch, count = self.epoch, len(self.epoch.operator_slots)
+        slot_range = slot_range or slice(0, len(epoch.incarnations))
+        warm, cold = (epoch.unflatten_resources(amounts, count) for amounts in (epoch.warm_demands, epoch.cold_demands))
+        standby_demands = cold if epoch.warm_standbys is None else np.where(epoch.warm_standbys[:, None], warm, cold)
+        loads = np.zeros((slot_range.stop - slot_range.start, len(epoch.resource_names)), dtype=np.int64)
+        _add_loads(loads, slot_range, epoch.operator_slots, self.get_machine_demands())
+        _add_loads(loads, slot_range, epoch.standby_slots, standby_demands)
+        _add_loads(loads, slot_range, epoch.learner_slots, select_memory(warm, epoch.resource_names))
         return loads
 
     def compute_cluster_loads(self) -> IntArray:
@@ -142,14 +295,24 @@ def decode_epoch(data: bytes) -> Epoch:
     return epoch
 
 
+_decoded_layouts: WeakValueDictionary[bytes, Layout] = WeakValueDictionary()  # by blob
+
+
+def _decode_layout(blob: bytes) -> Layout:
+    """A process follows the epochs once for each pipeline that it uses, and each epoch has every pipeline's layout."""
+    if (layout := _decoded_layouts.get(blob)) is None:
+        layout = _decoded_layouts[blob] = decode_blob(blob, Layout)
+    return layout
+
+
 def decode_record(data: bytes, layout_blobs: dict[bytes, bytes], previous: EpochRecord | None) -> EpochRecord:
     """Decode an epoch. Each layout comes from `previous` or else from `layout_blobs`; KeyError if from neither."""
     epoch = decode_epoch(data)
     layouts, blobs = {}, {}
-    for deployment in epoch.deployments:
+    for deployment in (*epoch.deployments, *epoch.staged_deployments):
         digest = deployment.layout_digest
         if previous is not None and digest in previous.layouts:
             layouts[digest], blobs[digest] = previous.layouts[digest], previous.layout_blobs[digest]
         else:
-            layouts[digest], blobs[digest] = decode_blob(layout_blobs[digest], Layout), layout_blobs[digest]
+            layouts[digest], blobs[digest] = _decode_layout(layout_blobs[digest]), layout_blobs[digest]
     return EpochRecord(epoch, data, compute_digest(data), layouts, blobs)

@@ -20,3 +20,10 @@ class PlacementRefusedError(RidethroughError):
 
     exit_status = 3
     http_status = 409
+
+
+class VersionConflictError(RidethroughError):
+    """Another request has changed the object since this one read its version."""
+
+    http_status = 412
+    NOT_APPLIED = "the request was not applied"  # starts the message if that is true of every attempt

@@ -5,11 +5,12 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from ridethrough.model.fields import Name, Probability, ResourceUnits
+from ridethrough.model.fields import Name, Probability
+from ridethrough.model.resources import Resources, get_units
 
 MAX_CLUSTER_COUNT = 30_000
 MAX_DOMAIN_COUNT = 30_000
-MAX_MACHINES_PER_CLUSTER = 100_000
+MAX_MACHINE_COUNT = 100_000  # in all clusters together; every process holds an entry for each
 
 
 class FailureDomain(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -24,10 +25,14 @@ class Cluster(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=T
     """A group of machines that is down if it or any of its `domains` fails."""
 
     name: Name
-    machines: Annotated[int, Meta(ge=1, le=MAX_MACHINES_PER_CLUSTER)]
-    capacity: ResourceUnits
+    machines: Annotated[int, Meta(ge=1, le=MAX_MACHINE_COUNT)]
+    capacity: Resources
     failure_probability: Probability
     domains: tuple[str, ...] = ()
+
+    @property
+    def units(self) -> int:
+        return get_units(self.capacity)
 
 
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -35,6 +40,11 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
 
     failure_domains: Annotated[tuple[FailureDomain, ...], Meta(max_length=MAX_DOMAIN_COUNT)] = ()
     clusters: Annotated[tuple[Cluster, ...], Meta(min_length=1, max_length=MAX_CLUSTER_COUNT)]
+
+    def list_cluster_domains(self) -> tuple[tuple[int, ...], ...]:
+        """Return each cluster's domains as indices into `failure_domains`."""
+        indices = {domain.name: index for index, domain in enumerate(self.failure_domains)}
+        return tuple(tuple(indices[name] for name in cluster.domains) for cluster in self.clusters)
 
     def find_clusters(self, name: str) -> list[int]:
         """Return the indices of the clusters that are named `name` or belong to the domain `name`."""

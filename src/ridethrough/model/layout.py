@@ -5,7 +5,6 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from ridethrough.model.arrays import (
     BoolArray,
@@ -16,13 +15,15 @@ from ridethrough.model.arrays import (
     expand_ranges,
     find_run_starts,
 )
-from ridethrough.model.encoding import ENCODER, compute_digest
+from ridethrough.model.encoding import ENCODER, compute_digest, encode_blob
 from ridethrough.model.graph import PipelineGraph
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND
+from ridethrough.model.resources import MEMORY, expand_resources
 
 MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incomplete result is delivered
 DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 MAX_LEAD_MS = 120_000  # a window that starts later than this is refused, which bounds a worker's memory
+CONFLICT_PERIOD_MS = 10_000  # for which a source stays contested after its producers' copies have differed
 
 
 class OperatorSpec(msgspec.Struct, frozen=True):
@@ -30,17 +31,17 @@ class OperatorSpec(msgspec.Struct, frozen=True):
     kind: str
     parameters: dict[str, Any]
     input_names: dict[int, str]
+    memory_mib: float = 0.0  # as declared
 
 
-class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
-    """The operator graph without source names. Its size grows with operators, not with sources."""
+class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
+    """The operator graph. Only the compressed source names grow with the sources."""
 
     schema_digest: bytes  # of the pipeline name, source list, metrics and window length
     window_ms: int
     deadline_ms: int
     metrics: tuple[str, ...]
     source_count: int
-    column_count: int  # per reading: the value, then its offset in the window if a user-defined leaf needs it
     depth: int
     demands: IntArray
     levels: IndexArray  # 0 for a leaf, otherwise above every input
@@ -49,11 +50,35 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
     consumer_offsets: IndexArray
     consumer_operators: IndexArray
     leaf_sizes: IndexArray  # source count of each operator
-    run_starts: IndexArray  # the source-to-leaf map, run-length encoded
+    run_starts: IndexArray  # the source-to-leaf map, run-length encoded; a run is repeated for each of its leaves
     run_leaves: IndexArray
     needs_source_means: BoolArray  # whether a classifier scores this operator's output
     outputs: dict[str, int]
     specs: dict[int, OperatorSpec]  # of the operators whose kind is not `aggregate`
+    angle_metrics: tuple[str, ...] = ()
+    source_name_blob: bytes = b""  # compressed; only the processes of the operators in `specs` decode it
+
+    @property
+    def conflict_window_count(self) -> int:
+        """The windows in which a source is contested, from the one in which its copies differed."""
+        return 1 + max(CONFLICT_PERIOD_MS // self.window_ms, 2)
+
+    @cached_property
+    def is_angle(self) -> BoolArray:
+        return np.array([metric in self.angle_metrics for metric in self.metrics])
+
+    @cached_property
+    def needs_raw_readings(self) -> BoolArray:
+        """Whether each operator is a leaf of a user-defined kind."""
+        is_custom = np.zeros(len(self.levels), dtype=np.bool_)
+        is_custom[[index for index, spec in self.specs.items() if spec.kind != ANOMALY_KIND]] = True
+        return is_custom & (self.leaf_sizes > 0)
+
+    @cached_property
+    def _distinct_runs(self) -> tuple[IndexArray, IntArray]:
+        """The first source of each distinct run, and its CSR offsets into `run_leaves`."""
+        firsts = find_run_starts(self.run_starts)
+        return self.run_starts[firsts], np.append(firsts, len(self.run_starts))
 
     @cached_property
     def first_consumers(self) -> IndexArray:
@@ -61,6 +86,15 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
         consumers = np.append(self.consumer_operators, np.int32(-1))[self.consumer_offsets[:-1]]
         consumers[np.diff(self.consumer_offsets) == 0] = -1
         return consumers
+
+    @cached_property
+    def heights(self) -> list[int]:
+        """The number of operators that follow each operator on its longest path."""
+        heights, offsets, inputs = [0] * len(self.levels), self.input_offsets.tolist(), self.input_operators.tolist()
+        for operator in (-self.levels).argsort()[: np.count_nonzero(self.levels)].tolist():
+            for child in inputs[offsets[operator] : offsets[operator + 1]]:
+                heights[child] = max(heights[child], heights[operator] + 1)
+        return heights
 
     @cached_property
     def fusible_consumers(self) -> IndexArray:
@@ -88,12 +122,35 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True):
         spec = self.specs.get(operator)
         return self.needs_source_means.item(operator) or (spec is not None and spec.kind == ANOMALY_KIND)
 
-    def find_leaves(self, sources: IndexArray) -> IndexArray:
-        return self.run_leaves[self.run_starts.searchsorted(sources, side="right") - 1]
+    def find_edges(self, sources: IndexArray) -> tuple[IntArray, IntArray]:
+        """Return each edge from one of `sources` to a leaf, as an ascending index into `sources` and the leaf."""
+        starts, offsets = self._distinct_runs
+        rows, runs = np.arange(len(sources)), starts.searchsorted(sources, side="right") - 1
+        if len(starts) < len(self.run_starts):
+            leaf_counts = offsets[runs + 1] - offsets[runs]
+            rows, runs = rows.repeat(leaf_counts), expand_ranges(offsets[runs], leaf_counts)
+        return rows, self.run_leaves[runs].astype(np.int64)
 
-    def expand_runs(self, run_values: NDArray[Any]) -> NDArray[Any]:
-        """Return each source's entry of `run_values`."""
-        return run_values.repeat(np.diff(self.run_starts, append=self.source_count))
+    def mark_sources(self, is_selected: BoolArray) -> BoolArray:
+        """Mark the sources that feed a selected operator directly."""
+        starts, offsets = self._distinct_runs
+        is_marked: BoolArray = np.logical_or.reduceat(is_selected[self.run_leaves], offsets[:-1])
+        return is_marked.repeat(np.diff(starts, append=self.source_count))
+
+    @cached_property
+    def _run_lengths(self) -> IntArray:
+        starts, offsets = self._distinct_runs
+        lengths: IntArray = np.diff(starts, append=self.source_count).astype(np.int64)
+        return lengths.repeat(np.diff(offsets))
+
+    def list_upstream_sources(self, operator: int) -> IntArray:
+        """Return the sources that reach `operator`, each once for every leaf through which it does."""
+        if self.levels.item(operator):
+            is_selected = self.find_upstream(operator, np.ones(len(self.levels), dtype=np.bool_))[self.run_leaves]
+        else:
+            is_selected = self.run_leaves == operator
+        runs = is_selected.nonzero()[0]
+        return expand_ranges(self.run_starts[runs].astype(np.int64), self._run_lengths[runs])
 
     def find_upstream(self, operator: int, is_included: BoolArray) -> BoolArray:
         """Mark the operators that have a path to `operator` through included operators only."""
@@ -131,6 +188,25 @@ class Catalog(msgspec.Struct, frozen=True, eq=False):
     declared_counts: IntArray  # readings per metric and window at the declared rate; 0 without a rate
     required_counts: IntArray  # below this count a source-window is incomplete
     operator_names: tuple[str, ...]
+    has_metrics: BoolArray | None = None  # source by metric, flattened; None if every source has every metric
+    hold_ms: IntArray | None = None  # 0 for a source without it; None if no source has it
+
+    def get_rate_counts(self, sources: IndexArray) -> IntArray:
+        """Return a row of the required and the declared count for each of `sources`."""
+        return np.stack([self.required_counts[sources], self.declared_counts[sources]], axis=1)
+
+
+def _encode_runs(graph: PipelineGraph) -> tuple[IntArray, IntArray]:
+    """Return the edges of each source whose leaves differ from the previous source's, ordered by source."""
+    stride = len(graph.source_values) + 1
+    keys = np.sort(graph.edge_leaves * stride + graph.edge_sources)
+    firsts = find_run_starts(keys - np.arange(len(keys)))
+    leaves, sources = np.divmod(keys, stride)
+    is_start = np.zeros(stride, dtype=np.bool_)
+    is_start[sources[firsts]] = is_start[sources[firsts - 1] + 1] = True
+    edges = is_start[sources].nonzero()[0]
+    edges = edges[sources[edges].argsort(kind="stable")]
+    return sources[edges], leaves[edges]
 
 
 def build_layout(graph: PipelineGraph) -> Layout:
@@ -147,20 +223,19 @@ def build_layout(graph: PipelineGraph) -> Layout:
             for child in inputs[index]:
                 needs_means[child] = True
     edge_consumers = np.repeat(np.arange(len(operators), dtype=np.int32), np.diff(graph.input_offsets))
-    run_starts = find_run_starts(graph.source_leaves)
-    has_custom_leaf = any(
-        operator.sources and operator.kind not in (AGGREGATE_KIND, ANOMALY_KIND) for operator in operators
-    )
+    run_starts, run_leaves = _encode_runs(graph)
+    angle_metrics = tuple(metric for metric in pipeline.metrics if metric in pipeline.angle_metrics)
     source_names = [source.name for source in pipeline.sources]
     return Layout(
         schema_digest=compute_digest(
-            ENCODER.encode((pipeline.name, source_names, pipeline.metrics, pipeline.window_ms, has_custom_leaf))
+            ENCODER.encode((pipeline.name, source_names, pipeline.metrics, pipeline.window_ms, angle_metrics))
         ),
         window_ms=pipeline.window_ms,
         deadline_ms=pipeline.deadline_ms,
         metrics=pipeline.metrics,
+        angle_metrics=angle_metrics,
+        source_name_blob=encode_blob(source_names) if any(item.kind != AGGREGATE_KIND for item in operators) else b"",
         source_count=len(source_names),
-        column_count=1 + has_custom_leaf,
         depth=max(levels) + 1,
         demands=graph.demands,
         levels=np.array(levels, dtype=np.int32),
@@ -168,9 +243,9 @@ def build_layout(graph: PipelineGraph) -> Layout:
         input_operators=graph.input_operators.astype(np.int32),
         consumer_offsets=compute_offsets(np.bincount(graph.input_operators, minlength=len(operators))).astype(np.int32),
         consumer_operators=edge_consumers[np.argsort(graph.input_operators, kind="stable")],
-        leaf_sizes=np.bincount(graph.source_leaves, minlength=len(operators)).astype(np.int32),
+        leaf_sizes=np.bincount(graph.edge_leaves, minlength=len(operators)).astype(np.int32),
         run_starts=run_starts.astype(np.int32),
-        run_leaves=graph.source_leaves[run_starts].astype(np.int32),
+        run_leaves=run_leaves.astype(np.int32),
         needs_source_means=np.array(needs_means),
         outputs={output.operator: graph.operator_indices[output.operator] for output in pipeline.outputs},
         specs={
@@ -179,6 +254,7 @@ def build_layout(graph: PipelineGraph) -> Layout:
                 operator.kind,
                 operator.parameters,
                 dict(zip(inputs[index], operator.inputs, strict=True)),
+                expand_resources(operator.demand).get(MEMORY, 0.0),
             )
             for index, operator in enumerate(operators)
             if operator.kind != AGGREGATE_KIND
@@ -190,10 +266,18 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
     pipeline = graph.pipeline
     counts = np.array([source.rate or 0.0 for source in pipeline.sources]) * pipeline.window_ms / 1000
     tolerance = 1e-9  # 0.29 * 100 is 28.999999999999996 in floating point
+    masks = {
+        subset: [subset is None or metric in subset for metric in pipeline.metrics]
+        for subset in {source.metrics for source in pipeline.sources}
+    }
+    hold_ms = np.array([source.hold_ms or 0 for source in pipeline.sources], dtype=np.int64)
+    required_counts = pipeline.min_completeness * counts * (hold_ms == 0)  # one reading is no worse than a held value
     return Catalog(
         source_names=tuple(source.name for source in pipeline.sources),
         source_values=graph.source_values,
         declared_counts=np.floor(counts + tolerance).astype(np.int64),
-        required_counts=np.maximum(np.floor(pipeline.min_completeness * counts + tolerance), 1).astype(np.int64),
+        required_counts=np.maximum(np.floor(required_counts + tolerance), 1).astype(np.int64),
         operator_names=tuple(operator.name for operator in pipeline.operators),
+        has_metrics=np.ravel([masks[source.metrics] for source in pipeline.sources]) if any(masks) else None,
+        hold_ms=hold_ms if hold_ms.any() else None,
     )

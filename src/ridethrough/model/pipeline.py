@@ -5,7 +5,8 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
-from ridethrough.model.fields import Name, NonNegativeFloat, PositiveFloat, Probability, ResourceUnits
+from ridethrough.model.fields import Name, NonNegativeFloat, PositiveFloat, Probability
+from ridethrough.model.resources import Resources, get_units
 
 AGGREGATE_KIND = "aggregate"
 ANOMALY_KIND = "anomaly"
@@ -15,6 +16,11 @@ MAX_SOURCE_COUNT = 4_000_000
 MAX_OPERATOR_COUNT = 1_000_000
 MAX_METRIC_COUNT = 64
 MAX_RATE = 1e9
+MAX_WINDOW_READINGS = 2_000_000_000  # of one source and metric; a batch counts them in 32 bits
+MAX_RAW_WINDOW_READINGS = 2_000_000  # of one source over all its metrics, if they are sent raw; they fill one frame
+MAX_BUFFERED_READINGS = 200_000_000  # in one producer
+REORDER_LIMIT_NS = 10 * 10**9  # a producer keeps a series' readings for this long, to recognize a repeat
+MAX_HOLD_MS = 366 * 86_400_000
 
 Milliseconds = Annotated[int, Meta(ge=50, le=86_400_000)]
 
@@ -25,6 +31,8 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     name: Name
     value: NonNegativeFloat = 1.0
     rate: Annotated[float, Meta(ge=0, le=MAX_RATE)] | None = None
+    metrics: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None for all of the pipeline's
+    hold_ms: Annotated[int, Meta(ge=1, le=MAX_HOLD_MS)] | None = None
 
 
 class Operator(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -32,11 +40,15 @@ class Operator(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 
     name: Name
     kind: str
-    demand: ResourceUnits
+    demand: Resources
     sources: tuple[str, ...] = ()
     inputs: tuple[str, ...] = ()
     allowed: tuple[str, ...] | None = None
     parameters: dict[str, Any] = {}
+
+    @property
+    def units(self) -> int:
+        return get_units(self.demand)
 
 
 class AnomalyParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -61,7 +73,9 @@ class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     deadline_ms: Milliseconds
     weight: PositiveFloat = 1.0
     metrics: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=MAX_METRIC_COUNT)] = ("value",)
+    angle_metrics: tuple[str, ...] = ()
     min_completeness: Probability = 0.9
+    target_coverage: Annotated[float, Meta(gt=0, le=1)] | None = None  # of the first output
     sources: Annotated[tuple[Source, ...], Meta(min_length=1, max_length=MAX_SOURCE_COUNT)]
     operators: Annotated[tuple[Operator, ...], Meta(min_length=1, max_length=MAX_OPERATOR_COUNT)]
     outputs: Annotated[tuple[Output, ...], Meta(min_length=1)]

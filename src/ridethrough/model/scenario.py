@@ -8,9 +8,9 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
+from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.fields import NAME_PATTERN
-from ridethrough.model.messages import quote_value
 
 MAX_DURATION_SECONDS = 30 * 86_400
 _INDEX_PATTERN = "[0-9]{1,9}"
@@ -68,11 +68,15 @@ class Traffic(StrEnum):
 
 
 class Disk(StrEnum):
-    """The data directory with which a placer restarts. `old` is its last snapshot."""
+    """The data directory with which a placer restarts. `old` is its last snapshot.
+
+    `replaced` is an empty one under a new identity, which counts only after `LocalCluster.apply_placers`.
+    """
 
     INTACT = "intact"
     EMPTY = "empty"
     OLD = "old"
+    REPLACED = "replaced"
 
 
 class TimelineEvent(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -138,7 +142,8 @@ class StoreLeaderTarget:
 
 @dataclass(frozen=True)
 class PlacementTarget:
-    """The worker, cluster or domain that holds the first output (`root`) or the most source value (`leaves`)."""
+    """The worker, cluster or domain that holds the first output (`root`), the most source value (`leaves`), or the most
+    weight of the other outputs (`outputs`)."""
 
     operators: str
     scope: str  # `machine`, `cluster` or a domain kind
@@ -178,7 +183,7 @@ def parse_target(text: str) -> Target:
         return ProcessTarget(match[1], None)
     if match := re.fullmatch(f"(producer|subscriber|gateway):({_INDEX_PATTERN})", text):
         return ProcessTarget(match[1], int(match[2]))
-    if match := re.fullmatch("(relays:)?(root|leaves):(.+)", text):
+    if match := re.fullmatch("(relays:)?(root|leaves|outputs):(.+)", text):
         placement_target = PlacementTarget(match[2], match[3])
         return RelaysTarget(placement_target) if match[1] else placement_target
     if match := re.fullmatch(f"relays:({NAME_PATTERN})", text):
@@ -186,7 +191,8 @@ def parse_target(text: str) -> Target:
     raise InvalidInputError(
         f"invalid target {quote_value(text)}; "
         "use a domain, a cluster, worker:CLUSTER/INDEX, placer:INDEX or placer:leader, or one of placer:etcd-leader, "
-        "producer:INDEX, subscriber:INDEX, gateway:INDEX, KIND:all, root:SCOPE, leaves:SCOPE and relays:GROUP"
+        "producer:INDEX, subscriber:INDEX, gateway:INDEX, KIND:all, root:SCOPE, leaves:SCOPE, outputs:SCOPE "
+        "and relays:GROUP"
     )
 
 

@@ -7,81 +7,90 @@ import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import (
-    BoolArray,
     FloatArray,
     IndexArray,
     IntArray,
     find_run_starts,
 )
+from ridethrough.model.data.result import convert_sources
+from ridethrough.model.data.summary import Annotation, Moments, Summary, merge_provenances
 from ridethrough.model.layout import Layout
-from ridethrough.model.result import convert_sources
-from ridethrough.model.summary import Annotation, Moments, Summary
-from ridethrough.operators.moments import COUNT, MAXIMUM, MINIMUM, SUM, SourceMoments
+from ridethrough.operators import moments
+from ridethrough.operators.moments import HELD_VALUE, INCOMPLETE, SQUARES, SUM, X_SUM, Y_SUM, SourceRows, merge_runs
 
 EMPTY_BITMAP = BitMap()  # shared; the bitmaps of a summary are never modified
+_ANNOTATIONS = {
+    moments.BELOW_RATE: Annotation.BELOW_RATE,
+    moments.HELD: Annotation.HELD,
+    INCOMPLETE: Annotation.INCOMPLETE,
+    moments.CONFLICTING: Annotation.CONFLICTING,
+}
 
 
-def summarize_leaves(
-    moments: SourceMoments, layout: Layout, leaves: IndexArray | None = None
-) -> list[tuple[int, Summary]]:
+def summarize_leaves(rows: SourceRows, layout: Layout, leaves: IndexArray | None = None) -> list[tuple[int, Summary]]:
     """Return a summary for each run of sources that feed the same leaf, and another for its incomplete sources.
 
-    `leaves` is the leaf under which each source is summarized; by default the one that it feeds.
+    `leaves` is the leaf under which each row is summarized; by default each leaf that its source feeds.
     """
-    leaves = layout.find_leaves(moments.sources) if leaves is None else leaves
-    summaries = []
-    if not moments.table[COUNT].all():
-        is_complete = moments.table[COUNT].all(axis=1)
-        starts = find_run_starts(leaves)
-        incomplete = _annotate_runs(moments.sources, ~is_complete, starts, Annotation.INCOMPLETE * layout.source_count)
+    if leaves is None:
+        indices, leaves = layout.find_edges(rows["source"])
+        rows = rows.take(indices)
+    summaries, flags = [], int(np.bitwise_or.reduce(rows["flags"]))
+    if flags & INCOMPLETE:
+        is_complete, starts = rows["flags"] & INCOMPLETE == 0, find_run_starts(leaves)
+        incomplete = _annotate_runs(rows, flags & (INCOMPLETE | moments.CONFLICTING), starts, layout)
         runs = zip(leaves[starts].tolist(), incomplete, strict=True)
         summaries = [(leaf, Summary(EMPTY_BITMAP, entries)) for leaf, entries in runs if entries]
-        moments, leaves = moments.take_sources(is_complete.nonzero()[0]), leaves[is_complete]
-    sources, below_rate, table = moments
-    if not len(sources):
+        rows, leaves = rows[is_complete], leaves[is_complete]
+    if not len(rows):
         return summaries
 
     leaf_starts = find_run_starts(leaves)
-    bounds = [*leaf_starts.tolist(), len(sources)]
-    source_means = table[SUM] / table[COUNT]
-    leaf_moments = _merge_runs(table, source_means, np.array(bounds))
-    source_array = convert_sources(sources)
-    mean_rows = np.empty((len(sources), 1 + source_means.shape[1]))
-    mean_rows[:, 0], mean_rows[:, 1:] = sources, source_means
+    bounds = [*leaf_starts.tolist(), len(rows)]
+    source_means, leaf_moments = _merge_rows(rows, leaf_starts, layout)
+    source_array = convert_sources(rows["source"])
+    mean_rows = np.empty((len(rows), 1 + source_means.shape[1]))
+    mean_rows[:, 0], mean_rows[:, 1:] = rows["source"], source_means
     run_leaves = leaves[leaf_starts]
-    annotations = _annotate_runs(sources, below_rate, leaf_starts, Annotation.BELOW_RATE * layout.source_count)
+    annotations = _annotate_runs(rows, flags & (moments.BELOW_RATE | moments.HELD), leaf_starts, layout)
     columns = (run_leaves.tolist(), layout.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
-    for leaf, needs_means, start, stop, entries, rows in zip(*columns, annotations, leaf_moments, strict=False):
+    for leaf, needs_means, start, stop, entries, merged in zip(*columns, annotations, leaf_moments, strict=False):
         means = mean_rows[start:stop].tobytes() if needs_means else b""
-        summaries.append((leaf, Summary(BitMap(source_array[start:stop]), entries, rows, means)))
+        summaries.append((leaf, Summary(BitMap(source_array[start:stop]), entries, merged, means)))
     return summaries
 
 
-def _annotate_runs(sources: IndexArray, is_marked: BoolArray, run_starts: IntArray, offset: int) -> list[BitMap]:
-    """Return the marked sources of each run, each plus `offset`."""
-    rows = is_marked.nonzero()[0]
-    if not len(rows):
-        return [EMPTY_BITMAP] * len(run_starts)
-    entries, bounds = convert_sources(sources[rows] + offset), [*rows.searchsorted(run_starts).tolist(), len(rows)]
-    return [BitMap(entries[start:stop]) if start < stop else EMPTY_BITMAP for start, stop in pairwise(bounds)]
+def _annotate_runs(rows: SourceRows, flags: int, run_starts: IntArray, layout: Layout) -> list[BitMap]:
+    """Return each run's annotations for those of its rows' flags that are in `flags`."""
+    annotations = [EMPTY_BITMAP] * len(run_starts)
+    for flag, annotation in _ANNOTATIONS.items() if flags else ():
+        if flag & flags:
+            indices = (rows["flags"] & flag).nonzero()[0]
+            entries = convert_sources(rows["source"][indices] + annotation * layout.source_count)
+            for run, (start, stop) in enumerate(pairwise([*indices.searchsorted(run_starts).tolist(), len(indices)])):
+                if start < stop:
+                    annotations[run] = annotations[run] | BitMap(entries[start:stop])
+    return annotations
 
 
-@np.errstate(over="ignore", invalid="ignore")
-def _merge_runs(table: FloatArray, source_means: FloatArray, bounds: IntArray) -> list[tuple[Moments, ...]]:
-    """Return the moments of each run of sources between two consecutive `bounds`."""
-    starts = bounds[:-1]
-    counts, sums, squares = np.add.reduceat(table[:MINIMUM], starts, axis=1)
-    deviations = (sums / counts).repeat(bounds[1:] - starts, axis=0) - source_means
-    columns = (
-        counts.astype(np.int64),
-        sums,
-        np.minimum.reduceat(table[MINIMUM], starts),
-        np.maximum.reduceat(table[MAXIMUM], starts),
-        squares + np.add.reduceat(table[COUNT] * deviations * deviations, starts),
-        np.add.reduceat(source_means, starts),
-    )
-    by_metric = zip(*[column.T.tolist() for column in columns], strict=True)
-    return list(zip(*[zip(*statistics, strict=True) for statistics in by_metric], strict=True))
+@np.errstate(invalid="ignore")
+def _merge_rows(rows: SourceRows, starts: IntArray, layout: Layout) -> tuple[FloatArray, list[tuple[Moments, ...]]]:
+    """Return each source's means, with its held value or NaN for a metric without readings, and each run's moments."""
+    counts, table = rows["counts"].astype(np.int64), rows["moments"].transpose(2, 0, 1).copy()
+    means = summands = table[SUM] / counts
+    if layout.angle_metrics:
+        np.arctan2(table[Y_SUM], table[X_SUM], out=means, where=layout.is_angle)
+    if not counts.all():
+        np.copyto(means, table[HELD_VALUE], where=counts == 0)
+        np.copyto(table[SQUARES:], 0, where=counts == 0)
+        summands = np.where(np.isnan(means), 0, means)
+    totals, merged = merge_runs(counts, table, starts, layout.is_angle)
+    columns = np.concatenate([totals[None], merged[:X_SUM], np.add.reduceat(summands, starts)[None], merged[X_SUM:]])
+    runs = columns.transpose(1, 2, 0).tolist()
+    if layout.angle_metrics:  # only an angle keeps its Y_SUM
+        ends = [None if is_angle else -1 for is_angle in layout.is_angle.tolist()]
+        runs = [[entry[:end] for entry, end in zip(run, ends, strict=True)] for run in runs]
+    return means, [tuple(map(tuple, run)) for run in runs]
 
 
 def select_disjoint(summaries: Sequence[Summary]) -> list[Summary]:
@@ -98,7 +107,8 @@ def merge_summaries(summaries: Sequence[Summary], keep_source_means: bool) -> Su
     """Merge summaries. One that overlaps another is left out whole, so that no reading is counted twice."""
     if len(summaries) == 1:
         (only,) = summaries
-        return Summary(only.covered, only.annotations, only.moments, only.source_means if keep_source_means else b"")
+        means = only.source_means if keep_source_means else b""
+        return Summary(only.covered, only.annotations, only.moments, means, provenance=only.provenance)
     bitmaps = [summary.covered for summary in summaries]
     covered = BitMap.union(*bitmaps)
     if len(covered) != sum(map(len, bitmaps)):
@@ -112,14 +122,22 @@ def merge_summaries(summaries: Sequence[Summary], keep_source_means: bool) -> Su
         BitMap.union(*annotations) if annotations else EMPTY_BITMAP,
         tuple(map(_merge_moments, by_metric)),
         b"".join([summary.source_means for summary in summaries]) if keep_source_means else b"",
+        provenance=merge_provenances([summary.provenance for summary in summaries]),
     )
 
 
 def _merge_moments(parts: Sequence[Moments]) -> Moments:
-    counts, sums, minimums, maximums, squares, totals = zip(*parts, strict=True)
-    count, value_sum, square_sum = sum(counts), sum(sums), sum(squares)
-    mean = value_sum / count
-    for part_count, part_sum in zip(counts, sums, strict=True):
-        deviation = part_sum / part_count - mean
-        square_sum += part_count * deviation * deviation
-    return count, value_sum, min(minimums), max(maximums), square_sum, sum(totals)
+    counts, sums, minimums, maximums, squares, totals, x_sums, *y_sums = zip(*parts, strict=True)
+    count, minimum, square_sum = sum(counts), min(minimums), sum(squares)
+    if not y_sums:  # not an angle, so each part's points are relative to its own minimum
+        columns = zip(counts, minimums, x_sums, strict=True)
+        x_sums = tuple([x_sum + size * (origin - minimum) if size else 0.0 for size, origin, x_sum in columns])
+    axis_totals = []
+    for axis_sums in (x_sums, *y_sums):
+        axis_totals.append(sum(axis_sums))
+        center = axis_totals[-1] / (count or 1)
+        for size, axis_sum in zip(counts, axis_sums, strict=True):
+            if size:
+                deviation = axis_sum / size - center
+                square_sum += size * deviation * deviation
+    return count, sum(sums), minimum, max(maximums), square_sum, sum(totals), *axis_totals

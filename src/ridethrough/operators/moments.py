@@ -1,72 +1,112 @@
-"""The statistics of each source's readings. They belong to no epoch, so raw readings are reduced only once."""
+"""A source-window reduced to one row of moments: the unit that producers send and leaves merge.
+
+Each reading is a point: (value - minimum, 0), or (cosine, sine) for an angle. X_SUM and Y_SUM add the points, and
+SQUARES adds their squared distances from their mean. Differences from the minimum are exact where readings are close,
+so the variance of 1e9 +/- 1e-6 stays accurate through any number of merges.
+"""
 
 from collections.abc import Sequence
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray, compute_offsets, take_ranges
+from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 
-COUNT, SUM, SQUARES, MINIMUM, MAXIMUM = range(5)  # `SQUARES` sums the squared deviations from the mean
-_NO_READINGS = np.array([0, 0, 0, np.inf, -np.inf])
+MOMENT_COUNT = 6
+SUM, MINIMUM, MAXIMUM, SQUARES, X_SUM, Y_SUM = range(MOMENT_COUNT)  # rows have Y_SUM only if a metric is an angle
+# A metric without readings has its held value, or NaN, and that value's age in seconds at the window's end. Without a
+# held value the age is infinite, or 0 if the source does not have that metric.
+HELD_VALUE, HELD_AGE = X_SUM, SQUARES
+
+INCOMPLETE = 1
+BELOW_RATE = 2
+AT_RATE = 4  # has exactly the readings of its declared rate
+HELD = 8
+HAS_RAW = 16  # its raw readings accompany it
+CONTESTED = 32  # producers' copies of this source have recently differed
+SPLIT = 64  # and each held only a part of its readings
+CONFLICTING = 128  # set by a leaf, with INCOMPLETE, if it could not unite the copies
+
+SourceRows = NDArray[np.void]  # of `get_row_type`
 
 
 class SourceWindows(NamedTuple):
     """The raw readings of several sources for one window."""
 
     sources: IndexArray
-    counts: IndexArray  # source by metric; a row of zeros marks an incomplete source
+    counts: IndexArray  # source by metric
     below_rate: BoolArray
-    readings: FloatArray  # reading by column, ordered by source, then metric
-
-    def take_sources(self, rows: IntArray) -> "SourceWindows":
-        lengths = self.counts.sum(axis=1)
-        readings = take_ranges(self.readings, compute_offsets(lengths)[rows], lengths[rows])
-        return SourceWindows(self.sources[rows], self.counts[rows], self.below_rate[rows], readings)
+    readings: FloatArray  # rows of a value and its offset in the window in nanoseconds; by source, metric and time
 
 
-class SourceMoments(NamedTuple):
-    sources: IndexArray
-    below_rate: BoolArray
-    table: FloatArray  # statistic by source by metric
-
-    def take_sources(self, rows: IntArray) -> "SourceMoments":
-        return SourceMoments(self.sources[rows], self.below_rate[rows], self.table.take(rows, axis=1))
-
-
-@np.errstate(over="ignore", invalid="ignore")
-def reduce_sources(windows: SourceWindows) -> SourceMoments:
-    values, all_counts = windows.readings[:, 0], windows.counts.ravel().astype(np.int64)
-    counts = all_counts if all_counts.all() else all_counts[all_counts > 0]
-    starts = counts.cumsum() - counts
-    table = np.empty((len(_NO_READINGS), len(counts)))
-    table[COUNT] = counts
-    np.minimum.reduceat(values, starts, out=table[MINIMUM])
-    np.maximum.reduceat(values, starts, out=table[MAXIMUM])
-    # A second pass over the deviations: the sum of squares would cancel for a metric such as 50.000 +/- 0.001 Hz.
-    deviations = (np.add.reduceat(values, starts, out=table[SUM]) / table[COUNT]).repeat(counts)
-    deviations -= values
-    deviations *= deviations
-    np.add.reduceat(deviations, starts, out=table[SQUARES])
-    if len(counts) < len(all_counts):
-        table, nonempty = _NO_READINGS[:, None].repeat(len(all_counts), axis=1), table
-        table[:, all_counts > 0] = nonempty
-    return SourceMoments(windows.sources, windows.below_rate, table.reshape(len(table), *windows.counts.shape))
+@cache
+def get_row_type(metric_count: int, has_angles: bool) -> np.dtype[np.void]:
+    """`fingerprint` is the sum of a hash of each reading's metric and timestamp."""
+    moments = ("moments", "<f8", (metric_count, Y_SUM + has_angles))
+    return np.dtype(
+        [("source", "<i4"), ("flags", "u1"), ("fingerprint", "<i8"), ("counts", "<i4", (metric_count,)), moments]
+    )
 
 
-@np.errstate(over="ignore", invalid="ignore")
-def add_moments(table: FloatArray, other: FloatArray) -> None:
-    """Add to `table` the readings that `other` summarizes, which are of the same sources."""
-    difference = table[SUM] / np.maximum(table[COUNT], 1) - other[SUM] / np.maximum(other[COUNT], 1)
-    count_product = table[COUNT] * other[COUNT]
-    table[:MINIMUM] += other[:MINIMUM]
-    table[SQUARES] += count_product / np.maximum(table[COUNT], 1) * difference * difference
-    np.minimum(table[MINIMUM], other[MINIMUM], out=table[MINIMUM])
-    np.maximum(table[MAXIMUM], other[MAXIMUM], out=table[MAXIMUM])
+def create_rows(sources: IndexArray, counts: IndexArray, moments: FloatArray, is_angle: BoolArray) -> SourceRows:
+    rows = np.zeros(len(sources), get_row_type(len(is_angle), bool(is_angle.any())))
+    rows["source"], rows["counts"], rows["moments"] = sources, counts, moments[..., : rows["moments"].shape[-1]]
+    return rows
 
 
-def concatenate_moments(parts: Sequence[SourceMoments]) -> SourceMoments:
-    if len(parts) == 1:
-        return parts[0]
-    sources, below_rate, tables = zip(*parts, strict=True)
-    return SourceMoments(np.concatenate(sources), np.concatenate(below_rate), np.concatenate(tables, axis=1))
+def concatenate_rows(parts: Sequence[SourceRows]) -> SourceRows:
+    """`np.concatenate` takes 10 microseconds for each structured array."""
+    return parts[0] if len(parts) == 1 else np.frombuffer(b"".join([part.tobytes() for part in parts]), parts[0].dtype)
+
+
+def compute_flags(counts: IndexArray, moments: FloatArray, rate_counts: IndexArray) -> IntArray:
+    """Return each source's completeness flags. `rate_counts` has its required and its declared count for a metric."""
+    required, declared, is_empty = rate_counts[:, :1], rate_counts[:, 1:], counts == 0
+    is_expected = ~is_empty | (moments[..., HELD_AGE] > 0)
+    is_held = is_empty & np.isfinite(moments[..., HELD_VALUE])
+    flags: IntArray = (
+        INCOMPLETE * ((counts < required) & is_expected & ~is_held).any(axis=1)
+        | BELOW_RATE * ((counts < declared) & is_expected & ~is_held).any(axis=1)
+        | AT_RATE * ((counts == declared) & ~is_empty | ~is_expected).all(axis=1)
+        | HELD * is_held.any(axis=1)
+    )
+    return flags
+
+
+def merge_runs(
+    counts: IntArray, table: FloatArray, starts: IntArray, is_angle: BoolArray
+) -> tuple[IntArray, FloatArray]:
+    """Return the counts and the table of each run of rows. A table is moment by row by metric, without held values."""
+    lengths, totals = np.concatenate([starts[1:], [len(counts)]]) - starts, np.add.reduceat(counts, starts)
+    merged = np.add.reduceat(table, starts, axis=1)
+    np.minimum.reduceat(table[MINIMUM], starts, out=merged[MINIMUM])
+    np.maximum.reduceat(table[MAXIMUM], starts, out=merged[MAXIMUM])
+    shifts = np.zeros(counts.shape)
+    np.subtract(table[MINIMUM], merged[MINIMUM].repeat(lengths, axis=0), out=shifts, where=(counts > 0) & ~is_angle)
+    merged[X_SUM] += np.add.reduceat(counts * shifts, starts)
+    deviations = table[X_SUM:] / np.maximum(counts, 1)
+    deviations[0] += shifts
+    deviations -= (merged[X_SUM:] / np.maximum(totals, 1)).repeat(lengths, axis=1)
+    merged[SQUARES] += np.add.reduceat(counts * (deviations * deviations).sum(axis=0), starts)
+    return totals, merged
+
+
+def reduce_sources(windows: SourceWindows, is_angle: BoolArray | None = None) -> SourceRows:
+    """Reduce raw readings without Numba, which workers do not load. The rows have no fingerprint."""
+    is_angle = np.zeros(windows.counts.shape[1], dtype=np.bool_) if is_angle is None else is_angle
+    values, counts = windows.readings[:, :1], windows.counts.ravel().astype(np.int64)
+    is_angle_reading = np.tile(is_angle, len(windows.sources)).repeat(counts)[:, None]
+    table = np.zeros((MOMENT_COUNT, *values.shape))
+    table[:SQUARES] = values
+    np.cos(values, out=table[X_SUM], where=is_angle_reading)
+    np.sin(values, out=table[Y_SUM], where=is_angle_reading)
+    starts = (counts.cumsum() - counts)[counts > 0]
+    moments = np.tile([0, np.inf, -np.inf, 0, np.nan, 0], (len(counts), 1))
+    moments[counts > 0] = merge_runs(np.ones(values.shape, dtype=np.int64), table, starts, is_angle_reading)[1][
+        ..., 0
+    ].T
+    rows = create_rows(windows.sources, windows.counts, moments.reshape(*windows.counts.shape, -1), is_angle)
+    rows["flags"] = BELOW_RATE * windows.below_rate
+    return rows

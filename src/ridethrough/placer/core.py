@@ -1,28 +1,33 @@
-"""The placer's state machine: turns observations into the controller's tasks. Performs no I/O and reads no clock."""
+"""The placer's state machine: dispatches messages and runs the periodic tick. Performs no I/O and reads no clock."""
 
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from dataclasses import replace
-from functools import lru_cache, partial
+from functools import partial
 
-import numpy as np
+from msgspec.structs import replace
 
 from ridethrough.model.epoch import EpochRecord
-from ridethrough.placer.clock import TICK_INTERVAL, ObserverClock
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.placers import Placer
 from ridethrough.placer.config import PlacerConfig
-from ridethrough.placer.controller import Controller, Runtime
-from ridethrough.placer.detector import STARTUP_GRACE_PERIOD, FailureDetector
-from ridethrough.placer.distribution import EAGER_UPDATE_BYTES, UpdateQueue
-from ridethrough.placer.election import MAX_PEER_TIMEOUT, Election
-from ridethrough.placer.fleet import count_cluster_slots
-from ridethrough.placer.heartbeats import HEARTBEAT_INTERVAL, HeartbeatSender
-from ridethrough.placer.membership import MembershipChange, MembershipPolicy
-from ridethrough.placer.quarantine import Quarantine
-from ridethrough.placer.startup import StartupGuard
-from ridethrough.placer.state import State
+from ridethrough.placer.epochs.controller import Controller, Runtime
+from ridethrough.placer.epochs.distribution import EAGER_UPDATE_BYTES, UpdateQueue
+from ridethrough.placer.epochs.evidence import StoreEvidence
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.liveness.clock import TICK_INTERVAL, ObserverClock
+from ridethrough.placer.liveness.detector import STARTUP_GRACE_PERIOD, FailureDetector
+from ridethrough.placer.liveness.detours import DetourTable
+from ridethrough.placer.liveness.election import Election
+from ridethrough.placer.liveness.fleet_time import TimeServer
+from ridethrough.placer.liveness.heartbeats import HeartbeatSender
+from ridethrough.placer.liveness.leadership import Leadership
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.liveness.startup import StartupGuard
+from ridethrough.placer.members import PlacerMembers
+from ridethrough.placer.reconciler import Reconciler
 from ridethrough.placer.tasks import TASK_RETRY_DELAY, TaskRunner
-from ridethrough.solver.planner import STEP_MOVE_LIMIT
 from ridethrough.store.base import Store
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
@@ -33,36 +38,12 @@ logger = logging.getLogger(__name__)
 URGENT_TICK_INTERVAL = 0.002  # while a failure is decided, and while its repair is distributed
 STALL_THRESHOLD = 0.25
 SLOW_TICK_INTERVAL = 0.05
+DIAGNOSIS_INTERVAL = 0.5
 HEAD_POLL_INTERVAL = 1.0  # finds an epoch whose committer failed before distributing it
-RESIGNATION_PERIOD = 1.0  # after a failed commit, another placer gets a turn
-DEMOTION_PERIOD = 10.0  # and is preferred for this long, so that two placers that cannot commit do not alternate
-REGISTRATION_TIMEOUT = 2.0  # a placer that a joining worker has not reached by then cannot admit it
 PREPARATION_DELAY = 1.0  # after an epoch, so that preparing repairs does not compete with its activation
 GARBAGE_SCAN_INTERVAL = 5.0
-WARNING_INTERVAL = 10.0
-FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch remove every worker
-MAX_SILENT_LINK_DELAY = 1.0  # an older report was queued during an outage that may be over
 ADOPTION_TIMEOUT = 3.0  # for an epoch that the store lacks; afterwards a higher number supersedes it
-OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded workers have no CPU time for
-MAX_REBALANCE_DELAY = 60.0  # by an overload
-LARGE_UPDATE_DELAY = 0.5  # per placer index
-
-
-@lru_cache(maxsize=1)
-def _index_addresses(record: EpochRecord) -> dict[bytes, list[int]]:
-    """Return the live incarnations at each address. A lost domain causes thousands of lookups."""
-    index: dict[bytes, list[int]] = {}
-    epoch = record.epoch
-    for address, incarnation in zip(epoch.get_address_table().tolist(), epoch.incarnations.tolist(), strict=True):
-        if incarnation:
-            index.setdefault(address, []).append(incarnation)
-    return index
-
-
-@lru_cache(maxsize=1)
-def _intersect_sets(first: frozenset[int], second: frozenset[int]) -> frozenset[int]:
-    """Cached, because every tick repeats it while thousands of failures are undecided."""
-    return first & second
+LARGE_UPDATE_DELAY = 0.5  # per placer rank
 
 
 class PlacerCore:
@@ -77,55 +58,80 @@ class PlacerCore:
         initialize_store: Callable[[Controller], Awaitable[None]],
     ) -> None:
         self.config = config
-        self.controller = Controller(store, runtime, config.settings, self._handle_state)
-        self.detector = FailureDetector(config.settings)
         self.election = Election(config.index, len(config.placers))
-        self.membership = MembershipPolicy()
+        self.evidence = StoreEvidence(config.index, self.election)
+        self.members = PlacerMembers(config, self.evidence)
+        self.election.set_members(self.members.current.indices)
+        self.controller = Controller(
+            store, runtime, config.settings, self._handle_state, self.evidence, self.members.configured
+        )
+        self.detector = FailureDetector(config.settings)
+        self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation)
         self.feed = EpochFeed(defers_updates=True)
-        self.is_store_leader = False  # set by the driver, as is the next
-        self.is_store_ready = config.etcd is None
+        self.is_store_leader = False  # set by the driver, as is `evidence.report`
+        self._keychain = network.keychain
         self.has_caught_up = False  # with the workers' epoch, since the start; the store may have been rolled back
         self._runtime = runtime
         self._initialize_store = initialize_store
-        self._quarantine = Quarantine()
         self._clock = ObserverClock()
         self._tasks = TaskRunner(runtime, self._clock)
+        self._leadership = Leadership(self.election)
+        self.reconciler = Reconciler(self.controller, self.detector, self._leadership, self._tasks)
         self._heartbeats = HeartbeatSender(network, self.feed, self.election, self.detector)
-        self._is_exposed = False  # another placer should lead if one can
-        self._is_beside_main_output = False
         self._startup = StartupGuard()
-        self._leaving_incarnations: set[int | None] = set()
-        self._refused_identities: set[messages.Register] = set()  # already logged
-        self._scanned_epoch = 0  # of the latest scan for expired keys
-        self._last_tick_time = self._next_tick_time = self._stall_end_time = -math.inf
-        self._rebalance_stop = np.zeros(1, dtype=np.uint8)
-        # The times below are on the observer clock.
-        self._next_slow_tick_time = self._next_warning_time = self._next_watch_time = 0.0
-        self._epoch_time = self._eligible_time = self._caught_up_time = 0.0
-        self._demotion_end_time = self._registered_time = self._report_time = 0.0
-        self._rebalance_time = math.inf
-        self._prepared_epoch = 0
-        self._busy_time = self._overload_time = -math.inf
         self._updates = UpdateQueue(self.feed, self.detector.get_link)
+        self.operator_reports: dict[int, messages.OperatorReports] = {}  # the latest, by incarnation
+        self.detours = DetourTable()
+        self._peer_diagnoses: dict[Link, messages.Diagnosis] = {}
+        self._prepared_epoch = self._scanned_epoch = 0
+        self._last_tick_time = self._next_tick_time = self._stall_end_time = -math.inf
+        # These are on the observer clock.
+        self._next_slow_tick_time = self._next_diagnosis_time = 0.0
+        self._epoch_time = self._adoption_deadline = 0.0
 
     def is_view_current(self, now: float) -> bool:
         """Return False right after a stall of this process, when its peers may have deposed it unnoticed."""
         has_stalled = now - self._last_tick_time > STALL_THRESHOLD or now - self._stall_end_time < STALL_THRESHOLD
-        return len(self.config.placers) == 1 or not has_stalled
+        return len(self.members.current.members) == 1 or not has_stalled
 
     def is_catching_up(self) -> bool:
         """Whether the loaded epoch is rolled back, or workers that could show this have not had time to connect."""
         if self.has_caught_up or self.controller.state is None:
             return False
         is_waiting = not self._startup.permits_repairs and self._read_observer_clock().monotonic < STARTUP_GRACE_PERIOD
-        return is_waiting or self.controller.state.epoch.number < self.controller.highest_seen_epoch
+        return (
+            is_waiting
+            or not self.evidence.is_verified
+            or self.controller.state.epoch.number < self.controller.highest_seen_epoch
+        )
+
+    def publish_record(self, record: EpochRecord) -> None:
+        if self.feed.publish_record(record):
+            self._distribute_epoch(record, self._read_observer_clock())
+
+    def change_placers(self, target: tuple[Placer, ...]) -> str | None:
+        """Start the next step towards `target`. Return what is pending, or None once the placers are `target`."""
+        state, now, candidates = self.controller.get_state(), self._read_observer_clock(), self.members.candidates
+        step = self.members.select_step(state.epoch, target, now.monotonic)
+        if self.members.candidates != candidates:
+            self._connect_peers()
+        if not isinstance(step, MembershipChange):
+            return step
+        self._tasks.start_task("placers", partial(self.controller.commit_repair, state, state.specification, step), now)
+        return step.cause
+
+    def get_diagnosis(self) -> messages.Diagnosis:
+        """Return the leader's diagnosis, or this placer's own if it hears no other leader."""
+        leader = None if self.election.leader is None else self.election.peers.get(self.election.leader)
+        return (self._peer_diagnoses.get(leader.link) if leader else None) or self.reconciler.create_diagnosis()
 
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
         arrival_time, now = now.monotonic, self._clock.convert_time(now)
         match message:
             case messages.RelayReport():
                 self.detector.record_report(link, message, now)
-                self._report_time = now.monotonic
+                if message.epoch <= self.feed.number:
+                    self.evidence.record_relay(self.detector.get_incarnation(link), message.epoch, now.monotonic)
                 self._startup.record_workers(message.incarnations, message.epoch, now.monotonic)
                 # Without a majority, this placer may be cut off together with the relay.
                 if message.needs_acknowledgement and self.election.has_majority:
@@ -136,57 +142,69 @@ class PlacerCore:
                     self.feed.send_update(link, message.epoch)
             case messages.ProbeReply():
                 self.detector.record_probe_reply(link, message, now)
-                incarnation = self.detector.get_incarnation(link)
-                self._startup.record_workers([incarnation], message.epoch, now.monotonic)
-                self._quarantine.record_timer_delay(incarnation, message.timer_delay, now.monotonic)
+                self._startup.record_workers([self.detector.get_incarnation(link)], message.epoch, now.monotonic)
                 if message.epoch != self.feed.number:
                     self._reconcile_epoch(link, message.epoch, False, now)
             case messages.PlacerHeartbeat():
                 previous = self.election.peers.get(message.index)
                 self.election.record_heartbeat(link, message, now.monotonic)
                 self._clock.record_heartbeat(message.index)
+                self.members.record_heartbeat(message, now.monotonic)
+                if message.member_placers != self.members.current.indices:  # the later epoch decides
+                    if message.epoch > self.feed.number:
+                        link.send(messages.Watch(self.feed.number))
+                    self.feed.send_update(link, message.epoch)
+                if message.index not in self.election.member_indices:
+                    return
                 if previous is None:  # the peer may have restarted
-                    self._heartbeats.connect_peers(self.config, arrival_time)
+                    self._connect_peers()
                 if previous is None or message.votes is not None or previous.heartbeat.leader != message.leader:
                     self._request_tick()
+            case messages.OperatorReports() if message.incarnation in self.detector.get_cluster_members(link):
+                self.controller.reports.record_reports(message, self.controller.state, now.monotonic)
+                self.operator_reports[message.incarnation] = message
+            case messages.Diagnosis():
+                self._peer_diagnoses[link] = message
+            case messages.TimeRequest():
+                self.time_server.handle_request(link, message, arrival_time)
             case messages.Register():
                 self._register_worker(link, message, now)
             case messages.Leave():
-                self._leaving_incarnations.add(self.detector.get_incarnation(link))
                 self.detector.record_leave(link)
-            case messages.SilentLink() if now.wall - (message.wall_time or now.wall) < MAX_SILENT_LINK_DELAY:
-                self._record_silent_link(link, message.address, now)
-            case messages.Overloaded() if incarnation := self.detector.get_incarnation(link):
-                self._quarantine.record_timer_delay(incarnation, message.timer_delay, now.monotonic)
-                self._quarantine.record_overload(incarnation, now.monotonic)
+            case messages.WorkerLinkReport() if self.detector.get_incarnation(link) is None:
+                pass  # it would count as a client's
+            case messages.LinkReport():
+                sender = self.detector.get_incarnation(link) or link
+                self.detours.record_report(sender, message, now.monotonic)
+                self.reconciler.late_links.record_report(sender, message, now.monotonic)
+            case messages.PathProbeResult():
+                self.reconciler.verifier.record_result(link, message)
             case messages.Watch():
                 self.feed.handle_watch(link, message)
             case messages.EpochUpdate() if record := self.feed.receive_update(link, message):
                 self._distribute_epoch(record, now)
             case messages.CatalogRequest() if state := self.controller.state:
-                blobs = (version.catalog_blob for version in state.specification.pipelines.values())
-                catalog = next((blob.data for blob in blobs if blob.digest == message.digest), b"")
-                self._updates.send_catalog(link, message.digest, catalog)
+                deployments = (*state.epoch.deployments, *state.epoch.staged_deployments)
+                is_known = any(item.catalog_digest == message.digest for item in deployments)
+                link.send(messages.CatalogReply(state.specification.blobs[message.digest] if is_known else b""))
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._heartbeats.links.handle_close(link, now.monotonic)
-        self.detector.handle_close(link, self._clock.convert_time(now))
         self.election.handle_close(link)
-        self.feed.handle_close(link)
-        self._updates.handle_close(link)
+        self._peer_diagnoses.pop(link, None)
+        self._remove_link(link, self._clock.convert_time(now))
         self._request_tick()
 
     def advance(self, now: Instant) -> float:
         if now.monotonic >= self._next_tick_time:
             if self._last_tick_time == -math.inf:
-                self._heartbeats.connect_peers(self.config, now.monotonic)
+                self._connect_peers()
             elif now.monotonic - self._last_tick_time > STALL_THRESHOLD:
                 self._stall_end_time = now.monotonic
             self._heartbeats.links.advance(now.monotonic)
             self._updates.start_tick()
+            self.time_server.update_median(self.detector.members, now.monotonic)
             observed = self._clock.start_tick(now)
-            if self._stall_end_time == now.monotonic or not self.election.has_majority:
-                self._quarantine.suspend_link_reports(observed.monotonic)
             self._run_tick(observed)
             is_deciding = self.election.has_majority and not self._tasks.is_running("commit")
             has_failures = self.detector.suspects or self.detector.get_votes().failed
@@ -198,227 +216,172 @@ class PlacerCore:
             self._next_tick_time = min(now.monotonic + delay, now.find_next_multiple(TICK_INTERVAL))
         return self._next_tick_time
 
+    def _connect_peers(self) -> None:
+        placers = (*self.members.current.members, *self.members.candidates)
+        addresses = [placer.address for placer in placers if placer.address != self.config.get_own_address()]
+        self._keychain.placer_addresses = set(addresses)
+        self._heartbeats.connect_peers(addresses, self._runtime.read_clock().monotonic)
+
     def _register_worker(self, link: Link, identity: messages.Register, now: Instant) -> None:
         """Close the link that `link` replaces: if the registrations arrived out of order, the worker reconnects."""
         replaced = self.detector.get_link(identity.incarnation)
         self.detector.register_worker(link, identity, now)
         if replaced is not None and replaced is not link:
             replaced.close()
-            self.detector.handle_close(replaced, now)
-            self.feed.handle_close(replaced)
+            self._remove_link(replaced, now)
+
+    def _remove_link(self, link: Link, now: Instant) -> None:
+        self.detector.handle_close(link, now)
+        self.time_server.handle_close(link)
+        self.feed.handle_close(link)
+        self._startup.claims.pop(link, None)
 
     def _request_tick(self) -> None:
         self._next_tick_time = min(self._next_tick_time, self._last_tick_time + URGENT_TICK_INTERVAL)
 
     def _run_tick(self, now: Instant) -> None:
         self.detector.advance(now)
-        previous_leader = self.election.leader
-        if self._clock.is_slow:  # a commit takes many iterations of the event loop
-            self._is_exposed, self._demotion_end_time = True, now.monotonic + DEMOTION_PERIOD
-            if self._has_unexposed_peer():
-                self.election.resign()
-        peer_timeout = 2 * HEARTBEAT_INTERVAL + self.detector.probe_timeout
-        if self._tasks.is_running("load") or self._tasks.is_running("prepare"):
-            self._busy_time = now.monotonic
-        if now.monotonic < self._busy_time + MAX_PEER_TIMEOUT:  # the peers do the same work, which delays heartbeats
-            peer_timeout = max(peer_timeout, MAX_PEER_TIMEOUT)
-        is_loading = self.controller.state is None and any(
-            peer.heartbeat.epoch for peer in self.election.peers.values()
-        )
-        is_ready = now.monotonic >= self._eligible_time and not is_loading
-        self.election.update_leader(now.monotonic, peer_timeout, is_ready, self._is_exposed)
-        if self.election.leader != previous_leader:
-            logger.info("the leader changed", extra={"leader": self.election.leader})
         state, record = self.controller.state, self.feed.record
         number = state.epoch.number if state else 0
-        heartbeat = self.election.create_heartbeat(number, is_ready, self._is_exposed, self.is_store_leader)
+        if self._clock.is_slow:  # a commit takes many iterations of the event loop
+            self._leadership.record_impairment(now.monotonic)
+            self._leadership.resign_if_exposed(self.feed.number)
+            self.detector.end_grace_period(now.monotonic)
+        is_busy = self._tasks.is_running("load") or self._tasks.is_running("prepare")
+        self._leadership.update_leader(number, self.detector.probe_timeout, is_busy, now.monotonic)
+        heartbeat = self._leadership.create_heartbeat(number, self.is_store_leader)
+        heartbeat = replace(
+            heartbeat,
+            cluster=self.config.cluster,
+            store=self.evidence.report,
+            is_verified=self.evidence.is_verified,
+            min_number=self.evidence.min_number,
+            member_placers=self.members.current.indices,
+            configured_placers=self.members.configured.indices,
+        )
+        self.members.record_heartbeat(heartbeat, now.monotonic)
         self._heartbeats.send_heartbeat(heartbeat, now.monotonic)
 
-        agreed = self.election.count_votes(self.detector.get_votes())
-        self.membership.update_failures(self._select_removable(agreed, now.monotonic), now)
-        if record is not None and number < record.epoch.number:
+        if self.config.index not in self.election.member_indices:
+            return
+        if record is not None and 0 < number < record.epoch.number:  # the store comes first: it may hold a restore
             self._tasks.start_task("load", partial(self.controller.load_record, record), now)
-        elif self.election.is_leader and (change := self._select_failures(agreed, now.monotonic)):
-            if self._leaving_incarnations.issuperset(change.failed):
-                change = replace(change, cause="leave")
-            self._start_commit(change, now)
+        agreed = self.election.count_votes(self.detector.get_votes())
+        self.reconciler.repair_failures(agreed, self._find_obstacle(self._startup.permits_repairs), now)
         if now.monotonic >= self._next_slow_tick_time:
             self._next_slow_tick_time = now.monotonic + SLOW_TICK_INTERVAL
             self._run_slow_tick(agreed, now)
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
-        self._quarantine.record_outage(agreed.failed | self.detector.get_votes().failed, now.monotonic)
-        self._quarantine.remove_expired(now.monotonic)
-        self.controller.is_fleet_starved = self.detector.is_fleet_starved
-        self.membership.update_joins(agreed.joined, self.detector.get_identity, now.monotonic)
-        if not self.membership.has_unknown_candidates:
-            self._registered_time = now.monotonic
-        self._update_exposure(now.monotonic)
+        if self.election.is_leader and now.monotonic >= self._next_diagnosis_time:
+            self._next_diagnosis_time = now.monotonic + DIAGNOSIS_INTERVAL
+            self._heartbeats.links.broadcast(self.reconciler.create_diagnosis())
+        self.detours.remove_expired(now.monotonic)
         state = self.controller.state
-        if state is not None:
-            self._check_heard_workers(state, now.monotonic)
-            is_quiet = now.monotonic >= self._epoch_time + PREPARATION_DELAY and not self._tasks.is_running("commit")
-            if is_quiet and state.epoch.number != self._prepared_epoch:
-                self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
-            if state.epoch.number != self._scanned_epoch:  # on every placer, because any of them may commit
-                self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
-        needs_poll = state is None or self.election.is_leader or state.epoch.number < self.controller.highest_seen_epoch
+        is_behind = state is not None and state.epoch.number < self.controller.highest_seen_epoch
+        needs_poll = state is None or self.election.is_leader or is_behind or self._startup.claims
         if needs_poll and not self._tasks.is_running("load"):  # both would read the same blobs
             self._tasks.start_task("poll", self._poll_store, now, HEAD_POLL_INTERVAL if state else TASK_RETRY_DELAY)
-        if state is None or state.epoch.number >= self.controller.highest_seen_epoch:
-            self._caught_up_time = now.monotonic
-        if state is None or not self.election.is_leader or not self._tasks.is_ready("commit", now):
-            return
-        if now.monotonic > self._caught_up_time:
-            if now.monotonic > self._caught_up_time + ADOPTION_TIMEOUT:
-                self._start_commit(MembershipChange(cause="restore"), now)
-        elif self.membership.is_rate_limited(now.monotonic) or not (
-            self.controller.has_heard_workers and agreed.failed.isdisjoint(self.detector.members)
+        if state is None or not (is_behind or self.evidence.is_unsaved(state.epoch)):
+            self._adoption_deadline = now.monotonic + ADOPTION_TIMEOUT
+        elif (
+            now.monotonic > self._adoption_deadline
+            and self.election.is_leader
+            and self.evidence.permits_supersession(state.epoch)
         ):
+            self.reconciler.supersede_epoch(now)
+        self._check_heard_workers(state, now.monotonic)
+        if state is None:
             return
-        elif change := self._select_joins(state, now) or self._select_eviction(now):
-            self._start_commit(change, now)
-        elif self._is_exposed and self._has_unexposed_peer():
-            self.election.resign()
-        elif self._is_rebalance_due(now.monotonic) and self._tasks.is_ready("rebalance", now):
-            self._rebalance_time, self._rebalance_stop = math.inf, np.zeros(1, dtype=np.uint8)
-            work = partial(self.controller.rebalance_operators, self._rebalance_stop)
-            self._tasks.start_task("rebalance", work, now)
+        self._request_claimed_epoch(now.monotonic)
+        if self.election.is_leader and self.members.is_configured_set_due(now.monotonic):
+            with contextlib.suppress(InvalidInputError):  # `placers apply` reports it
+                self.change_placers(self.members.configured.members)
+        is_quiet = now.monotonic >= self._epoch_time + PREPARATION_DELAY and not self._tasks.is_running("commit")
+        if is_quiet and state.epoch.number != self._prepared_epoch:
+            self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
+        if state.epoch.number != self._scanned_epoch:  # on every placer, because any of them may commit
+            self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
+        self.reconciler.improve_fleet(state, agreed, self._find_obstacle(self._startup.permits_changes), now)
 
-    def _is_rebalance_due(self, now: float) -> bool:
-        if self._quarantine.is_overload_shared(len(self.detector.members)):
-            self._overload_time = now
-        overload_end_time = self._overload_time + OVERLOAD_QUIET_PERIOD
-        return now >= self._rebalance_time and now >= min(overload_end_time, self._rebalance_time + MAX_REBALANCE_DELAY)
+    def _find_obstacle(self, has_started: bool) -> str | None:
+        """Return why this placer may commit no epoch at present."""
+        state = self.controller.state
+        if not self.election.has_majority:
+            return "this placer has no majority"
+        if not self.election.is_leader:
+            return "no leader is elected" if self.election.leader is None else f"placer {self.election.leader} leads"
+        if reason := self.controller.describe_wait():
+            return reason
+        if state is None or state.epoch.number < self.controller.highest_seen_epoch:
+            return f"epoch {self.controller.highest_seen_epoch} is not loaded yet"
+        return None if has_started else "this placer has just started and awaits the workers' epochs"
 
-    def _select_failures(self, agreed: messages.Votes, now: float) -> MembershipChange | None:
-        # After a rollback of the store, the workers hold later epochs, from which the next one must descend.
-        if not self._startup.permits_repairs or self.feed.number < self.controller.highest_seen_epoch:
-            return None
-        is_settled = bool(agreed.failed) and self.detector.is_settled(agreed.failed)
-        is_prepared = self.controller.state is not None and agreed.failed in self.controller.state.prepared_failures
-        return self.membership.select_failures(len(self.detector.members), is_settled, now, is_prepared)
-
-    def _select_removable(self, agreed: messages.Votes, now: float) -> frozenset[int]:
-        """If every member is voted failed while relays still report, the placers are at fault: keep the connected."""
-        members = self.detector.members
-        failed = _intersect_sets(agreed.failed, members)
-        if not failed or len(failed) < len(members) or agreed.joined or now > self._report_time + FLEET_SILENCE_TIMEOUT:
-            return failed
-        if now >= self._next_warning_time:
-            self._next_warning_time = now + WARNING_INTERVAL
-            logger.warning("every worker is voted failed; check the placers' clocks and network")
-        return frozenset(incarnation for incarnation in failed if self.detector.get_link(incarnation) is None)
-
-    def _check_heard_workers(self, state: State, now: float) -> None:
-        self._startup.update_permissions(self.detector.members, state.epoch.number, now)
-        self.controller.has_heard_workers = self._startup.permits_changes
-        if self.controller.has_heard_workers and state.epoch.number >= self.controller.highest_seen_epoch:
-            self.has_caught_up = True
-
-    def _update_exposure(self, now: float) -> None:
-        is_impaired = now < self._demotion_end_time or now > self._registered_time + REGISTRATION_TIMEOUT
-        self._is_exposed = self._is_beside_main_output or is_impaired
-
-    def _has_unexposed_peer(self) -> bool:
-        heartbeats = (peer.heartbeat for peer in self.election.peers.values())
-        return any(item.is_eligible and not item.is_exposed and item.epoch == self.feed.number for item in heartbeats)
-
-    def _select_joins(self, state: State, now: Instant) -> MembershipChange | None:
-        self._refused_identities.intersection_update(self.membership.list_candidates())
-        if not self.membership.list_candidates():
-            return None
-        slot_counts = count_cluster_slots(state.specification.inventory, self.config.settings.workers_per_cluster)
-
-        def is_admissible(identity: messages.Register) -> bool:
-            has_slot = 0 <= identity.index < slot_counts.get(identity.cluster, 0)
-            holder = state.get_incarnation(identity.cluster, identity.index) if has_slot else None
-            if holder not in (0, identity.incarnation) and identity not in self._refused_identities:
-                self._refused_identities.add(identity)
-                reason = "it is not in the inventory" if holder is None else "another process has its cluster and index"
-                name = f"{identity.cluster}/{identity.index}"
-                logger.warning("a worker cannot join: %s", reason, extra={"worker": name, "address": identity.address})
-            return holder == 0 and not self._quarantine.is_quarantined(identity.incarnation)
-
-        return self.membership.select_joins(is_admissible, state.shed_count > 0, now.monotonic)
-
-    def _select_eviction(self, now: Instant) -> MembershipChange | None:
-        eviction = self._quarantine.select_eviction(self.detector.members, now.monotonic)
-        if eviction is None:
-            return None
-        return MembershipChange(failed=[eviction[0]], cause=eviction[1], detected_ms=int(now.wall * 1000))
-
-    def _record_silent_link(self, link: Link, address: str, now: Instant) -> None:
-        witness, record = self.detector.get_incarnation(link), self.feed.record
-        if record is not None and (witness is None or witness in self.detector.members):
-            for target in _index_addresses(record).get(address.encode(), ()):
-                self._quarantine.record_silent_link(witness or link, target, now.monotonic)
+    def _check_heard_workers(self, state: State | None, now: float) -> None:
+        controller, evidence = self.controller, self.evidence
+        is_new_cluster = state is not None and state.epoch.number == 1 and evidence.report.is_bootstrapped
+        self._startup.update_permissions(self.detector.members, is_new_cluster, now)
+        controller.has_heard_workers = self._startup.permits_changes
+        if state is not None:
+            if not evidence.is_verified:
+                controller.highest_seen_epoch = max(controller.highest_seen_epoch, evidence.highest_saved_epoch)
+            evidence.update_evidence(state.epoch, controller.highest_seen_epoch, now)
+            controller.has_heard_workers &= evidence.is_verified
+            is_current = self.has_caught_up or state.epoch.number >= controller.highest_seen_epoch
+            self.has_caught_up = controller.has_heard_workers and is_current
 
     async def _prepare_repairs(self, state: State) -> None:
         self._prepared_epoch = state.epoch.number
-        await self._runtime.compute(partial(state.prepare_repairs, lambda: self.controller.state is state))
+        await self.controller.prepare_repairs(state)
 
     async def _poll_store(self) -> None:
         await self.controller.load_head()
-        if self.controller.state is None and self.election.is_leader:
+        if self.controller.state is None and (self.election.is_leader or self.evidence.report.is_restoring):
             await self._initialize_store(self.controller)
 
     async def _find_garbage(self, state: State) -> None:
         await self.controller.log.find_garbage(state)
         self._scanned_epoch = state.epoch.number
 
-    def _start_commit(self, change: MembershipChange, now: Instant) -> None:
-        self._rebalance_stop[0] = 1
-        work = partial(self.controller.apply_membership, change)
-        self._tasks.start_task("commit", work, now, on_failure=self._handle_commit_failure)
-
-    def _handle_commit_failure(self, now: float) -> None:
-        if any(peer.heartbeat.epoch for peer in self.election.peers.values()):  # the others cannot lead
-            self._eligible_time, self._demotion_end_time = now + RESIGNATION_PERIOD, now + DEMOTION_PERIOD
-
     def _read_observer_clock(self) -> Instant:
         return self._clock.convert_time(self._runtime.read_clock())
 
     def _handle_state(self, state: State) -> None:
-        now, settings = self._read_observer_clock(), self.config.settings
-        if self.feed.publish_record(state.record):
-            self._distribute_epoch(state.record, now)
-        self._rebalance_stop[0] = 1
-        needs_rebalance = settings.repair and settings.solver == "auto" and state.epoch.deployments
-        is_solved = state.epoch.solve_seconds > 0 and len(state.epoch.deployments) == 1
-        if state.epoch.cause == "rebalance":  # a larger problem takes several steps
-            is_solved = len(state.clusters) <= STEP_MOVE_LIMIT
-        is_pending = needs_rebalance and not is_solved and state.epoch.schedulable.any()
-        self._rebalance_time = now.monotonic + settings.rebalance_delay_s if is_pending else math.inf
-        self._is_beside_main_output = state.shares_domain_with_main_output(self.config.cluster)
-        self._update_exposure(now.monotonic)
+        for incarnation in self.operator_reports.keys() - set(state.epoch.incarnations.tolist()):
+            del self.operator_reports[incarnation]
+        now = self._read_observer_clock()
+        self.publish_record(state.record)
+        self.reconciler.record_state(state, now.monotonic)
+        self._leadership.is_beside_main_output = state.shares_domain_with_main_output(self.config.cluster)
         self._check_heard_workers(state, now.monotonic)
 
     def _distribute_epoch(self, record: EpochRecord, now: Instant) -> None:
-        epoch, previous_members = record.epoch, self.detector.members
         self._epoch_time = now.monotonic
-        self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, epoch.number)
-        state = self.controller.state
-        self._updates.enqueue_epoch(epoch, self.election, state.specification.blobs if state else {})
-        for incarnation in previous_members.difference(epoch.incarnations.tolist(), self._leaving_incarnations):
-            if identity := self.detector.get_identity(incarnation):
-                self.membership.record_removal(identity, now.monotonic)
-        self.detector.set_epoch(epoch, now)
-        self.membership.record_epoch(len(self.detector.members), now.monotonic)
-        self.membership.record_members(previous_members, self.detector.members)
-        self._leaving_incarnations &= self.detector.members
-        self._quarantine.record_epoch(epoch.cause, previous_members, self.detector.members, now.monotonic)
+        self._startup.claims = {link: item for link, item in self._startup.claims.items() if item[1] > self.feed.number}
+        self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
+        self._updates.enqueue_epoch(record.epoch, self.election)
+        self.reconciler.record_epoch(record.epoch, now)
+        placers = record.epoch.placers.merge_configured(self.members.configured)
+        if placers != self.members.current and not self.evidence.report.is_restoring:
+            logger.info("the placers changed", extra={"members": placers.indices, "removed": placers.removed_indices})
+            self.members.current, self.members.candidates = placers, ()
+            self.election.set_members(placers.indices)
+            self._connect_peers()
         self._request_tick()
+
+    def _request_claimed_epoch(self, now: float) -> None:
+        """Ask the workers in turn for an epoch that neither the store nor a peer has supplied."""
+        claims = self._startup.claims
+        if (link := next(iter(claims), None)) is not None and now > claims[link][0] + LARGE_UPDATE_DELAY:
+            claims[link] = (now, claims.pop(link)[1])
+            link.send(messages.Watch(self.feed.number))
 
     def _reconcile_epoch(self, link: Link, held_number: int, is_relay: bool, now: Instant) -> None:
         """React to a worker whose epoch differs from this placer's."""
         if held_number > self.feed.number:
-            self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, held_number)
-            if now.monotonic > max(self._caught_up_time + LARGE_UPDATE_DELAY, self._next_watch_time):
-                self._next_watch_time = now.monotonic + TASK_RETRY_DELAY
-                link.send(messages.Watch(self.feed.number))
+            self._startup.claims.setdefault(link, (now.monotonic, held_number))
         elif is_relay or self.detector.get_incarnation(link) in self.detector.members:
-            rank = 1 if self.election.is_leader else 2 + self.config.index
+            rank = 1 if self.election.is_leader else 2 + self.election.rank
             is_overdue = now.monotonic >= self._epoch_time + rank * LARGE_UPDATE_DELAY
             max_bytes = math.inf if is_overdue else EAGER_UPDATE_BYTES
             self._updates.send_update(link, held_number, max_bytes)

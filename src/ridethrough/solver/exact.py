@@ -9,11 +9,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import FloatArray, IntArray, compute_offsets
+from ridethrough.model.arrays import IntArray, compute_offsets
 from ridethrough.model.errors import InvalidInputError, PlacementRefusedError
-from ridethrough.solver.bound import compute_bounds_by_cluster
+from ridethrough.solver.bounds.lower_bound import compute_bounds_by_cluster
+from ridethrough.solver.milp import ProgramResult, solve_program
 from ridethrough.solver.objective import compute_expected_loss
-from ridethrough.solver.packing import find_placeable
+from ridethrough.solver.packing.overloads import find_placeable
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.tree import solve_tree
 
@@ -22,8 +23,6 @@ PATH_RISK_LIMIT = 10_000  # paths from an operator to an output * (live clusters
 
 _INFEASIBLE_MESSAGE = "no valid placement exists: every assignment exceeds the capacity of a cluster"
 _HIGHS_OPTIONS: dict[str, bool | float] = {
-    "output_flag": False,
-    "threads": 1,
     "mip_rel_gap": 0.0,
     # Given the cutoff from the tree solver, plain branching is about twice as fast up to 20 operators.
     "mip_allow_restart": False,
@@ -38,12 +37,6 @@ _HIGHS_OPTIONS: dict[str, bool | float] = {
 class ExactSolution(NamedTuple):
     clusters: IntArray
     lower_bound: float  # equals the expected loss of `clusters` if they are proved optimal
-
-
-class _Result(NamedTuple):
-    values: FloatArray | None  # of the integer variables
-    lower_bound: float
-    is_complete: bool  # no solution is better than both `values` and the cutoff
 
 
 class _Program:
@@ -65,34 +58,22 @@ class _Program:
         self.rows.append(coefficients)
         self.row_bounds.append((lower_bound, upper_bound))
 
-    def solve(self, pinned_variable: int, cutoff: float, time_limit: float) -> _Result:
+    def solve(self, pinned_variable: int, cutoff: float, time_limit: float) -> ProgramResult:
         """Search for a solution that costs less than `cutoff`, with `pinned_variable` set to 1."""
-        import highspy  # only this solver needs it
+        from scipy.sparse import csr_array
 
-        model = highspy.HighsLp()
-        model.num_col_, model.num_row_ = len(self.costs), len(self.rows)
-        model.col_cost_, model.col_upper_ = np.array(self.costs), np.array(self.upper_bounds)
-        model.col_lower_ = (np.arange(len(self.costs)) == pinned_variable).astype(np.float64)
-        model.row_lower_, model.row_upper_ = np.array(self.row_bounds, np.float64).T.copy()
-        model.integrality_ = [
-            highspy.HighsVarType.kInteger if index < self.integer_count else highspy.HighsVarType.kContinuous
-            for index in range(len(self.costs))
-        ]
-        model.a_matrix_.format_ = highspy.MatrixFormat.kRowwise
-        model.a_matrix_.start_ = compute_offsets([len(row) for row in self.rows]).tolist()
-        model.a_matrix_.index_ = [variable for row in self.rows for variable in row]
-        model.a_matrix_.value_ = [float(value) for row in self.rows for value in row.values()]
-        highs = highspy.Highs()  # type: ignore[no-untyped-call]
-        for name, value in (_HIGHS_OPTIONS | {"time_limit": time_limit, "objective_bound": float(cutoff)}).items():
-            highs.setOptionValue(name, value)
-        highs.passModel(model)
-        highs.run()
-
-        info, statuses = highs.getInfo(), highspy.HighsModelStatus
-        is_complete = highs.getModelStatus() in (statuses.kOptimal, statuses.kInfeasible, statuses.kObjectiveBound)
-        if info.primal_solution_status != highspy.SolutionStatus.kSolutionStatusFeasible:
-            return _Result(None, info.mip_dual_bound, is_complete)
-        return _Result(np.array(highs.getSolution().col_value[: self.integer_count]), info.mip_dual_bound, is_complete)
+        indices, offsets = np.arange(len(self.costs)), compute_offsets([len(row) for row in self.rows])
+        variables, coefficients = zip(*(item for row in self.rows for item in row.items()), strict=True)
+        matrix = csr_array((coefficients, variables, offsets), (len(self.rows), len(indices)))
+        return solve_program(
+            np.array(self.costs),
+            [(matrix, *np.array(self.row_bounds).T)],
+            (indices == pinned_variable, self.upper_bounds),
+            indices < self.integer_count,
+            time_limit=time_limit,
+            objective_bound=float(cutoff),
+            **_HIGHS_OPTIONS,
+        )
 
 
 def _check_size(problem: Problem, live_clusters: IntArray) -> None:
@@ -171,7 +152,8 @@ def solve_exact(problem: Problem, capacities: IntArray, *, time_limit: float) ->
         result = program.solve(root * len(live_clusters) + index, loss / loss_unit, remaining_time)
         is_complete = result.is_complete
         if result.values is not None:
-            candidate = live_clusters[result.values.reshape(problem.operator_count, -1).argmax(axis=1)]
+            assignments = result.values[: program.integer_count].reshape(problem.operator_count, -1)
+            candidate = live_clusters[assignments.argmax(axis=1)]
             # With demands in the millions, the integrality tolerance of HiGHS can hide an overload.
             if (problem.compute_loads(candidate) > capacities).any():
                 is_complete = False

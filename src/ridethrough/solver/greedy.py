@@ -6,7 +6,7 @@ import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.solver.jit import compile_inline, compile_kernel
-from ridethrough.solver.packing import Constraints, build_constraints
+from ridethrough.solver.packing.overloads import Constraints, build_constraints
 from ridethrough.solver.problem import SHED, Problem, Topology
 
 _ANCESTOR_LIMIT = 64
@@ -15,12 +15,52 @@ _GROUP_SHARE = 1.0  # of a mean cluster: the leaves of a consumer with a larger 
 _SPLIT_COST = 1e3  # of splitting a sibling group: more than any hazard, and less than any overload
 
 
-class _Costs(NamedTuple):
+class Hazards(NamedTuple):
     cluster_risks: IntArray
     risk_hazards: FloatArray
     input_values: FloatArray
     primary_consumers: IntArray
     added_hazards: FloatArray  # scratch: the part of each risk's hazard that the operator would add to its paths
+
+
+def create_hazards(problem: Problem) -> Hazards:
+    hazards = problem.risk_hazards
+    return Hazards(
+        problem.cluster_risks, hazards, problem.flows.input_values, problem.primary_consumers, hazards.copy()
+    )
+
+
+@compile_inline
+def update_added_hazards(
+    topology: Topology, constraints: Constraints, hazards: Hazards, operator: int, clusters: IntArray
+) -> int:
+    """Set `hazards.added_hazards` for `operator`. Return the allowed class of one of its unplaced inputs, or 0."""
+    cluster_risks, added_hazards = hazards.cluster_risks, hazards.added_hazards
+    for risk in range(len(added_hazards)):
+        added_hazards[risk] = hazards.risk_hazards[risk]
+    input_class = 0
+    for edge in range(topology.input_offsets[operator], topology.input_offsets[operator + 1]):
+        child = topology.input_operators[edge]
+        if clusters[child] == SHED:
+            input_class = constraints.allowed_classes[child]
+        elif hazards.input_values[child] > 0.0:
+            share = hazards.input_values[child] / hazards.input_values[operator]
+            for column in range(cluster_risks.shape[1]):
+                risk = cluster_risks[clusters[child], column]
+                added_hazards[risk] -= share * hazards.risk_hazards[risk]
+    ancestor = operator
+    for _ in range(_ANCESTOR_LIMIT):
+        if ancestor == hazards.primary_consumers[ancestor]:
+            break
+        ancestor = hazards.primary_consumers[ancestor]
+        for column in range(cluster_risks.shape[1] if clusters[ancestor] != SHED else 0):
+            added_hazards[cluster_risks[clusters[ancestor], column]] = 0.0
+    return input_class
+
+
+class _Costs(NamedTuple):
+    hazards: Hazards
+    primary_consumers: IntArray
     is_grouped: BoolArray  # the unplaced leaves that are placed together with their primary consumer or their siblings
     group_demands: IntArray  # of each consumer's grouped leaves that are still unplaced
 
@@ -56,30 +96,11 @@ def _assign(
     clusters: IntArray,
     free: IntArray,
 ) -> None:
-    cluster_risks, added_hazards = costs.cluster_risks, costs.added_hazards
+    cluster_risks, added_hazards = costs.hazards.cluster_risks, costs.hazards.added_hazards
     for operator in order:
         if clusters[operator] != SHED:
             continue
-        for risk in range(len(added_hazards)):
-            added_hazards[risk] = costs.risk_hazards[risk]
-        input_class = 0
-        for edge in range(topology.input_offsets[operator], topology.input_offsets[operator + 1]):
-            child = topology.input_operators[edge]
-            if clusters[child] == SHED:
-                input_class = constraints.allowed_classes[child]
-            elif costs.input_values[child] > 0.0:
-                share = costs.input_values[child] / costs.input_values[operator]
-                for column in range(cluster_risks.shape[1]):
-                    risk = cluster_risks[clusters[child], column]
-                    added_hazards[risk] -= share * costs.risk_hazards[risk]
-        ancestor = operator
-        for _ in range(_ANCESTOR_LIMIT):
-            if ancestor == costs.primary_consumers[ancestor]:
-                break
-            ancestor = costs.primary_consumers[ancestor]
-            for column in range(cluster_risks.shape[1] if clusters[ancestor] != SHED else 0):
-                added_hazards[cluster_risks[clusters[ancestor], column]] = 0.0
-
+        input_class = update_added_hazards(topology, constraints, costs.hazards, operator, clusters)
         demand, allowed_class = constraints.demands[operator], constraints.allowed_classes[operator]
         consumer = costs.primary_consumers[operator] if costs.is_grouped[operator] else operator
         costs.group_demands[consumer] -= demand * costs.is_grouped[operator]
@@ -130,15 +151,7 @@ def assign_in_order(
         is_grouped[order] = (is_eligible & (clusters == SHED))[order]
     group_demands = np.zeros(problem.operator_count, np.int64)
     np.add.at(group_demands, problem.primary_consumers[is_grouped], problem.demands[is_grouped])
-    costs = _Costs(
-        problem.cluster_risks,
-        problem.risk_hazards,
-        problem.flows.input_values,
-        problem.primary_consumers,
-        np.empty_like(problem.risk_hazards),
-        is_grouped,
-        group_demands,
-    )
+    costs = _Costs(create_hazards(problem), problem.primary_consumers, is_grouped, group_demands)
     free = capacities - problem.compute_loads(clusters)
     _assign(problem.topology, build_constraints(problem, capacities), costs, order, is_spread, clusters, free)
 

@@ -7,6 +7,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from ridethrough.solver.kernel_cache import create_cache
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 WordArray = NDArray[np.uint64]
 IndexArray = NDArray[np.uint32]  # unsigned, so that Numba emits no check for negative indices
@@ -17,7 +19,10 @@ _OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False, "no_cfunc_wra
 
 def compile_kernel(function: Function) -> Function:
     """Compile a function that Python calls. It releases the GIL and is cached on disk."""
-    return cast(Function, numba.njit(cache=True, nogil=True, **_OPTIONS)(function))
+    cache = create_cache(function)
+    kernel: Any = numba.njit(nogil=True, **_OPTIONS)(function)
+    kernel._cache = cache
+    return cast(Function, kernel)
 
 
 def compile_inline(function: Function) -> Function:

@@ -13,20 +13,30 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Cluster, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
-from ridethrough.solver.annealing import Budget
-from ridethrough.solver.bound import compute_lower_bound
+from ridethrough.solver.bounds.lower_bound import compute_lower_bound
 from ridethrough.solver.construction import finish_placement, place_greedy, place_spread, refuse_infeasible
 from ridethrough.solver.exact import solve_exact
 from ridethrough.solver.objective import compute_expected_loss
-from ridethrough.solver.output_ranking import rank_output_clusters
-from ridethrough.solver.packing import find_placeable, search_exchanges
+from ridethrough.solver.packing.configurations import pack_configurations
+from ridethrough.solver.packing.machines import Packing, pack_machines, refuse_missing_resources
+from ridethrough.solver.packing.overloads import find_placeable
+from ridethrough.solver.packing.shedding import fill_free_capacity, find_connected
+from ridethrough.solver.packing.standby_machines import warm_up_standbys
+from ridethrough.solver.packing.tight import search_ejections
 from ridethrough.solver.problem import SHED, Problem
-from ridethrough.solver.rebalancing import STEP_MOVE_LIMIT, search_step
-from ridethrough.solver.repair import complete_placement, repair
-from ridethrough.solver.search import search_placement
-from ridethrough.solver.shedding import fill_free_capacity, find_connected
-from ridethrough.solver.standbys import choose_standbys, compute_standby_loss, is_standby_loss_exact, promote_standbys
-from ridethrough.solver.tight_packing import search_ejections
+from ridethrough.solver.repair.failover import complete_placement, repair
+from ridethrough.solver.repair.rebalancing import STEP_MOVE_LIMIT, search_step
+from ridethrough.solver.repair.standbys import (
+    choose_standbys,
+    compute_standby_loss,
+    is_standby_loss_exact,
+    promote_standbys,
+)
+from ridethrough.solver.search.budget import Budget
+from ridethrough.solver.search.concessions import search_objective
+from ridethrough.solver.search.flows.annealing import load_flow_kernels
+from ridethrough.solver.search.goal import compute_failure_costs
+from ridethrough.solver.search.output_ranking import rank_output_clusters
 from ridethrough.solver.tree import solve_tree
 from ridethrough.solver.what_if import WhatIfRow, compute_what_if
 
@@ -57,6 +67,7 @@ class Solution:
     expected_loss: float
     lower_bound: float | None
     solve_seconds: float
+    machines: IntArray | None = None  # with machine resources, the packing that `plan` found
 
 
 def _get_default_thread_count() -> int:
@@ -97,6 +108,7 @@ def plan(
     budget = Budget(start + _TIME_LIMIT_SHARE * time_limit)
     capacities = np.array(problem.capacities if capacities is None else capacities, np.int64)
     is_selected = np.ones(problem.operator_count, bool) if required is None else np.array(required, bool)
+    refuse_missing_resources(problem, capacities, is_selected)
     fits = problem.demands @ is_selected <= capacities.sum() and find_placeable(problem, capacities)[is_selected].all()
     if not fits or solver == "exact":
         refuse_infeasible(problem, capacities, is_selected)
@@ -127,7 +139,7 @@ def plan(
         elif solver == "greedy":
             clusters = place_greedy(problem, capacities, is_selected, budget)
         else:
-            clusters = search_placement(
+            clusters = search_objective(
                 problem,
                 capacities,
                 is_selected,
@@ -138,9 +150,13 @@ def plan(
                 incumbent=incumbent,
             )
         fill_free_capacity(problem, clusters, capacities)
+        machines = None
+        if problem.resources is not None:
+            packing = pack_machines(problem, clusters, capacities, clusters != SHED)
+            clusters, machines = packing.get_clusters(), packing.machines
         loss = compute_expected_loss(problem, clusters)
         lower_bound = lower_bound if bound is None else bound.result()
-    return Solution(clusters, loss, lower_bound, time.perf_counter() - start)
+    return Solution(clusters, loss, lower_bound, time.perf_counter() - start, machines)
 
 
 def rebalance(
@@ -186,17 +202,25 @@ def warm_up(solvers: tuple[str, ...] = ("auto", "tree")) -> None:
             Operator("root", "aggregate", 1, inputs=("leaf",)),
         ),
         outputs=(Output("root"),),
+        target_coverage=0.5,
     )
     clusters = tuple(Cluster(name=name, machines=1, capacity=1, failure_probability=0.1) for name in ("a", "b"))
     problem = Problem([build_graph(pipeline)], Inventory(clusters=clusters))
+    machine = Cluster(name="a", machines=1, capacity={"units": 2, "cpu": 1}, failure_probability=0.1)
+    packed = Problem(problem.graphs, Inventory(clusters=(machine,)))
+    repair(packed, np.full(2, SHED), packed.capacities)
+    warm_up_standbys(packed)
+    Packing(packed, packed.capacities, np.full(2, SHED)).exchange_operators(np.ones(2, bool), 1)
     placement = repair(problem, np.full(2, SHED), problem.capacities)
     fill_free_capacity(problem, placement, problem.capacities)
-    search_exchanges(problem, placement, problem.capacities, 1)
     compute_expected_loss(problem, placement)
+    compute_failure_costs(problem, placement)
     is_selected = np.ones(2, bool)
     if solvers:
         search_ejections(problem, placement, problem.capacities, is_selected, 1)
+        pack_configurations(problem, problem.capacities, is_selected, 1, 1.0, 1)
     if "auto" in solvers:
         rank_output_clusters(problem, problem.capacities, is_selected, np.array([1]), Budget(0.0))
+        load_flow_kernels(problem, placement)
     for solver in solvers:
         plan(problem, solver=solver, time_limit=3600.0)  # a problem this small ends long before its time limit

@@ -3,6 +3,9 @@
 A global operator index is the position in the concatenation of the pipelines' operators. A cluster index is the
 position in `inventory.clusters`. A placement maps each operator to a cluster, or to `SHED`. A risk is a cluster or a
 failure domain: risk `c` is cluster `c`, the domains follow, and the last risk is padding that never fails.
+
+With machine resources, `demands` and `capacities` are their surrogate (see `resources`), and otherwise `units`.
+Live capacities come from `compute_capacities`, or from setting the entries of failed clusters to 0.
 """
 
 import copy
@@ -11,11 +14,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, compute_offsets
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, compute_offsets, sum_by_index
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import PipelineGraph
 from ridethrough.model.inventory import Inventory
+from ridethrough.model.resources import list_machine_resources, tabulate_resources
 from ridethrough.solver.jit import compile_kernel
+from ridethrough.solver.resources import MachineResources
 
 SHED = -1
 EXACT_PATH_LIMIT = 2_000_000  # per pipeline; above it, the expected loss is an estimate
@@ -131,7 +136,7 @@ def _build_topology(graphs: Sequence[PipelineGraph], offsets: IntArray, pipeline
         demands=_concatenate_indices(graph.demands for graph in graphs),
     )
     for graph, offset in pairs:
-        leaf_values = np.bincount(graph.source_leaves, graph.source_values)
+        leaf_values = graph.compute_leaf_values()
         topology.leaf_values[offset : offset + len(leaf_values)] = leaf_values
         topology.is_output[graph.output_operators + offset] = True
     input_values = compute_flows(topology, np.ones(count, bool)).input_values
@@ -193,16 +198,63 @@ class Problem:
         self.cluster_count = len(inventory.clusters)
         weights = np.array([graph.pipeline.weight for graph in graphs], np.float64)
         self.pipeline_weights: FloatArray = weights / weights.sum()
+        first_outputs = np.array([graph.output_operators[0] for graph in graphs], np.int64)
+        self.first_outputs: IntArray = self.operator_offsets[:-1] + first_outputs
+        self.target_coverages = np.array([graph.pipeline.target_coverage or 0.0 for graph in graphs])  # 0 for none
         self._index_topology(_build_topology(graphs, self.operator_offsets, self.pipeline_weights))
-        self.capacities: IntArray = np.array([cluster.capacity for cluster in inventory.clusters], np.int64)
+        self.capacities: IntArray = np.array([cluster.units for cluster in inventory.clusters], np.int64)
         # cluster_risks[cluster] lists the risks that take the cluster down; risk_survivals is 1 - failure_probability.
         self.cluster_risks, self.risk_survivals = _build_risks(inventory)
+        self.padding_risk = len(self.risk_survivals) - 1
         self.risk_hazards: FloatArray = -np.log(np.maximum(self.risk_survivals, 1e-12))
         self.cluster_hazards: FloatArray = self.risk_hazards[self.cluster_risks].sum(axis=1)
         # An operator may run on a cluster if allowed_masks[allowed_classes[operator], cluster]. Class 0 allows all.
         self.allowed_classes, self.allowed_masks, self.allowed_names = _build_restrictions(graphs, inventory)
         self.hazard_order: IntArray = np.argsort(self.cluster_hazards, kind="stable")
-        # The same relation in CSR form: each class's clusters by ascending hazard.
+        self._index_restrictions()
+        self._units, self._unit_capacities = self.demands, self.capacities
+        capacities = [cluster.capacity for cluster in inventory.clusters]
+        self.resource_names = names = list_machine_resources(capacities)
+        self._total_capacities = tabulate_resources(capacities, names)
+        self.resources: MachineResources | None = None
+        demands = tabulate_resources([item.demand for graph in graphs for item in graph.pipeline.operators], names)
+        self._index_resources(demands, np.array([cluster.machines for cluster in inventory.clusters], np.int64))
+
+    def _index_resources(self, machine_demands: IntArray, machine_counts: IntArray) -> None:
+        self.machine_demands, self.machine_counts = machine_demands, machine_counts
+        self.machine_capacities: IntArray = self._total_capacities // machine_counts[:, None]
+        if self.resource_names:
+            demands = np.ascontiguousarray(np.column_stack([self._units, machine_demands]))
+            self.resources = MachineResources(demands, self._unit_capacities, self.machine_capacities, machine_counts)
+            self.capacities = self.resources.surrogate_shares * machine_counts
+            self._index_topology(self.topology._replace(demands=self.resources.surrogate_demands))
+            self.column_demands: IntArray = self.resources.column_demands
+
+    def replace_resources(self, machine_demands: IntArray, machine_counts: IntArray) -> "Problem":
+        """Return the problem with measured demands, or with other numbers of machines that share the capacities."""
+        problem = copy.copy(self)
+        problem._index_resources(machine_demands, machine_counts)
+        return problem
+
+    def replace_move_weights(self, move_weights: FloatArray) -> "Problem":
+        problem = copy.copy(self)
+        problem.move_weights = move_weights
+        return problem
+
+    def compute_capacities(self, live_counts: IntArray) -> IntArray:
+        """Return the live capacities with `live_counts` of each cluster's `machine_counts` up."""
+        return np.array(self.capacities.astype(object) * live_counts // self.machine_counts, np.int64)
+
+    def compute_column_capacities(self, capacities: IntArray) -> IntArray:
+        if self.resources is None:
+            return np.zeros((self.cluster_count, 0), np.int64)
+        return self.resources.compute_column_capacities(capacities)
+
+    def compute_column_loads(self, clusters: IntArray) -> IntArray:
+        return sum_by_index(clusters, self.column_demands, self.cluster_count)
+
+    def _index_restrictions(self) -> None:
+        """Convert `allowed_masks` to CSR form: each class's clusters by ascending hazard."""
         self.allowed_offsets = compute_offsets(self.allowed_masks.sum(axis=1))
         self.allowed_clusters: IntArray = self.hazard_order[np.nonzero(self.allowed_masks[:, self.hazard_order])[1]]
 
@@ -210,11 +262,13 @@ class Problem:
         self.topology = topology
         self.demands = topology.demands
         self.operator_count = len(self.demands)
+        self.column_demands = np.zeros((self.operator_count, 0), np.int64)
+        self.move_weights: FloatArray = np.ones(self.operator_count)  # factors on the cost of moving each operator
         self.total_demand = int(self.demands.sum())
         self.is_leaf: BoolArray = np.diff(self.topology.input_offsets) == 0
         all_live = np.ones(self.operator_count, bool)
         self.flows = compute_flows(self.topology, all_live)
-        self.densities: FloatArray = self.flows.importances / self.demands
+        self.densities: FloatArray = self.flows.importances / np.maximum(self.demands, 1)  # `units` may be 0
         self.density_order: IntArray = np.argsort(self.densities, kind="stable")
         self.subtree_demands = self.flows.shared_demands
         self.topological_ranks: IntArray = np.argsort(self.topology.topological_order)
@@ -233,8 +287,31 @@ class Problem:
         problem = copy.copy(self)
         problem.graphs = ()
         problem.operator_offsets = np.searchsorted(representatives, self.operator_offsets)
+        problem.first_outputs = np.searchsorted(representatives, self.first_outputs)
         problem.allowed_classes = self.allowed_classes[representatives]
         problem._index_topology(topology)
+        return problem
+
+    def isolate_first_outputs(self, pipelines: IntArray) -> "Problem":
+        """Return the problem whose only outputs are the first of each of `pipelines`, each with a weight of 1."""
+        is_output = np.zeros(self.operator_count, bool)
+        is_output[self.first_outputs[pipelines]] = True
+        coefficients = is_output / np.where(self.flows.input_values > 0, self.flows.input_values, np.inf)
+        topology = self.topology._replace(is_output=is_output, output_coefficients=coefficients)
+        return self.replace_topology(topology, np.arange(self.operator_count))
+
+    def pin_operators(self, clusters: IntArray) -> "Problem":
+        """Return the problem in which each operator that `clusters` places is allowed only there."""
+        is_pinned = clusters != SHED
+        if not is_pinned.any():
+            return self
+        targets, classes = np.unique(clusters[is_pinned], return_inverse=True)
+        problem = copy.copy(self)
+        problem.allowed_classes = self.allowed_classes.copy()
+        problem.allowed_classes[is_pinned] = len(self.allowed_masks) + classes
+        problem.allowed_masks = np.vstack([self.allowed_masks, targets[:, None] == np.arange(self.cluster_count)])
+        problem.allowed_names = self.allowed_names + [(self.inventory.clusters[index].name,) for index in targets]
+        problem._index_restrictions()
         return problem
 
     def split_by_pipeline(self, values: FloatArray) -> list[FloatArray]:
@@ -250,9 +327,7 @@ class Problem:
 
     def compute_loads(self, clusters: IntArray) -> IntArray:
         """Return the demand that the placement `clusters` assigns to each cluster."""
-        loads = np.zeros(self.cluster_count + 1, np.int64)  # SHED indexes the extra element
-        np.add.at(loads, clusters, self.demands)
-        return loads[:-1]
+        return sum_by_index(clusters, self.demands, self.cluster_count)
 
     def find_runnable(self, clusters: IntArray, capacities: IntArray) -> BoolArray:
         """Return which operators are assigned to a cluster that is live and that they are allowed on."""

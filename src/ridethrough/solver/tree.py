@@ -13,11 +13,11 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, compute_offsets
-from ridethrough.solver.bound_relaxation import rank_clusters
+from ridethrough.solver.bounds.relaxation import rank_clusters
 from ridethrough.solver.greedy import assign_in_order, find_root
 from ridethrough.solver.jit import compile_kernel
 from ridethrough.solver.objective import compute_expected_loss
-from ridethrough.solver.packing import Constraints, apply_ejection_chains, build_constraints
+from ridethrough.solver.packing.overloads import Constraints, apply_ejection_chains, build_constraints
 from ridethrough.solver.problem import SHED, Problem
 
 _CLUSTER_LIMIT = 1024  # above it, the root is tried only on the most reliable clusters

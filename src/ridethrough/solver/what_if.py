@@ -1,12 +1,43 @@
 """What the failure of each domain and cluster would cost."""
 
+from collections.abc import Sequence
+from itertools import combinations
+
 import msgspec
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.inventory import Inventory
 from ridethrough.solver.objective import compute_live_value
 from ridethrough.solver.problem import SHED, Problem
-from ridethrough.solver.repair import complete_placement
+from ridethrough.solver.repair.failover import complete_placement
+
+MAX_PAIR_COUNT = 20_000
+_STARTUP_LEVEL_COUNT = 8  # distinct start-up times; any others are rounded up
+
+
+class PlacerHosts(msgspec.Struct, frozen=True):
+    counts: IntArray  # of the running placers in each cluster
+    spare_count: int  # running placers beyond a majority
+
+
+def count_placer_hosts(inventory: Inventory, running: Sequence[str | None], placer_count: int) -> PlacerHosts:
+    """`running` has the cluster of each running placer, or None for one outside the inventory."""
+    counts = np.array([running.count(cluster.name) for cluster in inventory.clusters], np.int64)
+    return PlacerHosts(counts, len(running) - placer_count // 2 - 1)
+
+
+def index_gateway_hosts(inventory: Inventory, shards: Sequence[Sequence[str]]) -> BoolArray:
+    """Return, for each shard of gateways, the clusters of its copies. A copy outside the inventory never fails."""
+    names = [cluster.name for cluster in inventory.clusters]
+    rows = [np.isin(names, shard) for shard in shards if shard and set(shard) <= set(names)]
+    return np.array(rows + [np.zeros(len(names), bool)] * (len(shards) - len(rows)), bool).reshape(-1, len(names))
+
+
+class StartupTimes(msgspec.Struct, frozen=True):
+    seconds: FloatArray  # that each operator takes to load
+    warm_clusters: IntArray  # of its warm standby, which has loaded it, or SHED
 
 
 class WhatIfRow(msgspec.Struct, frozen=True):
@@ -17,32 +48,78 @@ class WhatIfRow(msgspec.Struct, frozen=True):
     cut_share: float  # share of the output value that is lost until the repair
     shed_operator_count: int  # operators that run now, and that the repair sheds
     shed_share: float  # share of the output value that is still lost after the repair
+    loses_placer_majority: bool = False  # then there is no repair
+    gateway_share: float = 0.0  # of the sources that lose all of their gateways; included in the other shares
+    startup_seconds: float = 0.0  # until the last displaced operator has loaded
+    startup_coverage_seconds: float = 0.0  # lost meanwhile
+
+
+def _integrate_startup(problem: Problem, is_repaired: BoolArray, delays: FloatArray) -> float:
+    """Return the integral over time of the value that waits for operators, each of which starts after its delay."""
+    levels = np.unique(delays[delays > 0])
+    if len(levels) == 0:
+        return 0.0
+    levels = np.append(0.0, levels[:: -(1 + (len(levels) - 1) // _STARTUP_LEVEL_COUNT)][::-1])
+    values = np.array([compute_live_value(problem, is_repaired & (delays <= level)) for level in levels])
+    return float(np.diff(levels) @ (values[-1] - values[:-1]))
 
 
 def compute_what_if(
-    problem: Problem, clusters: IntArray, capacities: IntArray, limit: int | None = None
+    problem: Problem,
+    clusters: IntArray,
+    capacities: IntArray,
+    limit: int | None = None,
+    *,
+    placers: PlacerHosts | None = None,
+    includes_pairs: bool = False,
+    gateways: BoolArray | None = None,
+    startup: StartupTimes | None = None,
 ) -> list[WhatIfRow]:
-    """Return one row for each cluster and failure domain, by descending `cut_share`, or only the first `limit`."""
+    """Return one row for each cluster and failure domain, by descending `cut_share`, or only the first `limit`.
+
+    `gateways` is from `index_gateway_hosts`. Each shard is taken to carry an equal share of every leaf's value.
+    """
     inventory = problem.inventory
     is_running = problem.find_runnable(clusters, capacities)
     running_value = compute_live_value(problem, is_running)
     risks = [(cluster.name, "cluster", cluster.failure_probability) for cluster in inventory.clusters]
     risks += [(domain.name, domain.kind, domain.failure_probability) for domain in inventory.failure_domains]
+    members = [[risk] for risk in range(len(risks))]
+    domain_count = len(inventory.failure_domains) if includes_pairs else 0
+    if domain_count * (domain_count - 1) > 2 * MAX_PAIR_COUNT:
+        raise InvalidInputError(f"{domain_count:,} domains have more pairs than the limit of {MAX_PAIR_COUNT:,}")
+    for pair in combinations(range(problem.cluster_count, problem.cluster_count + domain_count), 2):
+        first, second = risks[pair[0]], risks[pair[1]]
+        members.append(list(pair))
+        risks.append((f"{first[0]}+{second[0]}", "pair", first[2] * second[2]))
 
-    def apply_failure(risk: int) -> tuple[BoolArray, BoolArray]:
-        is_failed = np.count_nonzero(problem.cluster_risks == risk, axis=1) > 0
-        return is_failed, is_running & ~is_failed[clusters]
+    def apply_failure(risk: int) -> tuple[BoolArray, BoolArray, float]:
+        is_failed = np.count_nonzero(np.isin(problem.cluster_risks, members[risk]), axis=1) > 0
+        share = 0.0
+        if gateways is not None and len(gateways):
+            share = float(np.mean(gateways.any(axis=1) & ~(gateways @ ~is_failed)))
+        return is_failed, is_running & ~is_failed[clusters], share
 
-    cut_shares = [running_value - compute_live_value(problem, apply_failure(risk)[1]) for risk in range(len(risks))]
+    def compute_lost_value(is_live: BoolArray, gateway_share: float) -> float:
+        return max(0.0, running_value - (1.0 - gateway_share) * compute_live_value(problem, is_live))
+
+    cut_shares = [compute_lost_value(*apply_failure(risk)[1:]) for risk in range(len(risks))]
     rows = []
     for risk in sorted(range(len(risks)), key=lambda risk: -cut_shares[risk])[:limit]:
         name, kind, probability = risks[risk]
-        is_failed, is_survivor = apply_failure(risk)
+        is_failed, is_survivor, gateway_share = apply_failure(risk)
         displaced_count = int(np.count_nonzero(is_running & ~is_survivor))
         is_repaired = is_running
-        if displaced_count:
+        loses_majority = placers is not None and bool(placers.counts @ is_failed > placers.spare_count)
+        if loses_majority:
+            is_repaired = is_survivor
+        elif displaced_count:
             survivors = np.where(is_survivor, clusters, SHED).astype(np.int64)
             is_repaired = complete_placement(problem, survivors, np.where(is_failed, 0, capacities)) != SHED
+        delays = np.zeros(len(clusters))
+        if startup is not None:
+            has_standby = problem.find_runnable(startup.warm_clusters, capacities * ~is_failed)
+            delays = startup.seconds * (is_running & is_repaired & ~is_survivor & ~has_standby)
         rows.append(
             WhatIfRow(
                 name=name,
@@ -51,7 +128,11 @@ def compute_what_if(
                 operator_count=displaced_count,
                 cut_share=cut_shares[risk],
                 shed_operator_count=int(np.count_nonzero(is_running & ~is_repaired)),
-                shed_share=max(0.0, running_value - compute_live_value(problem, is_repaired)),
+                shed_share=compute_lost_value(is_repaired, gateway_share),
+                loses_placer_majority=loses_majority,
+                gateway_share=gateway_share,
+                startup_seconds=float(delays.max(initial=0.0)),
+                startup_coverage_seconds=(1.0 - gateway_share) * _integrate_startup(problem, is_repaired, delays),
             )
         )
     return sorted(rows, key=lambda row: (-round(row.cut_share, 12), -row.shed_share, -row.failure_probability))

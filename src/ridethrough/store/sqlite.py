@@ -1,16 +1,28 @@
-"""The embedded store of a single placer."""
+"""The embedded store of a single placer, and each placer's replica of etcd."""
 
 import asyncio
+import contextlib
 import sqlite3
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from ridethrough.store.base import StoreUnavailableError, validate_write
+from ridethrough.store.base import (
+    HEAD_KEY,
+    HISTORY_END,
+    HISTORY_PREFIX,
+    MUTABLE_PREFIX,
+    StoreUnavailableError,
+    validate_write,
+)
 
 _Result = TypeVar("_Result")
 _UPSERT = "INSERT OR REPLACE INTO entries VALUES (?, ?)"
+
+
+class CorruptFileError(StoreUnavailableError):
+    pass
 
 
 class SqliteStore:
@@ -34,7 +46,14 @@ class SqliteStore:
 
     async def put(self, key: str, value: bytes) -> None:
         validate_write(key, value)
-        await self._submit_transaction(lambda connection: connection.execute(_UPSERT, (key, value)).close())
+        await self.put_all({key: value})
+
+    async def put_all(self, values: Mapping[str, bytes]) -> None:
+        def write_values(connection: sqlite3.Connection) -> None:
+            connection.execute("BEGIN IMMEDIATE")  # otherwise each row is committed and synced separately
+            connection.executemany(_UPSERT, values.items())
+
+        await self._submit_transaction(write_values)
 
     async def compare_and_swap(
         self,
@@ -43,6 +62,7 @@ class SqliteStore:
         value: bytes,
         puts: Mapping[str, bytes] | None = None,
         deletes: Sequence[str] = (),
+        guards: Mapping[str, bytes | None] | None = None,
     ) -> bytes | None:
         validate_write(key, value, puts, deletes)
         written_rows = [(key, value), *(puts or {}).items()]
@@ -51,13 +71,43 @@ class SqliteStore:
         def swap_value(connection: sqlite3.Connection) -> bytes | None:
             connection.execute("BEGIN IMMEDIATE")
             current = _select_value(connection, key)
-            if current != expected:
+            is_guarded = any(_select_value(connection, name) != held for name, held in (guards or {}).items())
+            if current != expected or is_guarded:
                 return current
             connection.executemany(_UPSERT, written_rows)
             connection.executemany("DELETE FROM entries WHERE key = ?", deleted_rows)
             return value
 
         return await self._submit_transaction(swap_value)
+
+    async def read_listing(self) -> dict[str, bytes | None]:
+        columns = "key, CASE WHEN key = ? OR instr(key, ?) = 1 THEN value END"
+        query = f"SELECT {columns} FROM entries WHERE key < ? OR key >= ?"
+        parameters = HEAD_KEY, MUTABLE_PREFIX, HISTORY_PREFIX, HISTORY_END
+        return await self._submit_transaction(lambda connection: dict(connection.execute(query, parameters)))
+
+    async def read_range(self, start: str, end: str, limit: int) -> dict[str, bytes]:
+        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        return await self._submit_transaction(lambda connection: dict(connection.execute(query, (start, end, limit))))
+
+    async def check_integrity(self) -> None:
+        (result,) = await self._submit_transaction(
+            lambda connection: connection.execute("PRAGMA integrity_check").fetchone()
+        )
+        if result != "ok":
+            raise CorruptFileError(f"{self._path}: {result}")
+
+    async def rename_files(self, suffix: str) -> None:
+        """Continue with an empty store."""
+
+        def rename_files() -> None:
+            if self._connection is not None:
+                self._connection.close()
+                self._connection = None
+            for path in filter(Path.exists, (Path(f"{self._path}{part}") for part in ("", "-wal", "-shm"))):
+                path.replace(f"{path}{suffix}")
+
+        await asyncio.wrap_future(self._executor.submit(rename_files))
 
     async def close(self) -> None:
         if self._is_closed:
@@ -76,7 +126,8 @@ class SqliteStore:
         except TimeoutError as error:
             raise StoreUnavailableError(f"{self._path}: no response within {self._timeout} s") from error
         except (sqlite3.Error, OSError) as error:
-            raise StoreUnavailableError(f"{self._path}: {error}") from error
+            error_type = CorruptFileError if type(error) is sqlite3.DatabaseError else StoreUnavailableError
+            raise error_type(f"{self._path}: {error}") from error
 
     def _run_transaction(self, operation: Callable[[sqlite3.Connection], _Result]) -> _Result:
         if self._connection is None:
@@ -92,6 +143,17 @@ class SqliteStore:
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute("CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL)")
         return connection
+
+
+def has_key(path: Path, key: str) -> bool:
+    """Blocks on the disk. An unreadable file counts as having `key`."""
+    if not path.exists():
+        return False
+    try:
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            return _select_value(connection, key) is not None
+    except sqlite3.Error:
+        return True
 
 
 def _select_value(connection: sqlite3.Connection, key: str) -> bytes | None:

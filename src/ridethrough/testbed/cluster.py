@@ -16,12 +16,14 @@ from typing import Any, Self
 import msgspec
 
 from ridethrough.client.connection import Client, connect
-from ridethrough.model.config import ClientConfig, load_config
+from ridethrough.deployment.placers import change_placers
+from ridethrough.model.config import ClientConfig, load_config, split_address
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import Inventory
+from ridethrough.model.placers import Placer
 from ridethrough.model.scenario import Action
-from ridethrough.testbed.configuration import ClusterOptions, plan_topology, write_configuration
-from ridethrough.testbed.control import (
+from ridethrough.testbed.hosting.configuration import ClusterOptions, plan_topology, write_configuration
+from ridethrough.testbed.hosting.control import (
     DataDirectory,
     LaunchRequest,
     Lifetime,
@@ -31,8 +33,8 @@ from ridethrough.testbed.control import (
     send_request,
     stop_testbed,
 )
+from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec, Topology
 from ridethrough.testbed.injector import Injection, inject_fault
-from ridethrough.testbed.topology import NodeKind, NodeSpec, Topology
 
 __all__ = ["ClusterOptions", "LocalCluster", "ProgressCallback"]
 
@@ -93,7 +95,7 @@ class LocalCluster:
             self.topology, port_locks = plan_topology(self.inventory, self.options, directory, resources)
             write_configuration(directory, self.topology, self.options)
             self._supervisor = subprocess.Popen(
-                [sys.executable, "-P", "-m", "ridethrough.testbed.supervisor", directory.path, lifetime],
+                [sys.executable, "-P", "-m", "ridethrough.testbed.hosting.supervisor", directory.path, lifetime],
                 env=os.environ | _SINGLE_THREADED_BLAS,
                 stdin=subprocess.DEVNULL if detach else subprocess.PIPE,
                 stdout=log,
@@ -156,9 +158,17 @@ class LocalCluster:
         return await inject_fault(self.directory, action, targets, parameters)
 
     async def launch_node(self, node: NodeSpec, main: Callable[..., None], config: msgspec.Struct) -> None:
-        """Run the module-level function `main(config, link_type)` as the producer or subscriber `node`."""
+        """Run the module-level function `main(config)` as the producer or subscriber `node`."""
         names = (f"{item.__module__}:{item.__qualname__}" for item in (main, type(config)))
         await send_request(self.directory, LaunchRequest(node.id, msgspec.json.encode(config), *names))
+
+    async def apply_placers(self, timeout: float, omitted_positions: tuple[int, ...] = ()) -> None:
+        """Make the placers that were restarted with the disk `replaced` members, in place of their predecessors."""
+        endpoints = self.client_config.placers
+        identities = self.directory.list_placer_identities(len(endpoints))
+        target = [Placer(index, item.address, item.url) for index, item in zip(identities, endpoints, strict=True)]
+        kept = tuple(placer for position, placer in enumerate(target) if position not in omitted_positions)
+        await change_placers(self.client_config, kept, timeout)
 
     def get_gateway_url(self, index: int) -> str:
         address = self.topology.get_address(self.topology.list_nodes(NodeKind.GATEWAY)[index], "http")
@@ -190,4 +200,11 @@ class LocalCluster:
         unlisted_count = len((await self.get_process_status()).incarnations.difference(incarnations))
         if pending_count := max(incarnations.count(0), unlisted_count):
             return f"{len(incarnations) - pending_count:,} of {len(incarnations):,} workers have joined"
+        process_ids = (await self.get_process_status()).process_ids
+        for node in self.topology.list_nodes(NodeKind.GATEWAY, self.options.host_index):
+            try:
+                if node.name in process_ids:
+                    (await asyncio.open_connection(*split_address(self.topology.get_address(node, "http"))))[1].close()
+            except OSError:
+                return f"{node.name} is starting"
         return None

@@ -12,24 +12,24 @@ from collections.abc import Callable
 import numpy as np
 
 from ridethrough.importers.cost_model import CostModel
+from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.model.graph import build_graph
 from ridethrough.model.layout import Layout, build_layout
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, Operator, Output, Pipeline, Source
-from ridethrough.model.summary import Summary
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
-from ridethrough.operators.anomaly import Classifier
-from ridethrough.operators.moments import reduce_sources
+from ridethrough.operators.execution import Executor, build_context, build_definition, load_kind
+from ridethrough.operators.inputs import encode_input, unite_summaries
+from ridethrough.operators.moments import SourceWindows, reduce_sources
+from ridethrough.process.setup import retain_freed_memory
 from ridethrough.transport.messages import Batch
-from ridethrough.transport.process import retain_freed_memory
-from ridethrough.worker.readings import decode_batch
+from ridethrough.worker.copies import decode_batch
 
 WindowTask = Callable[[], None]
 
 _WARMUP_COUNT = 2
 _SAMPLE_COUNT = 15
 _SOURCE_COUNT = 4096
-_READING_COUNT = 131_072
 _INPUT_COUNT = 32
 
 _BATCH_DECODER = make_decoder(Batch)
@@ -39,12 +39,11 @@ _SUMMARY_DECODER = make_decoder(Summary)
 def measure_costs() -> CostModel:
     """Return the operators' costs on this machine. Gives this process the allocator settings of a worker."""
     retain_freed_memory()
-    leaf, aggregate, anomaly, many_sources, many_readings, wide_aggregate, wide_anomaly, large_anomaly = measure_tasks(
-        make_leaf_task(1, 1),
+    leaf, aggregate, anomaly, many_sources, wide_aggregate, wide_anomaly, large_anomaly = measure_tasks(
+        make_leaf_task(1),
         make_aggregate_task(1),
         make_classifier_task(1, 1),
-        make_leaf_task(_SOURCE_COUNT, 1),
-        make_leaf_task(1, _READING_COUNT),
+        make_leaf_task(_SOURCE_COUNT),
         make_aggregate_task(_INPUT_COUNT),
         make_classifier_task(_INPUT_COUNT, 1),
         make_classifier_task(1, _SOURCE_COUNT),
@@ -52,7 +51,7 @@ def measure_costs() -> CostModel:
     return CostModel(
         leaf_us=_round_cost(leaf),
         source_us=_round_cost((many_sources - leaf) / (_SOURCE_COUNT - 1)),
-        reading_us=_round_cost((many_readings - leaf) / (_READING_COUNT - 1)),
+        reading_us=0.0,  # producers reduce the readings of built-in leaves
         aggregate_us=_round_cost(aggregate),
         aggregate_input_us=_round_cost((wide_aggregate - aggregate) / (_INPUT_COUNT - 1)),
         anomaly_us=_round_cost(anomaly),
@@ -70,13 +69,13 @@ def measure_tasks(*tasks: WindowTask) -> list[float]:
     return [statistics.median(durations) for durations in zip(*rounds[_WARMUP_COUNT:], strict=True)]
 
 
-def make_leaf_task(source_count: int, readings_per_source: int) -> WindowTask:
+def make_leaf_task(source_count: int) -> WindowTask:
     """Return a function that does a leaf's work for one window."""
     layout = _make_layout(1, source_count)
-    frame = ENCODER.encode(_make_batch(layout, readings_per_source))
+    frame = ENCODER.encode(_make_batch(layout))
 
     def process_window() -> None:
-        ENCODER.encode(summarize_leaves(reduce_sources(decode_batch(_BATCH_DECODER.decode(frame), layout)), layout))
+        ENCODER.encode(summarize_leaves(decode_batch(_BATCH_DECODER.decode(frame), layout).rows, layout))
 
     return process_window
 
@@ -93,16 +92,18 @@ def make_aggregate_task(input_count: int) -> WindowTask:
 
 
 def make_classifier_task(input_count: int, sources_per_input: int) -> WindowTask:
-    """Return a function that scores, learns and checkpoints one window."""
+    """Return a function that encodes, scores and commits one window."""
     layout = _make_layout(input_count, sources_per_input)
     frames = _make_summary_frames(layout)
-    spec, classifier, windows = layout.specs[input_count], Classifier(len(layout.metrics)), itertools.count()
+    spec, windows = layout.specs[input_count], itertools.count()
+    executor = Executor(load_kind(spec.kind), build_context(build_definition(layout, spec)))
 
     def process_window() -> None:
-        inputs = {leaf: _SUMMARY_DECODER.decode(frame) for leaf, frame in enumerate(frames)}
-        ENCODER.encode(classifier.classify_window(spec, inputs, keep_source_means=False))
-        classifier.learn_window(spec, inputs, next(windows))
-        classifier.encode_state()
+        inputs = {spec.input_names[leaf]: _SUMMARY_DECODER.decode(frame) for leaf, frame in enumerate(frames)}
+        summary = unite_summaries(list(inputs.values()), keep_source_means=False)
+        data = encode_input(next(windows), summary.covered, inputs, [])
+        executor.evaluate_window(data)
+        executor.commit_window(data)
 
     return process_window
 
@@ -137,18 +138,13 @@ def _make_layout(leaf_count: int, sources_per_leaf: int) -> Layout:
     return build_layout(build_graph(pipeline))
 
 
-def _make_batch(layout: Layout, readings_per_source: int) -> Batch:
-    values = np.random.default_rng(0).normal(size=layout.source_count * readings_per_source)
-    return Batch(
-        schema_digest=layout.schema_digest,
-        window=0,
-        sources=np.arange(layout.source_count, dtype="<i4").tobytes(),
-        counts=np.full(layout.source_count, readings_per_source, dtype="<i4").tobytes(),
-        below_rate=bytes(layout.source_count),
-        readings=memoryview(values.astype("<f8").tobytes()),
-    )
+def _make_batch(layout: Layout) -> Batch:
+    count = layout.source_count
+    values, counts = np.random.default_rng(0).normal(size=(count, 1)), np.ones((count, 1), dtype=np.int64)
+    rows = reduce_sources(SourceWindows(np.arange(count), counts, np.zeros(count, dtype=np.bool_), values))
+    return Batch(0, layout.schema_digest, 0, 0.0, rows.tobytes())
 
 
 def _make_summary_frames(layout: Layout) -> list[bytes]:
-    summaries = summarize_leaves(reduce_sources(decode_batch(_make_batch(layout, 1), layout)), layout)
+    summaries = summarize_leaves(decode_batch(_make_batch(layout), layout).rows, layout)
     return [ENCODER.encode(summary) for _, summary in summaries]

@@ -12,9 +12,10 @@ import msgspec
 
 import ridethrough
 from ridethrough.model.config import ClientConfig, load_config
-from ridethrough.model.conversion import convert_document
+from ridethrough.model.documents.conversion import convert_document
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.pipeline import Pipeline
+from ridethrough.model.reports.status import Health
 from ridethrough.model.scenario import (
     ADMIN_ACTIONS,
     REVERSALS,
@@ -29,11 +30,10 @@ from ridethrough.model.scenario import (
     parse_target,
     validate_event,
 )
-from ridethrough.model.status import Health
 from ridethrough.testbed import targets
-from ridethrough.testbed.control import ActionRequest, DataDirectory, send_request
 from ridethrough.testbed.faults.table import read_fault_state
-from ridethrough.testbed.topology import EXTERNAL_CLIENT_ID, NodeKind, NodeSpec
+from ridethrough.testbed.hosting.control import ActionRequest, DataDirectory, send_request
+from ridethrough.testbed.hosting.topology import EXTERNAL_CLIENT_ID, NodeKind, NodeSpec
 
 if TYPE_CHECKING:
     from ridethrough.client.connection import Client
@@ -176,7 +176,7 @@ class Injector:
             if time.monotonic() > deadline:
                 raise RidethroughError(f"the reachable placers had no {description} for {_RESOLUTION_TIMEOUT:g} s")
             await asyncio.sleep(_RETRY_INTERVAL)
-        return f"placer:{index}"
+        return f"placer:{index % len(self._topology.list_nodes(NodeKind.PLACER))}"  # a replacement's identity is higher
 
     async def _poll_placers(self, select: Callable[[list[Health]], int | None]) -> int | None:
         """Return as soon as the responses of a majority suffice, so that a paused placer does not delay the fault."""
@@ -206,7 +206,8 @@ class Injector:
             return target.name
         epoch = await self._get_epoch(epoch_time)
         if self._weights is None and epoch.deployments:
-            self.set_pipeline(await (await self.connect_client()).admin.get_pipeline(epoch.deployments[0].name))
+            admin = (await self.connect_client()).admin
+            self.set_pipeline(await admin.get_pipeline(epoch.deployments[0].name, allow_stale=True))
         if self._weights is None:
             raise RidethroughError(f"the target {target.operators}:{target.scope} needs a deployed pipeline")
         name, weights = self._weights

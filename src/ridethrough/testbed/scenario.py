@@ -13,17 +13,18 @@ from typing import Self
 import msgspec
 
 from ridethrough.model.config import ClientConfig, Role, load_config
+from ridethrough.model.data.result import Result
+from ridethrough.model.documents.validation import validate_deployment, validate_scenario
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
-from ridethrough.model.result import Result
 from ridethrough.model.scenario import ADMIN_ACTIONS, Action, Scenario, TimelineEvent
-from ridethrough.model.validation import validate_deployment, validate_scenario
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster, ProgressCallback
 from ridethrough.testbed.history.files import HistoryWriter
-from ridethrough.testbed.history.observation import describe_change, describe_inventory
+from ridethrough.testbed.history.observation import describe_inventory, record_request
 from ridethrough.testbed.history.recorder import RecorderConfig, run_recorder
 from ridethrough.testbed.history.report import Promise, Violation
+from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
 from ridethrough.testbed.injector import Injector
 from ridethrough.testbed.load.generator import GeneratorConfig, choose_process_count, run_generator
 from ridethrough.testbed.load.profile import LoadProfile
@@ -36,7 +37,6 @@ from ridethrough.testbed.timeline import (
     sleep_until,
     validate_static_targets,
 )
-from ridethrough.testbed.topology import NodeKind, NodeSpec
 
 _CLIENT_TIMEOUT = 120.0  # for a producer or a subscriber to start or stop
 _CONNECTION_ALLOWANCE = 0.5  # from the last client's start to the first measured window
@@ -51,6 +51,7 @@ class ScenarioOptions:
     load: LoadProfile = field(default_factory=LoadProfile)
     producer_count: int | None = None  # by default from the pipeline's rate; `cluster.producer_clusters` overrides it
     producer_copies: int = 1  # redundant producers of each source
+    uses_gateways: bool = False  # the load goes to each of `cluster.gateway_clusters` over HTTP
     min_coverage: float = 1.0
     data_directory: Path | None = None  # keeps the logs and the store; by default temporary
     history_directory: Path | None = None  # by default inside the data directory
@@ -197,14 +198,14 @@ class ScenarioRun:
         # An early `apply_inventory` could replace the inventory before the subscriber has fetched it.
         self._writer.append(describe_inventory(await client.admin.get_inventory()))
         try:
-            report = await client.admin.deploy(self._pipeline)
+            await record_request(
+                self._writer.extend, Action.DEPLOY, self._pipeline, client.admin.deploy(self._pipeline)
+            )
         except RidethroughError as error:
             if self._fleet is None or not self._injector.is_deployed(self._pipeline.name):
                 raise
             # The other hosts have seen the commit and will run the scenario, so this host must record it.
             self._options.report_progress(f"{error}; continuing, because the deployment was committed")
-            return
-        self._writer.extend(describe_change(time.time(), Action.DEPLOY, report, self._pipeline))
 
     async def _start_clients(self) -> None:
         options, directory = self._options, self.cluster.directory.path
@@ -227,6 +228,7 @@ class ScenarioRun:
         if producers:
             pipeline_path.write_bytes(msgspec.json.encode(self._pipeline))
         share_count = len(self.cluster.options.producer_clusters) // options.producer_copies
+        gateway_count = len(options.cluster.gateway_clusters) if options.uses_gateways else 0
         load_start_time = self._fleet.start_time if self._fleet else time.time()
         for node in producers:
             generator_config = GeneratorConfig(
@@ -236,6 +238,7 @@ class ScenarioRun:
                 profile=msgspec.structs.replace(options.load, start_time=load_start_time),
                 share_index=node.index % share_count,
                 share_count=share_count,
+                gateway_urls=tuple(map(self.cluster.get_gateway_url, range(gateway_count))),
             )
             await self.cluster.launch_node(node, run_generator, generator_config)
         if self._fleet is None:

@@ -6,18 +6,20 @@ from typing import TYPE_CHECKING
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
+from ridethrough.model.reports.status import Health
 from ridethrough.model.scenario import PlacementTarget
-from ridethrough.model.status import Health
 
 if TYPE_CHECKING:
     from ridethrough.model.epoch import Epoch
 
 
 def compute_operator_weights(pipeline: Pipeline) -> dict[str, dict[int, float]]:
-    """Return, for `root` and for `leaves`, the weight of each operator index."""
+    """Return, for `root`, `leaves` and `outputs`, the weight of each operator index."""
     values = {source.name: source.value for source in pipeline.sources}
     operators = list(enumerate(pipeline.operators))
+    weights = {output.operator: output.weight for output in pipeline.outputs[1:]}
     return {
+        "outputs": {index: weights[operator.name] for index, operator in operators if operator.name in weights},
         "root": {index: 1.0 for index, operator in operators if operator.name == pipeline.outputs[0].operator},
         "leaves": {index: sum(map(values.__getitem__, leaf.sources)) for index, leaf in operators if leaf.sources},
     }
@@ -40,7 +42,7 @@ def find_heaviest_group(
             continue
         cluster = epoch.cluster_names[cluster_index]
         if target.scope == "machine":
-            groups = [_format_worker(epoch, cluster_index, int(slots[operator]))]
+            groups = [f"worker:{epoch.format_worker_name(int(slots[operator]))}"]
         else:
             groups = [cluster] if target.scope == "cluster" else domains.get(cluster, [])
         for group in groups:
@@ -55,7 +57,9 @@ def list_relays(epoch: "Epoch", inventory: Inventory, group: str) -> list[str]:
     name = group.removeprefix("worker:").partition("/")[0]
     clusters = {inventory.clusters[index].name for index in inventory.find_clusters(name)}
     relays = zip(epoch.find_clusters(epoch.relay_slots).tolist(), epoch.relay_slots.tolist(), strict=True)
-    return [_format_worker(epoch, index, slot) for index, slot in relays if epoch.cluster_names[index] in clusters]
+    return [
+        f"worker:{epoch.format_worker_name(slot)}" for index, slot in relays if epoch.cluster_names[index] in clusters
+    ]
 
 
 def select_leader(healths: list[Health]) -> int | None:
@@ -66,7 +70,3 @@ def select_leader(healths: list[Health]) -> int | None:
 
 def select_store_leader(healths: list[Health]) -> int | None:
     return next((health.index for health in healths if health.is_store_leader and health.has_majority), None)
-
-
-def _format_worker(epoch: "Epoch", cluster_index: int, slot: int) -> str:
-    return f"worker:{epoch.cluster_names[cluster_index]}/{slot - epoch.slot_offsets[cluster_index]}"

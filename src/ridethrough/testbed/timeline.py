@@ -7,19 +7,18 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from ridethrough.model.documents.loading import load_inventory, load_pipeline
+from ridethrough.model.documents.messages import prefix_errors
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.loading import load_inventory, load_pipeline
-from ridethrough.model.messages import prefix_errors
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.model.scenario import ADMIN_ACTIONS, REVERSALS, Action, Disk, TimelineEvent, is_dynamic, parse_target
-from ridethrough.model.status import ChangeReport
 from ridethrough.testbed.history.files import HistoryWriter
-from ridethrough.testbed.history.observation import describe_change
+from ridethrough.testbed.history.observation import record_request
 from ridethrough.testbed.history.records import FaultApplied
+from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec, Topology
 from ridethrough.testbed.injector import Injector, PreparedEvent
 from ridethrough.testbed.report import Step
-from ridethrough.testbed.topology import NodeKind, NodeSpec, Topology
 
 # Seconds before an event at which its targets are resolved, and at which the supervisor receives it.
 _RESOLUTION_LEAD = 0.25
@@ -153,25 +152,21 @@ class TimelinePlayer:
                 resolved = self._drained_targets.pop(text, []) or await self._injector.resolve_target(text)
             targets += resolved
         for target in targets:
-            self._record_change(event, await (admin.drain if event.action is Action.DRAIN else admin.undrain)(target))
+            call = (admin.drain if event.action is Action.DRAIN else admin.undrain)(target)
+            await record_request(self._writer.extend, event.action, target, call)
         return targets
 
     async def _send_document(self, event: TimelineEvent) -> list[str]:
         admin = (await self._injector.connect_client()).admin
         document = self._documents[str(event.file)]
         if isinstance(document, Inventory):
-            self._record_change(event, await admin.apply_inventory(document), document)
+            await record_request(self._writer.extend, event.action, document, admin.apply_inventory(document))
         elif event.action is Action.DEPLOY:
-            self._record_change(event, await admin.deploy(document), document)
+            await record_request(self._writer.extend, event.action, document, admin.deploy(document))
             self._injector.set_pipeline(document)
         else:
-            self._record_change(event, await admin.undeploy(document.name))
+            await record_request(self._writer.extend, event.action, document.name, admin.undeploy(document.name))
         return [str(event.file)]
-
-    def _record_change(
-        self, event: TimelineEvent, report: ChangeReport, document: Pipeline | Inventory | None = None
-    ) -> None:
-        self._writer.extend(describe_change(time.time(), event.action, report, document))
 
     def _record_fault(self, event: TimelineEvent, unix_time: float) -> None:
         if event.action is Action.SNAPSHOT:

@@ -61,7 +61,7 @@ def make_grid_workload(
     aggregates = [*leaves, *districts, *zones, *areas, _make_aggregate("root", areas)]
 
     # In a small workload, a full-size classifier would not fit in any cluster.
-    demand_per_cluster = sum(operator.demand for operator in aggregates) // cluster_count
+    demand_per_cluster = sum(operator.units for operator in aggregates) // cluster_count
     classifier_demand = min(_CLASSIFIER_DEMAND, max(1, demand_per_cluster // 4))
     classifiers = [_make_classifier(generator, index, classifier_demand, zones) for index in range(classifier_count)]
     classifier_weight = round((1 - _ROOT_WEIGHT) / classifier_count, 6)
@@ -73,7 +73,7 @@ def make_grid_workload(
         operators=(*aggregates, *classifiers),
         outputs=(Output("root", _ROOT_WEIGHT), *(Output(item.name, classifier_weight) for item in classifiers)),
     )
-    capacity = max(cluster_count, math.ceil(sum(operator.demand for operator in pipeline.operators) / utilization))
+    capacity = max(cluster_count, math.ceil(sum(operator.units for operator in pipeline.operators) / utilization))
     capacities = _draw_sizes(generator, capacity, cluster_count, sigma=0.3)
     return pipeline, _make_inventory(generator, capacities, machines, region_count)
 

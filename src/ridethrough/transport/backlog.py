@@ -4,9 +4,8 @@ from collections import deque
 from typing import Generic, TypeVar
 
 from ridethrough.model.encoding import ENCODER
-from ridethrough.transport.messages import Message
 
-MessageT = TypeVar("MessageT", bound=Message)
+MessageT = TypeVar("MessageT")
 
 RETENTION = 5.0
 MAX_BYTES = 128 << 20

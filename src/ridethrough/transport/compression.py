@@ -1,4 +1,4 @@
-"""Compresses large partials against the previous one on their link.
+"""Compresses large partials and replicated inputs against the previous one on their link.
 
 Nearly all of their bytes are source means. Each cumulative partial, and each epoch that computes the window, repeats
 them, and all of them converge on the classifiers' cluster. See journal/separate-machines.md.
@@ -6,13 +6,24 @@ them, and all of them converge on the classifiers' cluster. See journal/separate
 
 import zstandard
 
+from ridethrough.model.data.operator_state import InputRecord
 from ridethrough.model.encoding import ENCODER, compress, decompress
 from ridethrough.transport.framing import MAX_FRAME_BYTES
-from ridethrough.transport.messages import Compressed, Message, Partials
+from ridethrough.transport.messages import Compressed, Message, Partials, StateRecords
 from ridethrough.transport.node import ProtocolError
 
 MIN_COMPRESSED_BYTES = 4096  # of source means
+MIN_COMPRESSED_INPUT_BYTES = 64 << 10  # of an input that goes to a standby; a leaf's is usually smaller
 MAX_BASE_BYTES = 1 << 20
+
+
+def _has_many_source_means(message: Message) -> bool:
+    if type(message) is StateRecords:
+        return any(
+            type(item) is InputRecord and len(item.data) >= MIN_COMPRESSED_INPUT_BYTES for item in message.records
+        )
+    partials = message.partials if type(message) is Partials else ()
+    return sum(len(partial.summary.source_means) for partial in partials) >= MIN_COMPRESSED_BYTES
 
 
 class DeltaCodec:
@@ -22,8 +33,7 @@ class DeltaCodec:
         self._base = b""
 
     def compress_message(self, message: Message) -> Message:
-        partials = message.partials if type(message) is Partials else ()
-        if sum(len(partial.summary.source_means) for partial in partials) < MIN_COMPRESSED_BYTES:
+        if not _has_many_source_means(message):
             return message
         data = ENCODER.encode(message)
         payload, self._base = compress(data, self._base), data[:MAX_BASE_BYTES]

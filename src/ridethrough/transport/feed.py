@@ -11,13 +11,14 @@ from ridethrough.transport.node import Link, ProtocolError
 logger = logging.getLogger(__name__)
 
 
-def encode_update(record: EpochRecord, base: EpochRecord | None) -> EpochUpdate:
+def encode_update(record: EpochRecord, base: EpochRecord | None, signature: bytes = b"") -> EpochUpdate:
     return EpochUpdate(
         record.epoch.number,
         record.digest,
         base.digest if base else b"",
         compress(record.data, base.data if base else b""),
         tuple(blob for digest, blob in record.layout_blobs.items() if base is None or digest not in base.layouts),
+        signature,
     )
 
 
@@ -33,6 +34,7 @@ class EpochFeed:
         self.number = 0
         self._delta: EpochUpdate | None = None
         self._delta_base_number = 0
+        self._signature = b""
         self._snapshot: EpochUpdate | None = None
         self._held_numbers: dict[Link, int] = {}
         self.watchers: dict[Link, None] = {}
@@ -51,9 +53,10 @@ class EpochFeed:
                 return None
             base = current.data
         blobs = {compute_digest(blob): blob for blob in update.layout_blobs}
-        record = decode_record(decompress(update.payload, base), blobs, current)
-        if (record.epoch.number, record.digest) != (update.epoch, update.digest):
+        data = decompress(update.payload, base)
+        if compute_digest(data) != update.digest:  # only the number and the digest are signed
             raise ProtocolError(f"the payload of epoch {update.epoch} does not match its digest")
+        record = decode_record(data, blobs, current)
         self._adopt_record(record, update)
         return record
 
@@ -81,7 +84,7 @@ class EpochFeed:
         if self._delta is not None and held_number == self._delta_base_number:
             update = self._delta
         else:
-            update = self._snapshot = self._snapshot or encode_update(self.record, None)
+            update = self._snapshot = self._snapshot or encode_update(self.record, None, self._signature)
         size = len(update.payload) + sum(map(len, update.layout_blobs))
         if size > max_bytes:
             return 0
@@ -98,7 +101,7 @@ class EpochFeed:
             self._update_watchers()
         self._delta_base_number = self.number
         self._delta, self._snapshot = (update, None) if update.base_digest else (None, update)
-        self.record, self.number = record, record.epoch.number
+        self.record, self.number, self._signature = record, record.epoch.number, update.signature
         if not self._defers_updates:
             self._update_watchers()
 

@@ -1,36 +1,87 @@
 """HTTP serving that placers and gateways share: bearer tokens, JSON responses and error statuses."""
 
 import contextlib
+import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 from aiohttp import web
+from aiohttp.http_exceptions import HttpProcessingError
+from aiohttp.typedefs import Middleware
 
 from ridethrough.model.config import Role, ServerConfig, split_address
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.status import ErrorResponse
+from ridethrough.model.reports.status import ErrorResponse
+from ridethrough.transport.listener import Listener
+from ridethrough.transport.refusals import RefusalLog
 from ridethrough.transport.tls import create_server_context
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+class _Access(logging.Filter):
+    """One server's connections and refusals. It also filters that server's log."""
+
+    listener: Listener
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.refusals = RefusalLog()
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        """Replace aiohttp's record of a malformed request, which quotes the offending line and any token in it."""
+        error = record.exc_info[1] if record.exc_info else None
+        if not isinstance(error, HttpProcessingError):
+            return True
+        host = str(record.args[0]) if isinstance(record.args, tuple) and record.args else ""
+        reason = f"{type(error).__name__}: the request is not valid HTTP; a header may end in a carriage return"
+        self.refusals.record_refusal("refused a request", host, time.monotonic(), reason=reason)
+        return False
+
+
+outer_middlewares: list[Middleware] = []  # a testbed's process partitions its servers with one
+_ACCESS = web.AppKey("access", _Access)
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
+def get_bearer_token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else ""
+
+
+def log_refusal(config: ServerConfig, request: web.Request, reason: str) -> None:
+    if access := request.app.get(_ACCESS):
+        resource = request.match_info.route.resource  # the path itself is the client's text
+        fields = {
+            "token_name": config.find_token_name(get_bearer_token(request)),
+            "request": f"{request.method} {resource.canonical if resource else ''}",
+            "reason": reason,
+        }
+        access.refusals.record_refusal("refused a request", request.remote or "", time.monotonic(), **fields)
+
+
 def require_role(config: ServerConfig, role: Role, handler: Handler) -> Handler:
     """Wrap `handler` so that it runs only for a bearer token that grants `role`."""
 
     async def handle_authorized(request: web.Request) -> web.StreamResponse:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        roles = config.find_roles(token.strip()) if scheme.lower() == "bearer" else frozenset()
-        if not roles:
-            response = create_json_response(ErrorResponse("the bearer token is missing or not valid"), 401)
+        roles = config.find_roles(get_bearer_token(request))
+        if roles and (access := request.app.get(_ACCESS)):
+            access.listener.record_authentication(request.transport)
+        if role in roles:
+            return await handler(request)
+        if roles:
+            reason = f"this request needs a token with the {role} role"
+            response = create_json_response(ErrorResponse(reason), 403)
+        else:
+            reason = "the bearer token is missing or not valid"
+            response = create_json_response(ErrorResponse(reason), 401)
             response.headers["WWW-Authenticate"] = "Bearer"
-            return response
-        if role not in roles:
-            return create_json_response(ErrorResponse(f"this request needs a token with the {role} role"), 403)
-        return await handler(request)
+        log_refusal(config, request, reason)
+        return response
 
     return handle_authorized
 
@@ -46,16 +97,23 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
 @contextlib.asynccontextmanager
 async def serve_http(application: web.Application, config: ServerConfig, address: str) -> AsyncIterator[int]:
     """Serve `application` on `address` and yield the port. A `RidethroughError` becomes a JSON error response."""
-    host, port = split_address(address)
-    context = create_server_context(config, host)
-    application.middlewares.append(convert_errors)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.5)
-    await runner.setup()
-    try:
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=context, reuse_address=True).start()
-        except OSError as error:
-            raise RidethroughError(f"cannot listen on {address}: {error.strerror}") from None
-        yield runner.addresses[0][1]
-    finally:
-        await runner.cleanup()
+    context = create_server_context(config, split_address(address)[0])
+    access = application[_ACCESS] = _Access()
+
+    @web.middleware
+    async def renew_timeout(request: web.Request, handler: Handler) -> web.StreamResponse:
+        access.listener.renew_timeout(request.transport)
+        return await handler(request)
+
+    application.middlewares.extend((*outer_middlewares, renew_timeout, convert_errors))
+    logger = logging.getLogger(f"{__name__}.{address}")
+    # aiohttp would decompress on the event loop, even the body of a request that is refused.
+    runner = web.AppRunner(application, access_log=None, logger=logger, shutdown_timeout=0.5, auto_decompress=False)
+    async with contextlib.AsyncExitStack() as stack:
+        logger.addFilter(access)
+        stack.callback(logger.removeFilter, access)
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        assert runner.server is not None
+        access.listener = stack.enter_context(contextlib.closing(Listener(address, context, runner.server)))
+        yield access.listener.port

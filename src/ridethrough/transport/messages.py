@@ -1,30 +1,71 @@
 """Every message of the frame protocol, and which role may send it to a server."""
 
-import math
+from datetime import datetime
 from enum import IntEnum
+from typing import Annotated, Literal
 
 import msgspec
+from pyroaring import BitMap
 
 from ridethrough.model.config import Role
-from ridethrough.model.summary import Summary
+from ridethrough.model.data.operator_state import StateAcknowledgement, StateRecord
+from ridethrough.model.data.summary import Summary
+from ridethrough.model.placers import StoreReport
+from ridethrough.model.reports.operator_report import OperatorReport
 
-PROTOCOL_VERSION = 1
-MIN_ACKNOWLEDGED_BYTES = 400_000
+PROTOCOL_VERSION = 2
 MAX_TIMER_DELAY = 0.015  # seconds, of a worker that keeps up with its input
 ACTIVATION_PERIOD = 0.6  # seconds after an epoch change in which workers connect, replay and recompute
-MAX_CLOCK_OFFSET = 0.4  # seconds; a worker whose wall clock differs by more is taken out of service
+LINK_REPORT_INTERVAL = 0.5  # seconds
+LATE_DELIVERY_DELAY = 0.15  # seconds until an acknowledgement, above which a `LinkReport` names the receiver
+PATH_PROBE_TIMEOUT = 1.0
+MAX_PATH_PROBE_BYTES = 1 << 20
+
+Bounds = tuple[float, float]  # the least and the greatest possible value
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
     """A field named `epoch` is the number of the sender's epoch, or 0 if it has none."""
 
 
+class DataMessage(Message, frozen=True):
+    """Sent through an `Endpoint`, so it may arrive repeatedly, out of order and through a forwarder."""
+
+
+class DeliveryMessage(Message, frozen=True):
+    """Sent and handled by an `Endpoint` itself."""
+
+
+class Certificate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A placer's statement that the holder of a key has presented the token with this digest."""
+
+    token_digest: str
+    signature: bytes
+
+
+class Proof(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Authenticates one payload to one receiver. See `Keychain`."""
+
+    public_key: bytes
+    signature: bytes
+    certificate: Certificate | None  # None until a placer has answered
+
+
 class Hello(Message, frozen=True):
-    """The first frame on every connection."""
+    """The first frame on every connection. It and `Refusal` keep their leading fields in every protocol version."""
 
     version: int
-    token: str
+    token: str  # empty unless the server is a placer, or both ends are workers
     role: Role | None = None  # that the client needs; a token without it is refused at once
+    proof: Proof | None = None
+    certificate_expiry: Annotated[datetime, msgspec.Meta(tz=True)] | None = None  # of the sender's TLS certificates
+
+
+class Grant(Message, frozen=True):
+    """A placer's answer to a `Hello` with a proof. The link consumes it."""
+
+    placer_keys: tuple[bytes, ...]
+    certificate: Certificate
 
 
 class Refusal(Message, frozen=True):
@@ -38,15 +79,50 @@ class Ping(Message, frozen=True):
 
 
 class Pong(Message, frozen=True):
-    accepts_compression: bool = False  # the receiver of the ping can read `Compressed`
-    accepts_prefixes: bool = False  # it can read `PrefixBatch` and `SuffixBatch`
-    accepts_extra_outputs: bool = False  # it serves `Subscribe.extra_outputs`
+    pass
 
 
 class Compressed(Message, frozen=True):
     """Another message, as encoded by `DeltaCodec`. A link expands it before its node sees it."""
 
     payload: bytes
+
+
+class Attach(DeliveryMessage, frozen=True):
+    """The first message on a data link. The server forwards the envelopes for `incarnation` to this link."""
+
+    incarnation: int
+
+
+class AcknowledgementRequest(DeliveryMessage, frozen=True):
+    """Follows the data messages of one transmission, on the same link or in the same envelope."""
+
+    sequence: int
+
+
+class Acknowledgement(DeliveryMessage, frozen=True):
+    sequence: int
+
+
+class Envelope(DeliveryMessage, frozen=True):
+    """Frames for the incarnation `receiver`. A forwarder passes it on unchanged."""
+
+    receiver: int
+    payload: bytes
+    proof: Proof
+
+
+class LinkReport(Message, frozen=True):
+    """From a worker or a client to every placer, while any of its data links is detoured or late."""
+
+    peer_count: int  # of the workers to which it sends
+    detoured: tuple[int, ...]  # the incarnations that it reaches only through a forwarder
+    delays: dict[int, float]  # by incarnation: the longest wait in seconds for an acknowledgement by any route
+    client_kind: Literal["producer", "subscriber"] = "producer"  # ignored in a worker's report
+
+
+class WorkerLinkReport(LinkReport, frozen=True):
+    """A worker's token may send only this type, so that further connections do not count as further witnesses."""
 
 
 class Watch(Message, frozen=True):
@@ -61,6 +137,7 @@ class EpochUpdate(Message, frozen=True):
     base_digest: bytes  # of the epoch against which `payload` is a delta; empty if it is self-contained
     payload: bytes
     layout_blobs: tuple[bytes, ...]  # those that the base epoch does not name
+    signature: bytes = b""  # a placer's, of `epoch` and `digest`; links add and verify it
 
 
 class CatalogRequest(Message, frozen=True):
@@ -75,9 +152,13 @@ class Register(Message, frozen=True):
     """A worker's identity: its first message to a placer."""
 
     cluster: str
-    index: int
+    index: Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
     incarnation: int
-    address: str
+    address: Annotated[str, msgspec.Meta(max_length=262)]  # the longest DNS name and port
+
+    @property
+    def name(self) -> str:
+        return f"{self.cluster}/{self.index}"
 
 
 class Leave(Message, frozen=True):
@@ -88,7 +169,6 @@ class Heartbeat(Message, frozen=True):
     """From a worker to one of its relays."""
 
     incarnation: int
-    wall_time: float
     interval: float = 0.1  # until the next one
 
 
@@ -96,10 +176,8 @@ class RelayReport(Message, frozen=True):
     """From a relay to every placer."""
 
     epoch: int
-    wall_time: float
     incarnations: tuple[int, ...]  # with a recent heartbeat, and the relay's own
     needs_acknowledgement: bool = False
-    extra_interval: float = 0.0  # seconds by which a relay on a busy host has extended `Epoch.report_interval`
 
 
 class ReportAcknowledgement(Message, frozen=True):
@@ -112,27 +190,52 @@ class Probe(Message, frozen=True):
     sequence: int
     epoch: int
     relay_addresses: tuple[str, ...]  # of the worker's cluster in `epoch`
-    accepts_extra_interval: bool = False  # the placer reads `RelayReport.extra_interval`
 
 
 class ProbeReply(Message, frozen=True):
     sequence: int
     epoch: int
-    wall_time: float
-    timer_delay: float = 0.0  # the mean of the worker's last second
+    timer_delay: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0  # the median of the worker's last timers
+    byte_rate: Annotated[int, msgspec.Meta(ge=0)] = 0  # per second, sent and received, when it last had operators
 
 
-class SilentLink(Message, frozen=True):
-    """The worker at `address` does not answer on the sender's data link."""
+class PathProbeRequest(Message, frozen=True):
+    """From a placer to a worker, which sends a `PathProbe` to `address` on a new link."""
 
+    target: int
     address: str
-    wall_time: float | None = None
+    byte_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_PATH_PROBE_BYTES)]
 
 
-class Overloaded(Message, frozen=True):
-    """The sending worker's event loop is persistently late."""
+class PathProbe(Message, frozen=True):
+    """The worker whose incarnation is `target` sends it back."""
 
-    timer_delay: float = math.inf  # as in `ProbeReply`
+    target: int
+    payload: bytes
+
+
+class PathProbeResult(Message, frozen=True):
+    target: int
+    has_passed: bool
+
+
+class OperatorReports(Message, frozen=True):
+    """From a worker to one of its relays, which forwards it to every placer. It replaces the previous one."""
+
+    incarnation: int
+    epoch: int
+    operators: tuple[OperatorReport, ...]
+
+
+class TimeRequest(Message, frozen=True):
+    request_time: float  # on the sender's monotonic clock
+    host_offset: Bounds | None  # the sender's wall clock minus the placer's monotonic clock
+
+
+class TimeReply(Message, frozen=True):
+    request_time: float | None  # None if the placer announces a change of `fleet_offset`
+    placer_time: float  # on its monotonic clock
+    fleet_offset: Bounds | None  # fleet time minus that clock, if the placer knows it
 
 
 class Votes(msgspec.Struct, frozen=True, array_like=True):
@@ -140,6 +243,15 @@ class Votes(msgspec.Struct, frozen=True, array_like=True):
 
     failed: frozenset[int] = frozenset()
     joined: frozenset[int] = frozenset()
+    late: frozenset[int] = frozenset()  # have recently answered a probe late
+    slow: frozenset[int] = frozenset()  # keep doing so
+
+
+class Diagnosis(Message, frozen=True):
+    """From the leader to its peers, so that each of them can report it. The fields are those of `Status`."""
+
+    withheld: tuple[str, ...]
+    refused_workers: dict[str, str]
 
 
 class PlacerHeartbeat(Message, frozen=True):
@@ -152,36 +264,41 @@ class PlacerHeartbeat(Message, frozen=True):
     is_store_leader: bool
     heard_placers: tuple[int, ...]
     votes: Votes | None  # None if unchanged
+    store: StoreReport | None = None
+    is_verified: bool = False  # as in `StoreEvidence`, like the next
+    min_number: int = 0
+    member_placers: tuple[int, ...] = ()
+    configured_placers: tuple[int, ...] = ()  # in the sender's file
+    cluster: str | None = None  # that hosts the sender
 
 
-class Batch(Message, frozen=True):
-    """Sealed source-windows from a producer. Arrays are little-endian."""
+class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The readings of a batch's rows that have HAS_RAW, ordered by row, metric and time. Arrays are little-endian."""
+
+    values: bytes  # float64
+    offsets: bytes  # in the window, in nanoseconds: the Zstandard frame of their int64 differences
+    rate_counts: bytes  # int32 for each row of the batch: its required and its declared count
+
+
+class Batch(DataMessage, frozen=True):
+    """Sealed source-windows from a producer. One without rows shows that the producer can reach the worker."""
+
+    incarnation: int
+    schema_digest: bytes
+    window: int
+    merge_delay: float  # seconds after the window's end at which its held and contested rows are merged
+    rows: bytes  # of `operators.moments.get_row_type`
+    raw: RawReadings | None = None
+    is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`
+
+
+class CopyConflict(DataMessage, frozen=True):
+    """Asks a producer for the raw readings of sources whose copies differ from another producer's."""
 
     schema_digest: bytes
     window: int
-    sources: bytes  # int32
-    counts: bytes  # int32 for each source and metric; all zero for an incomplete source
-    below_rate: bytes  # one byte for each source
-    readings: memoryview  # float64 rows of `Layout.column_count`, ordered by source, then metric
-
-
-class PrefixBatch(Batch, frozen=True):
-    """The first readings of source-windows that are not yet sealed. They are in no result without their suffix."""
-
-    prefix_id: int
-
-
-class SuffixBatch(Batch, frozen=True):
-    """The remaining readings, possibly none, of sealed source-windows whose prefix was sent under `prefix_id`."""
-
-    prefix_id: int
-
-
-class BatchAcknowledgement(Message, frozen=True):
-    """A worker has processed a batch of at least MIN_ACKNOWLEDGED_BYTES of readings."""
-
-    window: int
-    timer_delay: float = 0.0  # as in `ProbeReply`, or that of a pending timer if it is longer
+    sources: BitMap
+    split_sources: BitMap  # of which each producer has only a part
 
 
 class Stage(IntEnum):
@@ -200,7 +317,7 @@ class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
     operator_count: int = 1  # above 1 for a fused group, which reports under the index of one of these operators
 
 
-class Partials(Message, frozen=True):
+class Partials(DataMessage, frozen=True):
     incarnation: int
     epoch: int
     epoch_digest: bytes
@@ -209,45 +326,60 @@ class Partials(Message, frozen=True):
     partials: list[Partial]
 
 
-class Subscribe(Message, frozen=True):
-    """Replaces the link's previous subscription."""
+class Subscribe(DataMessage, frozen=True):
+    """Replaces the sender's subscription with a lower `sequence`."""
 
+    sequence: int
     pipeline: str
-    output: str
-    extra_outputs: tuple[str, ...] = ()
-    renewed_outputs: tuple[str, ...] | None = None  # whose open windows are sent again; None for all
+    outputs: tuple[str, ...]
+    renewed_outputs: tuple[str, ...] = ()  # those of `outputs` whose open windows are sent again
 
 
-class Checkpoint(Message, frozen=True):
-    """A classifier's baselines after `window`."""
+class StateRecords(DataMessage, frozen=True):
+    """From a worker to the standby or learner of some of its operators."""
 
-    schema_digest: bytes
-    operator_name: str
-    incarnation: int  # of the worker that computed them
-    window: int
-    window_count: int  # learned in all
-    expiry: float  # Unix seconds
-    state: bytes
+    incarnation: int
+    records: list[StateRecord]
 
 
+class StateAcknowledgements(DataMessage, frozen=True):
+    acknowledgements: list[StateAcknowledgement]
+
+
+_ENDPOINT_MESSAGES = (Attach, AcknowledgementRequest, Acknowledgement, Envelope)
 PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.ADMIN: (),
-    Role.PLACER: (PlacerHeartbeat, Watch),
+    Role.PLACER: (TimeRequest, Diagnosis, PlacerHeartbeat, Watch, EpochUpdate),
     Role.WORKER: (
-        *(Register, Leave, Heartbeat, RelayReport, ProbeReply, SilentLink, Overloaded),
-        *(Watch, EpochUpdate, Partials, Compressed, Checkpoint, Ping),
+        *(TimeRequest, PathProbe, PathProbeResult, WorkerLinkReport),
+        *_ENDPOINT_MESSAGES,
+        *(Register, Leave, Heartbeat, RelayReport, ProbeReply, OperatorReports),
+        *(Watch, EpochUpdate, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),
     ),
-    Role.PRODUCER: (Watch, CatalogRequest, Batch, PrefixBatch, SuffixBatch, SilentLink, Ping),
-    Role.READER: (Watch, CatalogRequest, Subscribe, Ping),
+    Role.PRODUCER: (
+        *(TimeRequest, Watch, CatalogRequest, Batch, Ping, LinkReport),
+        *_ENDPOINT_MESSAGES,
+    ),
+    Role.READER: (TimeRequest, Watch, CatalogRequest, Subscribe, Ping, LinkReport, *_ENDPOINT_MESSAGES),
 }
+# A server accepts these only if their `incarnation` is the sender's own.
+SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)
 SERVER_MESSAGES: tuple[type[Message], ...] = (
     Refusal,
+    Grant,
+    AcknowledgementRequest,
+    Acknowledgement,
+    Envelope,
     Pong,
     Watch,
     EpochUpdate,
     CatalogReply,
     Probe,
+    TimeReply,
+    PathProbeRequest,
+    PathProbe,
     ReportAcknowledgement,
+    StateAcknowledgements,
     Partials,
-    BatchAcknowledgement,
+    CopyConflict,
 )

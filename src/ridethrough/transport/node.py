@@ -2,7 +2,8 @@
 
 from typing import NamedTuple, Protocol
 
-from ridethrough.transport.messages import Message
+from ridethrough.model.config import Role
+from ridethrough.transport.messages import Message, Proof
 
 CONNECT_TIMEOUT = 2.5  # seconds after which `Network.connect` reports an unreachable peer
 
@@ -33,7 +34,23 @@ class Link(Protocol):
         """Close after the queued messages. Only the remote node receives `handle_close`."""
 
 
+class Signer(Protocol):
+    """Authenticates payloads that pass through another node."""
+
+    placer_addresses: set[str]  # the only ones that receive this node's token
+
+    incarnation: int
+
+    def sign_payload(self, audience: str, payload: bytes) -> Proof: ...
+
+    def verify_proof(self, proof: Proof, audience: str, payload: bytes) -> tuple[frozenset[Role], int]:
+        """Return the signer's roles and incarnation, or raise `ProtocolError`. A client learns no roles."""
+
+
 class Network(Protocol):
+    @property
+    def keychain(self) -> Signer: ...
+
     def connect(self, address: str) -> Link:
         """Start connecting. The link accepts messages at once; a failure is reported through `handle_close`."""
 

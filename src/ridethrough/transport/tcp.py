@@ -6,33 +6,48 @@ import logging
 import math
 import os
 import socket
-import ssl
 import sys
 import time
 from collections.abc import Coroutine
+from datetime import datetime
+from functools import partial
 from typing import Any, cast
 
-from ridethrough.model.config import ClientConfig, Role, ServerConfig, split_address
-from ridethrough.model.errors import InvalidInputError, RidethroughError
+from msgspec.structs import replace
+
+from ridethrough.model.config import ClientConfig, Role, split_address
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.reports.status import CertificateExpiry
 from ridethrough.transport import framing
+from ridethrough.transport.clock import FleetClock, SynchronizedNode
 from ridethrough.transport.compression import DeltaCodec
-from ridethrough.transport.messages import PROTOCOL_VERSION, Compressed, Hello, Message, Ping, Pong, Refusal
+from ridethrough.transport.keychain import Keychain
+from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
+from ridethrough.transport.messages import (
+    SELF_IDENTIFYING_MESSAGES,
+    Batch,
+    Compressed,
+    EpochUpdate,
+    Grant,
+    Hello,
+    Message,
+    Partials,
+    Refusal,
+)
 from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, ProtocolError
-from ridethrough.transport.tls import check_encryption, create_client_context, create_server_context
+from ridethrough.transport.refusals import RefusalLog
+from ridethrough.transport.tls import (
+    check_encryption,
+    create_client_context,
+    create_server_context,
+    read_certificate_expiry,
+)
 
 logger = logging.getLogger(__name__)
 
-# Every worker connects at once to a placer that starts. If the handshakes in its queue timed out and were retried,
-# it would complete none of them. Keepalive detects an unreachable peer meanwhile. See journal/separate-machines.md.
-HANDSHAKE_TIMEOUT = 60.0
-HELLO_TIMEOUT = 10.0
-# The event loop's own server accepts one connection per iteration, which starves new links while the node is busy.
-ACCEPT_BATCH_SIZE = 16
-ACCEPT_RETRY_DELAY = 0.1
-LISTEN_BACKLOG = 65_535
-RESERVED_DESCRIPTOR_COUNT = 4096
 # A write costs little beside this many bytes, and their receiver can start before the next message is encoded.
 EARLY_FLUSH_BYTES = 4096
+LATE_TIMER_DELAY = 0.005  # after a longer stall, input is read before any timeout expires
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
 # Freeing a TLS connection's state takes as long as handling its loss, so it waits until a failover is over.
 RELEASE_DELAY = 1.0
@@ -55,16 +70,6 @@ def _configure_socket(connection: socket.socket, keepalive_idle_s: int) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_idle_s)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)
-
-
-def _reserve_descriptors() -> None:
-    """Grow the descriptor table now. Linux blocks a process with threads for 15 ms or more whenever it doubles."""
-    if sys.platform == "linux":
-        import fcntl
-
-        with socket.socket() as placeholder, contextlib.suppress(OSError):
-            last_descriptor = min(RESERVED_DESCRIPTOR_COUNT, os.sysconf("SC_OPEN_MAX")) - 1
-            os.close(fcntl.fcntl(placeholder, fcntl.F_DUPFD_CLOEXEC, last_descriptor))
 
 
 async def _connect_address(loop: asyncio.AbstractEventLoop, connection: socket.socket, address: Any) -> None:
@@ -90,24 +95,27 @@ class TcpLink(asyncio.Protocol):
         self.address = address
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
-        self.unanswered_ping_count = 0
         self._output = bytearray()
-        self._codec = DeltaCodec()  # only the connecting end compresses
-        self._is_compressing = False
-        self._hello_timer: asyncio.TimerHandle | None = None
+        self._codec = DeltaCodec()
+        # Only the connecting end compresses. On loopback, bytes cost less than compression.
+        self._is_compressing = address is not None and network.is_remote
+        self.peer_expiry: CertificateExpiry | None = None
+        self._peer_incarnation = 0  # that the peer of an accepted link has proved
         if address is None:
             self._reader = framing.FrameReader(framing.HELLO_DECODER, framing.MAX_HELLO_BYTES)
         else:
             self._reader = framing.FrameReader(framing.SERVER_DECODER, framing.MAX_FRAME_BYTES)
-            self.send(Hello(PROTOCOL_VERSION, network.config.token, network.role))
+            self.send(replace(network.keychain.create_hello(address), certificate_expiry=network.certificate_expiry))
 
     def send(self, message: Message) -> None:
         if not self.is_closed:
-            self.unanswered_ping_count += type(message) is Ping
+            if type(message) is EpochUpdate:
+                message = replace(message, signature=self.network.keychain.sign_epoch(message))
             encoded = self._codec.compress_message(message) if self._is_compressing else message
             framing.append_frame(self._output, encoded)
             self.network.schedule_flush(self)
-            if len(self._output) >= EARLY_FLUSH_BYTES and self.transport is not None:
+            is_last = type(message) not in (Batch, Partials)  # which an `AcknowledgementRequest` follows
+            if len(self._output) >= EARLY_FLUSH_BYTES and is_last and self.transport is not None:
                 # The peer has had no time to read this iteration's output, so that must stay below MAX_QUEUED_BYTES.
                 queued_bytes = self.transport.get_write_buffer_size() + len(self._output)
                 if queued_bytes <= framing.MAX_FRAME_BYTES:
@@ -131,6 +139,7 @@ class TcpLink(asyncio.Protocol):
             return
         if self._output:
             output, self._output = self._output, bytearray()
+            self.network.byte_count += len(output)
             transport.write(output)
         if self.is_closed:
             transport.close()
@@ -153,12 +162,11 @@ class TcpLink(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.network.links.add(self)
-        if self.address is None:
-            self._hello_timer = self.network.loop.call_later(HELLO_TIMEOUT, self.close)
         self.flush()
 
     def data_received(self, data: bytes) -> None:
         now = read_clock()
+        self.network.byte_count += len(data)
         try:
             for message in self._reader.read_messages(data):
                 if self.is_closed:
@@ -166,17 +174,18 @@ class TcpLink(asyncio.Protocol):
                 if type(message) is Hello:
                     self._authenticate(message)
                     continue
+                if type(message) is Grant:
+                    self.network.accept_grant(self, message)
+                    continue
                 if type(message) is Refusal:
                     logger.warning("%s refused the link: %s", self.address, message.reason)
-                elif type(message) is Pong:
-                    self.unanswered_ping_count -= 1
-                    # On loopback, bytes cost less than compression.
-                    self._is_compressing = message.accepts_compression and self.network.is_remote
                 elif type(message) is Compressed:
                     message = self._reader.decode_message(self._codec.expand_message(message))
-                self.network.node.handle_message(self, message, now)
+                self._verify_origin(message)
+                self.network.synchronized_node.handle_message(self, message, now)
         except ProtocolError as error:
-            logger.warning("refused a link", extra={"reason": str(error)})
+            host = get_peer_host(self.transport)
+            self.network.refusals.record_refusal("refused a link", host, now.monotonic, reason=str(error))
             self.send(Refusal(str(error)))
             self._report_close()
         except Exception:
@@ -189,46 +198,54 @@ class TcpLink(asyncio.Protocol):
         if self.network.client_context is not None and self.transport is not None:
             self.network.release_later(self.transport)
         self.transport = None
-        self._cancel_hello_timer()
         self._report_close()
 
     def _report_close(self) -> None:
         if not self.is_closed:
             self.close()
-            self.network.node.handle_close(self, read_clock())
-
-    def _cancel_hello_timer(self) -> None:
-        if self._hello_timer is not None:
-            self._hello_timer.cancel()
-            self._hello_timer = None
+            self.network.synchronized_node.handle_close(self, read_clock())
 
     def _authenticate(self, hello: Hello) -> None:
-        if hello.version != PROTOCOL_VERSION:
-            raise ProtocolError(f"protocol version {hello.version} is not supported; expected {PROTOCOL_VERSION}")
-        roles = cast(ServerConfig, self.network.config).find_roles(hello.token)
-        if not roles:
-            raise ProtocolError("the token is not valid for this cluster")
-        if hello.role is not None and hello.role not in roles:
-            raise ProtocolError(f"the token does not have the {hello.role} role")
-        self._cancel_hello_timer()
+        roles, self._peer_incarnation = self.network.keychain.verify_hello(hello)
         self._reader.decoder, self._reader.max_bytes = framing.get_role_decoder(roles), framing.MAX_FRAME_BYTES
+        if self.network.listener is not None:
+            self.network.listener.record_authentication(self.transport)
+        if hello.certificate_expiry is not None:
+            self.peer_expiry = CertificateExpiry(hello.certificate_expiry, get_peer_host(self.transport))
+        if grant := self.network.keychain.create_grant(hello):
+            self.send(grant)
+
+    def _verify_origin(self, message: Message) -> None:
+        if type(message) is EpochUpdate:
+            self.network.keychain.verify_epoch(message, self.address)
+        elif isinstance(message, SELF_IDENTIFYING_MESSAGES):
+            is_own = self.address is not None or message.incarnation == self._peer_incarnation
+            if not is_own:
+                raise ProtocolError(f"incarnation {message.incarnation} is not the sender's")
 
 
 class TcpNetwork:
-    """The `Network` of one node. `link_type` lets a testbed substitute links that it can partition."""
+    """The `Network` of one node."""
 
+    link_type: type[TcpLink] = TcpLink  # a testbed's process substitutes links that it can partition
     node: Node
+    synchronized_node: SynchronizedNode
 
-    def __init__(self, config: ClientConfig, link_type: type[TcpLink] = TcpLink, role: Role | None = None) -> None:
-        self.role = role
+    def __init__(self, config: ClientConfig, role: Role | None = None) -> None:
+        self.keychain = Keychain(config, role)
+        self.refusals = RefusalLog()
+        self.listener: Listener | None = None
         self.config = config
         self.loop = asyncio.get_running_loop()
         self.client_context = create_client_context(config)
+        self.certificate_expiry: datetime | None = None
+        if config.tls is not None and config.tls.certificate_file is not None:
+            self.certificate_expiry = read_certificate_expiry(config.tls.ca_file, config.tls.certificate_file)
         self.is_remote = config.tls is not None or config.allow_plaintext  # whether links may leave this machine
         self.links: set[TcpLink] = set()
+        self.byte_count = 0  # sent and received
+        self.clock = FleetClock()  # a client replaces it before `start`, to share one among its networks
         self.failure: asyncio.Future[None] = self.loop.create_future()  # holds an exception from `Node.advance`
-        self._link_type = link_type
-        self._listener: socket.socket | None = None
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._unflushed: dict[TcpLink, None] = {}
         self._is_running = False
@@ -236,35 +253,28 @@ class TcpNetwork:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._release_time = -math.inf
-        _reserve_descriptors()
         for placer in config.placers:
             check_encryption(config, split_address(placer.address)[0])
 
-    async def listen(self, address: str) -> int:
+    async def listen(self, address: str, advertised_host: str | None = None) -> int:
         """Accept connections on `address` and return the port. Call `start` before the next `await`."""
-        host, port = split_address(address)
+        host = split_address(address)[0]
         context = create_server_context(self.config, host)
-        try:
-            family = socket.AF_INET6 if ":" in host else socket.AF_INET
-            self._listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
-        except OSError as error:
-            raise RidethroughError(f"cannot listen on {address}: {error.strerror}") from None
-        self._listener.setblocking(False)
-        self._watch_listener(self._listener, context)
-        return int(self._listener.getsockname()[1])
+        configure_socket = partial(_configure_socket, keepalive_idle_s=ACCEPTED_KEEPALIVE_IDLE_S)
+        self.listener = Listener(address, context, partial(self.link_type, self, None), configure_socket)
+        self.keychain.address = f"{advertised_host or host}:{self.listener.port}"
+        return self.listener.port
 
     def start(self, node: Node) -> None:
-        self.node = node
+        self.node, self.synchronized_node = node, SynchronizedNode(node, self.clock)
         self._is_running = True
         self.schedule_advance()
 
     def stop(self) -> None:
         """Close every link after its queued messages. The node receives no further calls."""
         self._is_running = False
-        if self._listener is not None:
-            self.loop.remove_reader(self._listener.fileno())
-            self._listener.close()
-            self._listener = None
+        if self.listener is not None:
+            self.listener.close()
         if self._timer is not None:
             self._timer.cancel()
         for task in self._connect_tasks:
@@ -272,20 +282,34 @@ class TcpNetwork:
         for link in list(self.links):
             link.close()
             link.flush()
+            self.clock.remove_link(link)
 
     def connect(self, address: str) -> TcpLink:
-        link = self._link_type(self, address)
+        link = self.link_type(self, address)
         self.links.add(link)
         self._start_task(self._open_link(link, address))
+        if address in self.keychain.placer_addresses:
+            self.clock.add_link(link, time.monotonic())
         return link
+
+    def read_clock(self) -> Instant:
+        """Return the monotonic time and fleet time."""
+        return self.clock.convert_time(read_clock())
 
     @property
     def has_queued_output(self) -> bool:
         return any(link.has_queued_output for link in self.links)
 
-    @property
-    def has_unanswered_pings(self) -> bool:
-        return any(link.unanswered_ping_count > 0 and not link.is_closed for link in self.links)
+    def find_first_expiry(self) -> CertificateExpiry | None:
+        """Consider this process's certificates, and those of each process that is connected to it."""
+        expiries = [link.peer_expiry for link in self.links if link.peer_expiry is not None]
+        if self.certificate_expiry is not None:
+            expiries.append(CertificateExpiry(self.certificate_expiry, split_address(self.keychain.address)[0]))
+        return min(expiries, default=None)
+
+    def accept_grant(self, link: TcpLink, grant: Grant) -> None:
+        connected_addresses = {item.address for item in self.links if item.transport is not None}
+        self.keychain.accept_grant(link.address, grant, connected_addresses)
 
     def release_later(self, transport: asyncio.Transport) -> None:
         """Keep a reference to the closed `transport` for a short time."""
@@ -309,26 +333,6 @@ class TcpNetwork:
         self._connect_tasks.add(task)
         task.add_done_callback(self._connect_tasks.discard)
 
-    def _watch_listener(self, listener: socket.socket, context: ssl.SSLContext | None) -> None:
-        if listener is self._listener:
-            self.loop.add_reader(listener.fileno(), self._accept_connections, listener, context)
-
-    def _accept_connections(self, listener: socket.socket, context: ssl.SSLContext | None) -> None:
-        try:
-            for _ in range(ACCEPT_BATCH_SIZE):
-                self._start_task(self._accept_link(listener.accept()[0], context))
-        except (BlockingIOError, ConnectionError):
-            pass
-        except OSError as error:
-            logger.warning("cannot accept a connection: %s", error)
-            self.loop.remove_reader(listener.fileno())
-            self.loop.call_later(ACCEPT_RETRY_DELAY, self._watch_listener, listener, context)
-
-    async def _accept_link(self, connection: socket.socket, context: ssl.SSLContext | None) -> None:
-        with contextlib.suppress(OSError):  # the connecting end reports a failed handshake
-            _configure_socket(connection, ACCEPTED_KEEPALIVE_IDLE_S)
-            await self.loop.connect_accepted_socket(lambda: self._link_type(self, None), connection, ssl=context)
-
     async def _open_link(self, link: TcpLink, address: str) -> None:
         try:
             host, port = split_address(address)
@@ -349,8 +353,13 @@ class TcpNetwork:
             link.connection_lost(error)
 
     def _handle_timer(self) -> None:
+        is_late = time.monotonic() > self._timer_deadline + LATE_TIMER_DELAY
         self._timer, self._timer_deadline = None, math.inf
-        self.schedule_advance()
+        if is_late or self._is_advance_scheduled:
+            self.schedule_advance()
+        else:  # this saves an iteration of the event loop
+            self._is_advance_scheduled = True
+            self._advance_node()
 
     def _flush_links(self) -> None:
         links, self._unflushed = self._unflushed, {}
@@ -361,16 +370,17 @@ class TcpNetwork:
         if not self._is_running:
             return
         try:
-            deadline = self.node.advance(read_clock())
+            deadline = self.synchronized_node.advance(read_clock())
         except Exception as error:
             self.failure.set_exception(error)
             self.stop()
             return
         self._is_advance_scheduled = False
         self._flush_links()
-        if deadline < self._timer_deadline:
+        if deadline != self._timer_deadline:  # a later one too: a needless wake-up costs more than a new timer
             if self._timer is not None:
                 self._timer.cancel()
-            self._timer_deadline = deadline
+            self._timer, self._timer_deadline = None, deadline
+        if self._timer is None and deadline < math.inf:
             # The event loop rounds to milliseconds, so an unpadded timer can fire before `deadline`.
             self._timer = self.loop.call_later(max(deadline - time.monotonic(), 0) + 0.001, self._handle_timer)

@@ -2,7 +2,9 @@
 
 import ipaddress
 import ssl
+from datetime import datetime
 from functools import lru_cache
+from pathlib import Path
 
 from ridethrough.model.config import ClientConfig
 from ridethrough.model.errors import InvalidInputError
@@ -37,6 +39,21 @@ def create_client_context(config: ClientConfig) -> ssl.SSLContext | None:
     if ssl.OPENSSL_VERSION_INFO < _HYBRID_OPENSSL_VERSION:
         context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     return context
+
+
+def read_certificate_expiry(ca_file: str, certificate_file: str) -> datetime:
+    """Return when the first certificate in `certificate_file`, or its issuer in `ca_file`, expires."""
+    from cryptography import x509  # a client never needs it
+
+    try:
+        chain, authorities = (
+            x509.load_pem_x509_certificates(Path(name).read_bytes()) for name in (certificate_file, ca_file)
+        )
+    except (OSError, ValueError) as error:
+        raise InvalidInputError(f"tls.certificate_file {certificate_file} or tls.ca_file {ca_file}: {error}") from None
+    expiries = [item.not_valid_after_utc for item in chain]
+    issuer_expiries = (item.not_valid_after_utc for item in authorities if item.subject == chain[-1].issuer)
+    return min(*expiries, max(issuer_expiries, default=expiries[0]))
 
 
 def create_server_context(config: ClientConfig, host: str) -> ssl.SSLContext | None:

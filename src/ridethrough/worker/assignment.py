@@ -8,6 +8,8 @@ import numpy as np
 from ridethrough.model.arrays import IndexArray, IntArray, expand_ranges
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
 from ridethrough.model.layout import Layout, OperatorSpec
+from ridethrough.model.resources import SCALE
+from ridethrough.operators.execution import build_definition
 from ridethrough.worker.fusion import Fusion, LeafGroups
 
 
@@ -25,7 +27,7 @@ class LocalOperator:
     local_consumers: list[int]
     consumer_addresses: dict[str, bool]  # whether a consumer there uses the source means
     output_name: str | None
-    checkpoint_address: str | None
+    definition_digest: bytes  # empty for an aggregate
 
 
 @dataclass(slots=True, eq=False)
@@ -63,8 +65,13 @@ def check_capacity(record: EpochRecord, slot: int) -> str | None:
     if epoch.standby_slots is not None:
         is_local |= epoch.standby_slots == slot
     load, share = int(loads[slot - slots.start]), compute_capacity_share(record, slot)
-    if load - demands[is_local].max(initial=0) > share:
+    if not epoch.resource_names and load - demands[is_local].max(initial=0) > share:
         return f"worker load {load} exceeds its share {share:.0f} by more than one operator"
+    if epoch.resource_names:
+        [loads] = record.compute_machine_loads(slice(slot, slot + 1))
+        for name, load, share in zip(epoch.resource_names, loads, epoch.get_machine_capacities()[cluster], strict=True):
+            if load > share:
+                return f"worker load {load / SCALE:g} of {name} exceeds its share {share / SCALE:g}"
     return None
 
 
@@ -86,7 +93,6 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
     assignment = Assignment(epoch.number, record.digest, deployment.name, layout, {}, leaf_groups, {})
     operators = assignment.operators
     for index, members in (leaf_groups.members | inner_groups).items():
-        checkpoint_slot = epoch.checkpoint_slots.get(deployment.operator_offset + index)
         operators[index] = LocalOperator(
             demands={member: layout.demands.item(member) for member in members},
             level=max(map(layout.levels.item, members)),
@@ -98,7 +104,7 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
             local_consumers=[],
             consumer_addresses={},
             output_name=output_names.get(index),
-            checkpoint_address=None if checkpoint_slot is None else get_address(checkpoint_slot),
+            definition_digest=build_definition(layout, layout.specs[index]).digest if index in layout.specs else b"",
         )
     groups = {member: index for index, members in inner_groups.items() for member in members}
     if groups:

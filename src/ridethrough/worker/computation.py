@@ -1,32 +1,31 @@
 """One (epoch, window) computation on one worker. It shares no partial with any other computation."""
 
+import functools
 import heapq
-import logging
 import math
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 
 import msgspec
 from pyroaring import BitMap
 
+from ridethrough.model.data.summary import Summary
 from ridethrough.model.layout import OperatorSpec
-from ridethrough.model.pipeline import ANOMALY_KIND
-from ridethrough.model.summary import Annotation, Summary
 from ridethrough.operators import aggregate
-from ridethrough.operators.custom import compute_payload
+from ridethrough.operators.inputs import compute_input_key, encode_input, unite_summaries
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Partial, Stage
 from ridethrough.transport.node import Instant
 from ridethrough.worker.assignment import Assignment, LocalOperator
-from ridethrough.worker.baselines import BaselineStore
+from ridethrough.worker.operators.host import OperatorHost
+from ridethrough.worker.operators.log import WindowInput
+from ridethrough.worker.operators.windows import Submission
 from ridethrough.worker.readings import WindowReadings
 
-logger = logging.getLogger(__name__)
-
 MAX_EMIT_INTERVAL = 0.02
+MIN_TIMER_DELAY = 0.001
 DEADLINE_SHARE_FOR_WAITING = 0.1  # summed over all levels, at any depth
 # Inputs arrive over a longer time while an epoch's links open, and each early partial would take CPU time from that.
 ACTIVATION_SHARE_FOR_WAITING = 0.5  # of the time until the release, summed over all levels
-CHECKPOINT_WAIT_SHARE = 0.15  # of the deadline; a moved classifier without a baseline waits this long for its copy
 
 
 @dataclass(slots=True)
@@ -42,11 +41,20 @@ class _OperatorState:
 class Computation:
     """An operator emits at once when its stage rises, and otherwise one interval after a change."""
 
-    def __init__(self, assignment: Assignment, window: int, readings: WindowReadings, baselines: BaselineStore) -> None:
+    def __init__(
+        self,
+        assignment: Assignment,
+        window: int,
+        readings: WindowReadings,
+        host: OperatorHost,
+        schedule: Callable[["Computation"], None],
+    ) -> None:
+        """`schedule` requests a call of `emit_partials`, once an operator's process has produced an output."""
         self.assignment = assignment
         self.window = window
         self._readings = readings
-        self._baselines = baselines
+        self._host, self._schedule = host, schedule
+        self._outputs: dict[int, tuple[Stage, Summary]] = {}  # from operators' processes, not yet emitted
         self._leaf_summaries: dict[int, Summary] = {}
         self._batch_count = 0  # that `_leaf_summaries` include
         self._states: dict[int, _OperatorState] = {}
@@ -56,20 +64,17 @@ class Computation:
     def mark_silent_leaves(self) -> None:
         layout, members = self.assignment.layout, self.assignment.leaf_groups.members
         groups = {index: leaves for index, leaves in members.items() if not self.is_complete(index)}
-        reported = self._readings.list_reported_leaves(layout) if groups else set()
-        for index, leaves in groups.items():
-            entries = [Annotation.SILENT_LEAF * layout.source_count + leaf for leaf in leaves if leaf not in reported]
+        for index, entries in self._readings.annotate_absent_sources(groups, layout).items() if groups else ():
             if entries:
-                self._mark_changed(index).silent_leaves = BitMap(entries)
+                self._mark_changed(index).silent_leaves = entries
 
     def is_complete(self, index: int) -> bool:
         return index in self._states and self._states[index].stage == Stage.COMPLETE
 
-    def mark_for_resend(self, address: str | None = None, output_names: Container[str] = ()) -> None:
-        """Emit again whatever was sent to the worker at `address` or to the subscribers of `output_names`."""
+    def mark_for_resend(self, output_names: Container[str]) -> None:
+        """Emit again whatever was sent to the subscribers of `output_names`."""
         for index, operator in self.assignment.operators.items():
-            is_selected = address in operator.consumer_addresses if address else operator.output_name in output_names
-            if is_selected and index in self._states:
+            if operator.output_name in output_names and index in self._states:
                 self._mark_changed(index).emit_time = -math.inf
 
     def accept_partial(self, partial: Partial, incarnation: int) -> None:
@@ -82,50 +87,66 @@ class Computation:
     def emit_partials(self, instant: Instant) -> tuple[list[tuple[LocalOperator, Partial]], float]:
         """Evaluate the changed operators, inputs first. Return their partials and the time of the next call."""
         operators, now, interval = self.assignment.operators, instant.monotonic, self._find_interval(instant)
+        self._readings.copies.merge_due(instant.wall)
         self._update_leaves()
+        outputs, self._outputs = self._outputs, {}
+        emitted = [self._emit_partial(index, *output) for index, output in outputs.items() if index in operators]
         queue = [(operators[index].level, index) for index in self._changed if index in operators]
         heapq.heapify(queue)
-        emitted: list[tuple[LocalOperator, Partial]] = []
-        next_time = math.inf
+        next_time = now + max(self._readings.copies.next_merge_time - instant.wall, MIN_TIMER_DELAY)
         while queue:
             _, index = heapq.heappop(queue)
             operator, state = operators[index], self._states[index]
             stage = self._get_stage(index, operator, state)
             state.emit_time = min(state.emit_time, now + interval)
-            emit_time = now if stage > state.stage else state.emit_time
-            if operator.spec is not None and operator.spec.kind == ANOMALY_KIND:
-                emit_time = self._find_scoring_time(operator.spec, state)
-                if emitted and emit_time <= now < emit_time + interval:  # the next call, after these are sent
-                    next_time = now
-                    continue
-            if now < emit_time:
-                next_time = min(next_time, emit_time)
+            if stage <= state.stage and now < state.emit_time:
+                next_time = min(next_time, state.emit_time)
                 continue
             del self._changed[index]
             state.stage, state.emit_time = stage, math.inf
-            state.sequence += 1
-            summary = self._evaluate_operator(index, operator, state)
-            partial = Partial(index, state.sequence, stage, summary, operator.outlet_count)
-            emitted.append((operator, partial))
+            summary = self._summarize_inputs(index, operator, state)
+            if operator.spec is not None and self._submit_input(index, operator.spec, summary, instant):
+                continue
             for consumer in operator.local_consumers:
-                if consumer in operators:
-                    if consumer not in self._changed:
-                        heapq.heappush(queue, (operators[consumer].level, consumer))
-                    self._set_input(consumer, partial)
+                if consumer in operators and consumer not in self._changed:
+                    heapq.heappush(queue, (operators[consumer].level, consumer))
+                    self._mark_changed(consumer)
+            emitted.append(self._emit_partial(index, stage, summary))
         return emitted, next_time
 
-    def get_input_summaries(self, index: int) -> dict[int, Summary]:
-        """Return an operator's inputs so far. A leaf's only input is the summary of its own sources."""
-        if index in self._leaf_summaries:
-            return {index: self._leaf_summaries[index]}
-        inputs = self._states[index].inputs if index in self._states else {}
-        return {child: partial.summary for child, partial in inputs.items()}
+    def _emit_partial(self, index: int, stage: Stage, summary: Summary) -> tuple[LocalOperator, Partial]:
+        operator, state = self.assignment.operators[index], self._states[index]
+        state.sequence += 1
+        partial = Partial(index, state.sequence, stage, summary, operator.outlet_count)
+        for consumer in operator.local_consumers:
+            if consumer in self.assignment.operators:
+                self._set_input(consumer, partial)
+        return operator, partial
 
-    def _find_scoring_time(self, spec: OperatorSpec, state: _OperatorState) -> float:
-        """Scoring costs more than merging, so a classifier waits at any stage and lets the aggregates go first."""
-        has_baseline = self._baselines.get_classifier(self.assignment.layout, spec.name).window_count
-        wait = 0 if has_baseline else CHECKPOINT_WAIT_SHARE * self.assignment.layout.deadline_ms / 1000
-        return max(state.emit_time, self.assignment.activation_time + wait)
+    def _submit_input(self, index: int, spec: OperatorSpec, summary: Summary, now: Instant) -> bool:
+        """Pass an operator's input to its replica. Return False if it covers nothing: `summary` is then the output."""
+        assignment, layout, state = self.assignment, self.assignment.layout, self._states[index]
+        replica = self._host.replicas.get((assignment.pipeline, spec.name))
+        if replica is None:  # of a draining epoch
+            return True
+        if not summary.covered:
+            replica.withdraw_input(assignment.epoch, self.window)
+            return False
+        inputs = {spec.input_names[child]: state.inputs[child].summary for child in sorted(state.inputs)}
+        inputs = {name: value for name, value in inputs.items() if value.covered} or {spec.name: summary}
+        digest = assignment.operators[index].definition_digest
+        key = compute_input_key(digest, inputs)
+        raw = self._readings.list_leaf_readings(index, layout) if layout.needs_raw_readings.item(index) else []
+        encode = functools.partial(encode_input, self.window, summary.covered, {} if raw else inputs, raw)
+        item = WindowInput(self.window, digest, key, len(summary.covered), encode)
+        on_output = functools.partial(self._accept_output, index)
+        replica.submit_input(Submission(assignment.epoch, item, state.stage, summary, on_output), now)
+        self._host.wake_replica(replica)
+        return True
+
+    def _accept_output(self, index: int, stage: Stage, summary: Summary) -> None:
+        self._outputs[index] = stage, summary
+        self._schedule(self)
 
     def _find_interval(self, now: Instant) -> float:
         layout = self.assignment.layout
@@ -147,7 +168,10 @@ class Computation:
             for index, summary in summaries.items():
                 previous = self._leaf_summaries.get(index)
                 # A draining group may have lost leaves, and must not replace its partial with a smaller one.
-                if summary is not previous and (previous is None or len(summary.covered) >= len(previous.covered)):
+                retained_count = (
+                    previous.covered.difference_cardinality(self._readings.copies.replaced) if previous else 0
+                )
+                if summary is not previous and len(summary.covered) >= retained_count:
                     self._leaf_summaries[index] = summary
                     if index in self.assignment.operators:
                         self._mark_changed(index)
@@ -181,26 +205,14 @@ class Computation:
             return Stage.COMPLETE
         return Stage.SETTLED if settled_count + complete_count == input_count else Stage.PARTIAL
 
-    def _evaluate_operator(self, index: int, operator: LocalOperator, state: _OperatorState) -> Summary:
-        layout, spec = self.assignment.layout, operator.spec
+    def _summarize_inputs(self, index: int, operator: LocalOperator, state: _OperatorState) -> Summary:
         if operator.source_count and index not in self._leaf_summaries:
             return Summary(aggregate.EMPTY_BITMAP, state.silent_leaves or aggregate.EMPTY_BITMAP)
-        if spec is not None and spec.kind == ANOMALY_KIND:
-            classifier = self._baselines.get_classifier(layout, spec.name)
-            return classifier.classify_window(spec, self.get_input_summaries(index), operator.needs_source_means)
         if operator.source_count:
             summary = self._leaf_summaries[index]
             if state.silent_leaves:
                 summary = msgspec.structs.replace(summary, annotations=summary.annotations | state.silent_leaves)
-        else:
-            summaries = [state.inputs[child].summary for child in sorted(state.inputs)]  # equal in every epoch
-            summary = aggregate.merge_summaries(summaries, operator.needs_source_means)
-        if spec is None or not summary.covered:
             return summary
-        raw = self._readings.list_leaf_readings(index, layout) if operator.source_count else []
-        try:
-            payload = compute_payload(spec, layout, self.window, raw, {} if raw else self.get_input_summaries(index))
-        except Exception:
-            logger.exception("an operator failed, so its sources are not covered", extra={"operator": spec.name})
-            return Summary(aggregate.EMPTY_BITMAP, aggregate.EMPTY_BITMAP)
-        return msgspec.structs.replace(summary, payload=payload)
+        summaries = [state.inputs[child].summary for child in sorted(state.inputs)]  # equal in every epoch
+        merge = aggregate.merge_summaries if operator.spec is None else unite_summaries
+        return merge(summaries, operator.needs_source_means)

@@ -30,12 +30,14 @@ class LeafGroups:
         leaves, groups = zip(*pairs, (len(self.layout.levels), -1), strict=True)
         return np.array(leaves), np.array(groups)
 
-    def find_groups(self, sources: IndexArray) -> IntArray:
-        """Return the group that each of `sources` feeds, or -1 if its leaf is in none."""
+    def find_groups(self, sources: IndexArray) -> tuple[IntArray, IntArray]:
+        """Return each edge from one of `sources` to a group, as an index into `sources` and the ascending group."""
         known_leaves, groups = self._table
-        leaves = self.layout.find_leaves(sources)
-        rows = known_leaves.searchsorted(leaves)
-        return np.where(known_leaves[rows] == leaves, groups[rows], -1)
+        rows, leaves = self.layout.find_edges(sources)
+        positions = known_leaves.searchsorted(leaves)
+        edges = (known_leaves[positions] == leaves).nonzero()[0]
+        edges = edges[groups[positions[edges]].argsort(kind="stable")]
+        return rows[edges], groups[positions[edges]]
 
 
 class Fusion:

@@ -3,138 +3,113 @@
 They belong to no epoch, so a replay may arrive before the epoch that moves their leaf here.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 import numpy as np
 from pyroaring import BitMap
 
+from ridethrough.model.arrays import compute_offsets, find_run_starts
+from ridethrough.model.data.result import convert_bitmap, convert_sources
+from ridethrough.model.data.summary import Annotation, Summary
 from ridethrough.model.layout import Layout
-from ridethrough.model.result import convert_bitmap, convert_sources
-from ridethrough.model.summary import Summary
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
-from ridethrough.operators.moments import SourceMoments, SourceWindows, add_moments, concatenate_moments, reduce_sources
-from ridethrough.transport.messages import Batch, PrefixBatch, SuffixBatch
-from ridethrough.transport.node import ProtocolError
+from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, SourceWindows, concatenate_rows
+from ridethrough.transport.messages import Batch
+from ridethrough.worker.copies import CopySelector, SourceBatch, decode_batch
 from ridethrough.worker.fusion import LeafGroups
-
-MAX_PREFIXES_PER_SOURCE = 256  # on average over the pipeline's sources, in one window
-
-
-def decode_batch(batch: Batch, layout: Layout) -> SourceWindows:
-    try:
-        sources = np.frombuffer(batch.sources, dtype="<i4")
-        counts = np.frombuffer(batch.counts, dtype="<i4").reshape(len(sources), len(layout.metrics))
-        below_rate = np.frombuffer(batch.below_rate, dtype=np.bool_).reshape(len(sources))
-        readings = np.frombuffer(bytes(batch.readings), dtype="<f8").reshape(-1, layout.column_count)
-        if isinstance(batch, PrefixBatch | SuffixBatch):
-            has_valid_counts = counts.min() >= 0 and layout.column_count == 1
-        else:
-            has_valid_counts = counts.min() > 0 or (
-                counts.min() == 0 and (counts.all(axis=1) == counts.any(axis=1)).all()
-            )
-        is_valid = (
-            sources.view("<u4").max() < layout.source_count
-            and counts.sum() == len(readings)
-            and has_valid_counts
-            and np.isfinite(readings).all()
-        )
-    except ValueError:
-        is_valid = False
-    if not is_valid:
-        raise ProtocolError(f"the batch for window {batch.window} has inconsistent arrays or a non-finite value")
-    return SourceWindows(sources, counts, below_rate, readings)
+from ridethrough.worker.source_history import SourceHistory
 
 
 @dataclass(slots=True)
 class _Reduction:
+    batches: list[SourceBatch]
     batch_count: int = 0  # that `summaries` include
     summaries: dict[int, Summary] = field(default_factory=dict)
 
 
 class WindowReadings:
-    """One window's readings under one schema digest. The first copy of each source wins."""
+    """One window's source-windows under one schema digest."""
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, window: int, history: SourceHistory) -> None:
         self.layouts = {layout}  # their deadlines may differ
         self.source_means: dict[int, bytes] = {}  # of each operator's latest partial in any epoch
-        self._received = BitMap()
-        self._batches: list[SourceMoments] = []
-        self._raw_batches: list[SourceWindows] = []  # only if a leaf is of a user-defined kind
-        self._prefixes: dict[int, list[SourceMoments]] = {}  # by identifier
-        self._free_prefix_rows = MAX_PREFIXES_PER_SOURCE * layout.source_count
+        self.copies = CopySelector(layout, window, history)
+        self._history = history
+        self._producers: set[int] = set()
         self._reductions: dict[LeafGroups, _Reduction] = {}  # epochs with equal groups share one
+        self._indexed_batches = self.copies.selected
+        self._raw_indices: dict[Layout, list[dict[int, SourceWindows]]] = {}  # for each of those, by leaf
 
     def is_open(self, window: int, wall_time: float) -> bool:
         return any(layout.is_window_open(window, wall_time) for layout in self.layouts)
 
     @property
     def batch_count(self) -> int:
-        return len(self._batches)
+        """Increases whenever `summarize_groups` may return something new."""
+        return self.copies.change_count
 
-    def add_sources(self, windows: SourceWindows) -> None:
-        if new_windows := self._register_sources(windows):
-            self._batches.append(reduce_sources(new_windows))
-            if windows.readings.shape[1] > 1:
-                self._raw_batches.append(new_windows)
-
-    def add_prefix(self, prefix_id: int, windows: SourceWindows) -> None:
-        self._free_prefix_rows -= len(windows.sources)
-        if self._free_prefix_rows < 0:
-            raise ProtocolError(f"a window has more than {MAX_PREFIXES_PER_SOURCE} prefixes for each source")
-        self._prefixes.setdefault(prefix_id, []).append(reduce_sources(windows))
-
-    def add_suffix(self, prefix_id: int, windows: SourceWindows) -> None:
-        """Add the sources whose prefix is here. The others stay uncovered, as after the loss of a whole batch."""
-        if prefix_id not in self._prefixes:
-            return
-        prefix = concatenate_moments(self._prefixes[prefix_id])
-        self._prefixes[prefix_id] = [prefix]
-        is_aligned = np.array_equal(prefix.sources, windows.sources)
-        new_windows = self._register_sources(windows, None if is_aligned else BitMap(convert_sources(prefix.sources)))
-        if new_windows:
-            if not (is_aligned and new_windows is windows):
-                order = prefix.sources.argsort(kind="stable")
-                prefix = prefix.take_sources(order[prefix.sources[order].searchsorted(new_windows.sources)])
-            self._batches.append(reduce_sources(new_windows))
-            add_moments(self._batches[-1].table, prefix.table)
+    def add_batch(self, batch: Batch, layout: Layout) -> None:
+        sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay)
+        self._producers.add(batch.incarnation)
+        self._history.record_sources(batch.incarnation, sources)
 
     def summarize_groups(self, groups: LeafGroups) -> dict[int, Summary]:
-        """Return the summary of each group that has a source. An unchanged summary stays the same object."""
-        reduction = self._reductions.setdefault(groups, _Reduction())
+        """Return the summary of each group that has a source. An unchanged summary usually stays the same object."""
+        reduction, batches = self._reductions.get(groups), self.copies.selected
+        if reduction is None or reduction.batches is not batches:
+            reduction = self._reductions[groups] = _Reduction(batches)
         summaries = reduction.summaries
-        if reduction.batch_count < len(self._batches):
-            moments = concatenate_moments(self._batches[reduction.batch_count :])
-            reduction.batch_count = len(self._batches)
-            source_groups = groups.find_groups(moments.sources)
-            if source_groups[0] < 0 or (source_groups[1:] < source_groups[:-1]).any():
-                rows = source_groups.argsort(kind="stable")[np.count_nonzero(source_groups < 0) :]
-                moments, source_groups = moments.take_sources(rows), source_groups[rows]
+        if reduction.batch_count < len(batches):
+            rows = concatenate_rows([batch.rows for batch in batches[reduction.batch_count :]])
+            reduction.batch_count = len(batches)
+            indices, row_groups = groups.find_groups(rows["source"])
+            rows = rows.take(indices)
+            if (needs_raw := groups.layout.needs_raw_readings[row_groups]).any():
+                rows["flags"][needs_raw & (rows["flags"] & HAS_RAW == 0)] |= INCOMPLETE
             additions: dict[int, list[Summary]] = {}
-            for group, summary in summarize_leaves(moments, groups.layout, source_groups):
+            for group, summary in summarize_leaves(rows, groups.layout, row_groups):
                 additions.setdefault(group, [summaries[group]] if group in summaries else []).append(summary)
             for group, parts in additions.items():
                 summaries[group] = merge_summaries(parts, keep_source_means=True) if len(parts) > 1 else parts[0]
         return summaries.copy()
 
-    def list_reported_leaves(self, layout: Layout) -> set[int]:
-        return set(layout.find_leaves(convert_bitmap(self._received)).tolist())
+    def annotate_absent_sources(self, groups: Mapping[int, list[int]], layout: Layout) -> dict[int, BitMap]:
+        """Return, for each group of leaves, the annotations that tell its silent sources from its unreachable ones."""
+        reported = set(layout.find_edges(convert_bitmap(self.copies.received))[1].tolist())
+        offset = Annotation.SILENT_LEAF * layout.source_count
+        annotations = {
+            group: BitMap([offset + leaf for leaf in leaves if leaf not in reported])
+            for group, leaves in groups.items()
+        }
+        if len(unreachable := convert_bitmap(self._history.find_unreachable_sources(self._producers))):
+            indices, edge_leaves = layout.find_edges(unreachable)
+            entries = unreachable[indices] + Annotation.UNREACHABLE * layout.source_count
+            for group, leaves in groups.items():
+                annotations[group].update(convert_sources(entries[np.isin(edge_leaves, leaves, kind="table")]))
+        return annotations
 
     def list_leaf_readings(self, leaf: int, layout: Layout) -> list[SourceWindows]:
-        selections = ((windows, layout.find_leaves(windows.sources) == leaf) for windows in self._raw_batches)
-        return [windows.take_sources(mask.nonzero()[0]) for windows, mask in selections if mask.any()]
+        """Return the raw readings of the sources that the summary of `leaf` covers."""
+        if self._indexed_batches is not self.copies.selected:
+            self._indexed_batches, self._raw_indices = self.copies.selected, {}
+        indices = self._raw_indices.setdefault(layout, [])
+        indices += [_split_by_leaf(batch, layout) for batch in self._indexed_batches[len(indices) :]]
+        return [index[leaf] for index in indices if leaf in index]
 
-    def _register_sources(self, windows: SourceWindows, eligible: BitMap | None = None) -> SourceWindows | None:
-        """Mark as received, and return, the sources that are new and `eligible`. Return None if there are none."""
-        sources = BitMap(convert_sources(windows.sources))
-        if len(sources) != len(windows.sources):
-            raise ProtocolError("a batch lists a source twice")
-        sources -= self._received
-        if eligible is not None:
-            sources &= eligible
-        self._received |= sources
-        if len(sources) == len(windows.sources):
-            return windows
-        if not sources:
-            return None
-        is_new = np.isin(windows.sources, convert_bitmap(sources), assume_unique=True)  # `unique` imports numpy.ma
-        return windows.take_sources(is_new.nonzero()[0])
+
+def _split_by_leaf(batch: SourceBatch, layout: Layout) -> dict[int, SourceWindows]:
+    indices, leaves = layout.find_edges(batch.rows["source"])
+    is_raw = layout.needs_raw_readings[leaves] & (batch.rows["flags"][indices] & (HAS_RAW | INCOMPLETE) == HAS_RAW)
+    if not len(edges := is_raw.nonzero()[0]):
+        return {}
+    edges = edges[leaves[edges].argsort(kind="stable")]
+    sources, counts, below_rate, readings = batch.take_readings(indices[edges])
+    bounds = np.append(find_run_starts(leaves[edges]), len(edges))
+    offsets = compute_offsets(counts.sum(axis=1))[bounds]
+    runs = zip(leaves[edges[bounds[:-1]]].tolist(), pairwise(bounds.tolist()), pairwise(offsets.tolist()), strict=True)
+    return {
+        leaf: SourceWindows(sources[start:end], counts[start:end], below_rate[start:end], readings[first:last])
+        for leaf, (start, end), (first, last) in runs
+    }

@@ -8,12 +8,12 @@ import os
 import signal
 from pathlib import Path
 
-from ridethrough.placer.controller import Controller
-from ridethrough.store.etcd import EtcdStore
+from ridethrough.placer.api.changes import ChangeApplier
+from ridethrough.store.etcd.client import EtcdStore
 
 DIRECTORY = Path(os.environ["BREAKPOINT_DIRECTORY"])
 SEND_ITERATION_COUNT = 8  # of the event loop, in which a request on an open connection is written
-original_put, original_swap, original_apply = EtcdStore.put, EtcdStore.compare_and_swap, Controller.apply_request
+original_put, original_swap, original_apply = EtcdStore.put, EtcdStore.compare_and_swap, ChangeApplier.apply_submissions
 
 
 def stop_at_step(step):
@@ -45,10 +45,9 @@ async def swap_value(store, key, expected, value, *arguments):
     return actual
 
 
-async def apply_request(controller, *arguments, **options):
-    report = await original_apply(controller, *arguments, **options)
+async def apply_submissions(applier, submissions):
+    await original_apply(applier, submissions)
     stop_at_step("before_acknowledgement")
-    return report
 
 
-EtcdStore.put, EtcdStore.compare_and_swap, Controller.apply_request = put_value, swap_value, apply_request
+EtcdStore.put, EtcdStore.compare_and_swap, ChangeApplier.apply_submissions = put_value, swap_value, apply_submissions

@@ -5,48 +5,19 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from pyroaring import BitMap
+from msgspec.structs import replace
 
-from ridethrough.model.pipeline import Source
-from ridethrough.model.summary import Summary
+from ridethrough.model.data.summary import Anomaly
+from ridethrough.model.pipeline import Operator, Output, Source
 from ridethrough.placer.dashboard.missing import summarize_missing
-from ridethrough.placer.dashboard.monitor_core import MAX_MONITORED_OUTPUTS, PipelineMonitor, select_outputs
-from ridethrough.placer.dashboard.tracker import OutputTracker
-from ridethrough.transport.feed import encode_update
-from ridethrough.transport.messages import CatalogReply, CatalogRequest, Partial, Partials, Stage
+from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, select_outputs
+from ridethrough.placer.epochs.specification import Specification, compile_pipeline
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.transport.messages import CatalogRequest
 from ridethrough.transport.node import Instant
-from tests.epochs import RecordingNetwork, make_state
-from tests.pipelines import make_pipeline
-
-
-class MonitorHarness:
-    """Starts at time 0. By default there are four sources, with the values 1 to 4."""
-
-    def __init__(self, pipeline=None):
-        self.state, self.network, self.now = make_state(pipeline), RecordingNetwork(), Instant(0, 0)
-        self.trackers = {output: OutputTracker(1000, 1000, 0) for output in ("root", "classifier")}
-        self.root = self.trackers["root"]
-        self.monitor = PipelineMonitor("placer:1", "grid", self.trackers, self.network)
-        self.monitor.advance(self.now)
-        self.deliver_message(encode_update(self.state.record, None))
-        self.deliver_message(CatalogReply(self.state.specification.pipelines["grid"].catalog_blob.data))
-
-    def deliver_message(self, message):
-        self.monitor.handle_message(self.network.links["placer:1"], message, self.now)
-        self.monitor.advance(self.now)
-
-    def advance_until(self, end_time):
-        for time in [*np.arange(self.now.wall, end_time, 0.02).tolist(), end_time]:
-            self.now = Instant(time, time)
-            self.monitor.advance(self.now)
-
-    def deliver_window(self, window, covered=range(4), output="root", delay=0.2, **fields):
-        self.advance_until(window + 1 + delay)
-        epoch = self.state.epoch
-        operator = self.state.specification.pipelines["grid"].graph.operator_indices[output]
-        partial = Partial(operator, 1, Stage.COMPLETE, Summary(BitMap(covered), BitMap(), **fields))
-        incarnation = epoch.incarnations.item(epoch.operator_slots[operator])
-        self.deliver_message(Partials(incarnation, epoch.number, self.state.record.digest, "grid", window, [partial]))
+from tests.epochs import apply_change, make_state
+from tests.pipelines import make_inventory, make_pipeline
+from tests.placer.dashboard.harness import MonitorHarness
 
 
 def test_partial_skipped_and_late_windows_count_as_lost_coverage():
@@ -93,12 +64,16 @@ def test_stall_of_the_monitor_is_not_counted_as_loss():
 def test_consecutive_anomalies_form_one_alert():
     harness = MonitorHarness()
     for window, score in enumerate([5.0, 9.0, 6.0, None, -7.0], start=2):
-        harness.deliver_window(window, output="classifier", anomalies=((1, 0, score),) if score else ())
+        anomalies = (Anomaly("leaf-1", "value", abs(score), "above" if score > 0 else "below"),) if score else ()
+        harness.deliver_window(window, output="classifier", anomalies=anomalies)
     alerts = harness.trackers["classifier"].alerts
     assert [(alert.input, alert.direction, alert.peak_score, alert.start_ms, alert.end_ms) for alert in alerts] == [
         ("leaf-1", "below", 7, 6000, 7000),
         ("leaf-1", "above", 9, 2000, 5000),
     ]
+    assert [alert.is_active for alert in alerts] == [True, False]
+    harness.advance_until(10)
+    assert not any(alert.is_active for alert in alerts)
 
 
 def test_outputs_share_one_catalog_request():
@@ -106,10 +81,22 @@ def test_outputs_share_one_catalog_request():
     assert sum(isinstance(message, CatalogRequest) for message in messages) == 1
 
 
-def test_output_limit_keeps_the_first_output_of_every_pipeline():
-    selected = list(select_outputs({"wide": [f"output-{index}" for index in range(100)], "narrow": ["root"]}))
-    assert len(selected) == MAX_MONITORED_OUTPUTS
-    assert selected[:3] == [("wide", "output-0"), ("narrow", "root"), ("wide", "output-1")]
+def test_every_classifier_is_monitored_beyond_the_main_outputs():
+    pipeline = make_pipeline(40, 1)
+    classifiers = [Operator(f"classifier-{index}", "anomaly", 1, inputs=(f"leaf-{index}",)) for index in range(30)]
+    outputs = [Output(operator.name, 1) for operator in (*pipeline.operators[::-1], *classifiers)]
+    pipeline = replace(pipeline, operators=(*pipeline.operators, *classifiers), outputs=tuple(outputs))
+    selected = select_outputs(make_state(pipeline, make_inventory(capacity=1000)).record)["grid"]
+    assert list(selected) == [output.operator for output in (*outputs[:MAIN_OUTPUT_COUNT], *outputs[-30:])]
+    assert selected["root"] > selected["classifier-29"]
+
+
+def test_the_first_output_of_every_pipeline_is_monitored():
+    state = make_state(inventory=make_inventory(capacity=1000))
+    versions = {f"grid-{index}": compile_pipeline(make_pipeline(name=f"grid-{index}")) for index in range(20)}
+    specification = Specification(state.specification.inventory_blob, versions, ())
+    record = apply_change(state, MembershipChange(cause="deploy"), specification).record
+    assert [list(outputs) for outputs in select_outputs(record).values()] == [["root", "classifier"]] * 20
 
 
 @pytest.mark.parametrize(("seed", "covered_count"), list(enumerate([1, 50, 150, 195, 200])))

@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import json
+import re
 
 import aiohttp
 import psutil
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.model.documents.loading import MAX_DOCUMENT_BYTES
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.loading import MAX_DOCUMENT_BYTES
+from tests.client.test_running_cluster import run_command
 from tests.monitoring.cluster import PIPELINE, start_cluster
 from tests.polling import wait_until
 
@@ -42,13 +44,18 @@ async def wait_for_metric(cluster, name, expected, /, **labels):
 async def test_routes_check_tokens_and_queries_and_follow_a_pipeline_update():
     async with start_cluster() as cluster:
         await wait_for_metric(cluster, "coverage_ratio", 1, output="classifier")
-        for path in ("/metrics", "/v1/overview", "/v1/coverage", "/v1/what-if"):
+        paths = [f"/v1/{name}" for name in ("overview", "coverage", "what-if", "shortfall", "peers", "reasons")]
+        paths += [f"/v1/{name}pipeline=grid" for name in ("sources?", "sources.csv?", "explain?source=sub-0&")]
+        for path in ("/metrics", *paths):
             statuses = [(await cluster.send_request(path, role))[0] for role in (None, "producer", "reader")]
             assert statuses == [401, 403, 200], path
         for parameter in ("since_ms", "unknown"):
             status, text = await cluster.send_request(f"/v1/coverage?{parameter}=text")
             assert status == 400 and parameter in text
-        assert (await cluster.send_request("/v1/what-if?limit=0"))[0] == 400
+        queries = ["what-if?limit=0", "what-if?failures=3", "history?epoch=999", "sources", "explain?pipeline=grid"]
+        queries += [f"sources?pipeline=grid&{item}" for item in ("state=lost", "offset=-1", "limit=0", "output=leaf-0")]
+        for query in queries:
+            assert (await cluster.send_request(f"/v1/{query}"))[0] == 400, query
         assert len(json.loads((await cluster.send_request("/v1/what-if?limit=3"))[1])) == 3
         assert (await cluster.send_request("/static/..%2Froutes.py"))[0] == 404
         ports = [item.laddr.port for item in find_sidecar(cluster, "monitor").net_connections() if not item.raddr]
@@ -63,6 +70,34 @@ async def test_routes_check_tokens_and_queries_and_follow_a_pipeline_update():
         cluster.values[[0, 7]] = float("nan")
         await wait_for_metric(cluster, "coverage_ratio", 0.75, output="root")
         assert json.loads((await cluster.send_request(path))[1])["samples"][: len(samples)] == samples
+
+
+async def test_explain_and_history_describe_an_outage():
+    async def wait_for_reason(source, expected):
+        async def has_reason():
+            return (await cluster.admin.explain_source("grid", source)).reason == expected
+
+        await wait_until(has_reason)
+
+    async with start_cluster() as cluster:
+        await wait_for_reason("sub-0", None)
+        explanation = json.loads((await run_command(cluster, "explain", "grid", "sub-0", "--json"))[1])
+        assignments = (await cluster.admin.get_status()).pipelines["grid"].assignments
+        assert (explanation["covered"], explanation["reason"]) == (True, None)
+        assert [[(step["operator"], step["cluster"]) for step in path] for path in explanation["paths"]] == [
+            [(name, assignments[name]) for name in ("leaf-0", "root")]
+        ]
+        for arguments in ("grid", "sub-99"), ("other", "sub-0"):
+            assert (await run_command(cluster, "explain", *arguments))[0] == 2
+
+        await cluster.inject_fault("crash", "power-1")
+        await wait_for_reason("sub-0", "shed")
+        output = (await run_command(cluster, "explain", "grid", "sub-0"))[1]
+        assert re.search(r"not covered.*Reason: shed.*Missing since.*leaf-0 +shed", output, re.DOTALL)
+        entries = json.loads((await run_command(cluster, "history", "--json"))[1])
+        entry = next(item for item in entries if item["moved"].get("grid/leaf-0", "--")[1] is None)
+        output = (await run_command(cluster, "history", "--epoch", str(entry["epoch"])))[1]
+        assert re.search(r"failure: .*\n +detected 2.*grid/leaf-0 shed from c", output, re.DOTALL)
 
 
 async def test_sidecars_fail_independently_restart_and_exit_with_the_placer():

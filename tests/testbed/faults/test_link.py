@@ -43,8 +43,9 @@ async def pair(request, tmp_path):
     table, node_ids = FaultTable(tmp_path / "faults.json"), {}
     config = ServerConfig(placers=(), token="t", listen="", token_digests={Role.WORKER: (hash_token("t"),)})
     is_external = getattr(request, "param", "node") == "external"
-    server_network = TcpNetwork(config, create_link_type(table, SERVER_ID, node_ids))
-    client_network = TcpNetwork(config, TcpLink if is_external else create_link_type(table, CLIENT_ID, node_ids))
+    server_network, client_network = TcpNetwork(config), TcpNetwork(config)
+    server_network.link_type = create_link_type(table, SERVER_ID, node_ids)
+    client_network.link_type = TcpLink if is_external else create_link_type(table, CLIENT_ID, node_ids)
     address = f"127.0.0.1:{await server_network.listen('127.0.0.1:0')}"
     node_ids[address] = SERVER_ID
     server, client = RecordingNode(), RecordingNode()
@@ -125,16 +126,15 @@ async def test_one_way_partition_delivers_the_other_direction(pair):
     await pair.server.assert_silence()
 
 
-@pytest.mark.parametrize("batch_type", Batch.__subclasses__())
-async def test_a_data_partition_holds_prefixes_and_suffixes(pair, batch_type):
+async def test_a_data_partition_holds_batches(pair):
     pair.start_partition(traffic=Traffic.DATA)
-    pair.link.send(batch_type(b"", 0, b"", b"", b"", b"", 0))
+    pair.link.send(Batch(pair.link.network.keychain.incarnation, b"", 0, 0.0, b""))
     await pair.server.assert_silence()
 
 
 @pytest.mark.parametrize(("traffic", "held_index"), [(Traffic.HEARTBEATS, 0), (Traffic.DATA, 1)])
 async def test_traffic_class_is_held_alone(pair, traffic, held_index):
-    messages = [Heartbeat(1, 0.0), Ping()]
+    messages = [Heartbeat(pair.link.network.keychain.incarnation, 0.0), Ping()]
     pair.start_partition(traffic=traffic)
     for message in messages:
         pair.link.send(message)

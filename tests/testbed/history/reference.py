@@ -4,11 +4,11 @@ import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from ridethrough.model.data.result import Statistics
 from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.epoch import Deployment, Epoch, decode_epoch
 from ridethrough.model.inventory import Cluster, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
-from ridethrough.model.result import Statistics
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.observation import describe_inventory, describe_pipeline, hash_source_list
 from ridethrough.testbed.load.model import LoadModel, PipelineIndex

@@ -5,12 +5,20 @@ from msgspec.structs import replace
 
 from ridethrough.model.encoding import compute_digest
 from ridethrough.model.epoch import decode_epoch
-from ridethrough.model.status import Health, HistoryEntry
+from ridethrough.model.reports.status import Health, HistoryEntry
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.checker import check_history
-from ridethrough.testbed.history.observation import describe_pipeline
-from ridethrough.testbed.history.outages import OutageTimeline
-from tests.testbed.history.reference import FIRST_EPOCH, PIPELINE, START, make_epoch, make_history, make_result
+from ridethrough.testbed.history.observation import describe_inventory, describe_pipeline
+from ridethrough.testbed.history.outages import Membership, OutageTimeline
+from tests.testbed.history.reference import (
+    FIRST_EPOCH,
+    INVENTORY,
+    PIPELINE,
+    START,
+    make_epoch,
+    make_history,
+    make_result,
+)
 
 CRASH = records.FaultApplied(START + 2, "crash", "a", False, ("a/0", "a/1"))
 
@@ -170,6 +178,18 @@ def test_a_placer_with_a_lost_disk_counts_as_soon_as_it_reports_ready():
     assert list_promises(*faults, *polls, make_poll(START + 4, 0, 1)) == ["failover"]
 
 
+@pytest.mark.parametrize(
+    ("crashed_clusters", "absent_placers", "expected"), [("a", (0,), True), ("ab", (0,), False), ("ab", (), True)]
+)
+def test_restarted_placers_count_with_every_disk_or_most_clusters_relays(crashed_clusters, absent_placers, expected):
+    workers = tuple(f"{name}/0" for name in crashed_clusters)
+    faults = [
+        records.FaultApplied(START, "crash", "power", False, workers, (0, 1)),
+        records.FaultApplied(START + 1, "restart", "power", True, (), absent_placers),
+    ]
+    assert OutageTimeline(faults, [], 3, 6, 3).is_repairable(START + 2, START + 3) is expected
+
+
 def make_subscriber_outage(start_time, end_time):
     return (
         records.FaultApplied(start_time, "pause", "subscriber:0", False, observer="host2", is_subscriber_down=True),
@@ -244,6 +264,8 @@ def test_an_unobserved_minority_excuses_no_late_delivery():
         ("failure: a", []),
         ("failure: b, a/0", []),
         ("failure: b and 1 more", []),
+        ("failure: power-a", []),
+        ("failure: power-b", ["failover"]),
         ("failure: a/1", ["failover"]),
         ("join: b/1", ["failover"]),
         ("rebalance", ["failover"]),
@@ -252,7 +274,9 @@ def test_an_unobserved_minority_excuses_no_late_delivery():
 def test_a_missed_epoch_is_the_repair_only_if_its_cause_can_include_the_down_workers(outage, cause, expected):
     missed = make_epoch(FIRST_EPOCH, START + 3, cause=cause)
     later = replace(make_epoch(missed, START + 20, slots=(3, 2, 4, 5), down_slots=(0, 1)), time=START + 25.5)
-    assert list_promises(*outage, CRASH, later, make_listing(missed, later)) == expected
+    clusters = tuple(replace(item, domains=(f"power-{item.name}",)) for item in INVENTORY.clusters)
+    inventory = describe_inventory(replace(INVENTORY, clusters=clusters))
+    assert list_promises(inventory, *outage, CRASH, later, make_listing(missed, later)) == expected
 
 
 @pytest.mark.parametrize(("created_s", "expected"), [(1.5, []), (13, ["failover"])])
@@ -297,3 +321,10 @@ def test_the_limit_from_the_injection_applies_while_a_clock_is_shifted():
 def test_the_parts_of_one_fault_on_several_hosts_are_merged():
     parts = [records.FaultApplied(START + 2, "crash", "a", False, (f"a/{host}",), (), str(host)) for host in range(2)]
     assert [fault.commit_seconds for fault in check_records(*parts, make_repair(START + 3)).faults] == [1]
+
+
+@pytest.mark.parametrize(("down_placers", "expected"), [((0, 1), False), ((0, 3, 4), True)])
+def test_only_members_count_towards_the_majority(down_placers, expected):
+    pause = records.FaultApplied(START + 1, "pause", "placers", False, (), down_placers)
+    outages = OutageTimeline([pause], [], 5, 1, memberships=[Membership(START, {0, 1, 2})])
+    assert outages.is_repairable(START + 2, START + 3) is expected

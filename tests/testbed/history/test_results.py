@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.model.result import Anomaly
+from ridethrough.model.data.result import Anomaly
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.checker import check_history
 from ridethrough.testbed.history.observation import describe_pipeline, hash_source_list

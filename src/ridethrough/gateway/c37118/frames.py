@@ -1,4 +1,4 @@
-"""IEEE C37.118.2 framing, commands and CFG-2 frames. Performs no I/O.
+"""IEEE C37.118.2 framing, commands, and CFG-2 and CFG-3 frames. Performs no I/O.
 
 Upper-case names in comments are the standard's field names. All fields are big-endian.
 """
@@ -7,14 +7,17 @@ import struct
 from binascii import crc_hqx
 from collections.abc import Iterator
 from enum import IntEnum
-from typing import NamedTuple
+from functools import lru_cache
+from typing import Any, NamedTuple
 
 HEADER = struct.Struct(">BBHHII")  # SYNC (two bytes), FRAMESIZE, IDCODE, SOC, FRACSEC
 CHECKSUM_SIZE = 2
-_SYNC_BYTE = 0xAA
-_CHECKSUM_SEED = 0xFFFF
+SYNC_BYTE = 0xAA
+CHECKSUM_SEED = 0xFFFF
 _NAME_SIZE = 16
-_STATION_HEADER = struct.Struct(">16s5H")  # STN, IDCODE, FORMAT, PHNMR, ANNMR, DGNMR
+_LAST_FRAGMENT = 0xFFFF
+_CACHED_CONFIGURATION_COUNT = 256  # a readmitted concentrator repeats its own, which takes milliseconds to decode
+_MAX_CONFIGURATION_BYTES = 2**22
 
 
 class FrameError(Exception):
@@ -25,11 +28,13 @@ class FrameType(IntEnum):
     DATA = 0
     CONFIGURATION_2 = 3
     COMMAND = 4
+    CONFIGURATION_3 = 5
 
 
 class Command(IntEnum):
     START_DATA = 2
     SEND_CONFIGURATION_2 = 5
+    SEND_CONFIGURATION_3 = 6
 
 
 class Station(NamedTuple):
@@ -42,8 +47,10 @@ class Station(NamedTuple):
     frequency_field_size: int
     analog_field_size: int
     phasor_names: list[str]
-    phasor_scales: list[float]  # volts or amperes per unit of an integer phasor
+    phasor_scales: list[float]  # volts or amperes per transmitted unit
+    angle_offsets: list[float]  # radians to subtract
     analog_names: list[str]
+    analog_scales: list[tuple[float, float]]  # factor and offset
     nominal_frequency: float
     status_offset: int
     frequency_offset: int
@@ -59,6 +66,7 @@ class Configuration(NamedTuple):
     time_base: int
     stations: list[Station]
     data_frame_size: int
+    data_rate: int  # frames per second, or if negative, seconds per frame
 
 
 def get_frame_type(frame: bytes) -> int:
@@ -66,14 +74,14 @@ def get_frame_type(frame: bytes) -> int:
 
 
 def has_valid_checksum(frame: bytes) -> bool:
-    return crc_hqx(frame, _CHECKSUM_SEED) == 0
+    return crc_hqx(frame, CHECKSUM_SEED) == 0
 
 
 def encode_frame(frame_type: FrameType, id_code: int, seconds: int, fraction: int, body: bytes) -> bytes:
     size = HEADER.size + len(body) + CHECKSUM_SIZE
     # Version 1: these frames are unchanged since the 2005 edition, so devices of both editions accept them.
-    frame = HEADER.pack(_SYNC_BYTE, frame_type << 4 | 1, size, id_code, seconds, fraction) + body
-    return frame + crc_hqx(frame, _CHECKSUM_SEED).to_bytes(CHECKSUM_SIZE)
+    frame = HEADER.pack(SYNC_BYTE, frame_type << 4 | 1, size, id_code, seconds, fraction) + body
+    return frame + crc_hqx(frame, CHECKSUM_SEED).to_bytes(CHECKSUM_SIZE)
 
 
 def encode_command(command: Command, id_code: int, wall_time: float) -> bytes:
@@ -84,69 +92,118 @@ class FrameSplitter:
     """Splits a byte stream into frames. It buffers less than one frame, which is under 64 KiB."""
 
     def __init__(self) -> None:
-        self._remainder = b""
+        self.remainder = b""
 
     def split_frames(self, data: bytes) -> Iterator[bytes]:
-        data = self._remainder + data
+        data = self.remainder + data
         start = 0
         while len(data) - start >= 4:
             size = data[start + 2] << 8 | data[start + 3]
-            if data[start] != _SYNC_BYTE or size < HEADER.size + CHECKSUM_SIZE:
+            if data[start] != SYNC_BYTE or size < HEADER.size + CHECKSUM_SIZE:
                 raise FrameError(f"a frame starts with {data[start : start + 4].hex()}, not with SYNC and FRAMESIZE")
             if start + size > len(data):
                 break
             yield data[start : start + size]
             start += size
-        self._remainder = data[start:]
+        self.remainder = data[start:]
+
+
+class FragmentJoiner:
+    """Joins the frames into which a device may divide a CFG-3."""
+
+    def __init__(self) -> None:
+        self._body = b""
+        self._next_index = 1
+
+    def add_frame(self, frame: bytes) -> Configuration | None:
+        """Return the configuration if `frame` completes it."""
+        index = int.from_bytes(frame[HEADER.size : HEADER.size + 2])  # CONT_IDX
+        if index <= 1:
+            self._body = b""
+        elif not self._body or index not in (self._next_index, _LAST_FRAGMENT):
+            raise FrameError(f"a CFG-3 frame has CONT_IDX {index}; expected {self._next_index}")
+        self._body += frame[HEADER.size + 2 : -CHECKSUM_SIZE]
+        self._next_index = index + 1
+        if len(self._body) > _MAX_CONFIGURATION_BYTES:
+            raise FrameError(f"a CFG-3 exceeds the limit of {_MAX_CONFIGURATION_BYTES} bytes")
+        if index not in (0, _LAST_FRAGMENT):
+            return None
+        body, self._body, self._next_index = self._body, b"", 1
+        return _ConfigurationReader(body, 3).read_configuration()
 
 
 def decode_configuration(frame: bytes) -> Configuration:
     """Decode a CFG-2 frame whose checksum is valid."""
-    try:
-        time_base, station_count = struct.unpack_from(">IH", frame, HEADER.size)
-        stations = []
-        offset, data_offset = HEADER.size + 6, HEADER.size
-        for _ in range(station_count):
-            station, offset, data_offset = _decode_station(frame, offset, data_offset)
-            stations.append(station)
-    except struct.error:
-        raise FrameError(f"a CFG-2 frame of {len(frame)} bytes is shorter than the channels that it declares") from None
-    expected_size = offset + 2 + CHECKSUM_SIZE  # DATA_RATE follows the stations
-    if len(frame) != expected_size:
-        raise FrameError(f"a CFG-2 frame has {len(frame)} bytes, but its stations need {expected_size}")
-    time_base &= 0xFFFFFF
-    if not time_base:
-        raise FrameError("a CFG-2 frame has TIME_BASE 0")
-    return Configuration(time_base, stations, data_offset + CHECKSUM_SIZE)
+    return _decode_body(bytes(frame[HEADER.size : -CHECKSUM_SIZE]))
 
 
-def _decode_station(frame: bytes, offset: int, data_offset: int) -> tuple[Station, int, int]:
-    """Return a station, and the offsets of the next one in the CFG-2 frame and in a data frame."""
-    name, id_code, formats, phasor_count, analog_count, digital_count = _STATION_HEADER.unpack_from(frame, offset)
-    names_offset = offset + _STATION_HEADER.size
-    units_offset = names_offset + _NAME_SIZE * (phasor_count + analog_count + 16 * digital_count)
-    trailer_offset = units_offset + 4 * (phasor_count + analog_count + digital_count)
-    frequency_code, _ = struct.unpack_from(">HH", frame, trailer_offset)  # FNOM, CFGCNT; this bounds the counts
-    name_offsets = range(names_offset, names_offset + _NAME_SIZE * (phasor_count + analog_count), _NAME_SIZE)
-    names = [_decode_name(frame[start : start + _NAME_SIZE]) for start in name_offsets]
-    phasor_field_size, analog_field_size, frequency_field_size = (4 if formats & bit else 2 for bit in (2, 4, 8))
-    units = struct.unpack_from(f">{phasor_count}I", frame, units_offset)
-    station = Station(
-        name=_decode_name(name),
-        id_code=id_code,
-        is_polar=bool(formats & 1),
-        phasor_field_size=phasor_field_size,
-        frequency_field_size=frequency_field_size,
-        analog_field_size=analog_field_size,
-        phasor_names=names[:phasor_count],
-        phasor_scales=[(unit & 0xFFFFFF) * 1e-5 for unit in units],
-        analog_names=names[phasor_count:],
-        nominal_frequency=50.0 if frequency_code & 1 else 60.0,
-        status_offset=data_offset,
-        frequency_offset=data_offset + 2 + 2 * phasor_count * phasor_field_size,
-    )
-    return station, trailer_offset + 4, station.get_analog_offset(analog_count) + 2 * digital_count
+@lru_cache(_CACHED_CONFIGURATION_COUNT)
+def _decode_body(body: bytes) -> Configuration:
+    return _ConfigurationReader(body, 2).read_configuration()
 
 
-def _decode_name(field: bytes) -> str:
-    return field.partition(b"\0")[0].decode(errors="replace").strip()
+class _ConfigurationReader:
+    def __init__(self, body: bytes, frame_number: int) -> None:
+        self._body = body
+        self._frame_number = frame_number
+        self._offset = 0
+        self._data_offset = HEADER.size  # of the next station, in a data frame
+
+    def read_configuration(self) -> Configuration:
+        label = f"a CFG-{self._frame_number} body of {len(self._body)} bytes"
+        try:
+            time_base, station_count = self._read_fields("IH")
+            stations = [self._read_station() for _ in range(station_count)]
+            [data_rate] = self._read_fields("h")
+        except struct.error:
+            raise FrameError(f"{label} is shorter than the channels that it declares") from None
+        if self._offset != len(self._body):
+            raise FrameError(f"{label} is longer than the {self._offset} bytes that its stations need")
+        if not time_base & 0xFFFFFF:
+            raise FrameError(f"{label} has TIME_BASE 0")
+        return Configuration(time_base & 0xFFFFFF, stations, self._data_offset + CHECKSUM_SIZE, data_rate)
+
+    def _read_fields(self, formats: str) -> tuple[Any, ...]:
+        fields = struct.unpack_from(f">{formats}", self._body, self._offset)
+        self._offset += struct.calcsize(f">{formats}")
+        return fields
+
+    def _read_name(self) -> str:
+        size = _NAME_SIZE if self._frame_number == 2 else self._read_fields("B")[0]
+        field: bytes = self._read_fields(f"{size}s")[0]
+        return field.partition(b"\0")[0].decode(errors="replace").strip()
+
+    def _read_station(self) -> Station:
+        name = self._read_name()
+        # IDCODE, G_PMU_ID in a CFG-3, FORMAT, PHNMR, ANNMR, DGNMR
+        header = self._read_fields("5H" if self._frame_number == 2 else "H16x4H")
+        id_code, formats, phasor_count, analog_count, digital_count = header
+        phasor_field_size, analog_field_size, frequency_field_size = (4 if formats & bit else 2 for bit in (2, 4, 8))
+        names = [self._read_name() for _ in range(phasor_count + analog_count + 16 * digital_count)]
+        if self._frame_number == 2:
+            units = self._read_fields(f"{phasor_count}I{4 * (analog_count + digital_count)}x")
+            phasor_factors = [((unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0, 0.0) for unit in units]
+            analog_scales = [(1.0, 0.0)] * analog_count
+        else:
+            phasor_factors = [self._read_fields("4xff") for _ in range(phasor_count)]  # PHSCALE
+            analog_scales = [self._read_fields("ff") for _ in range(analog_count)]  # ANSCALE
+            self._read_fields(f"{4 * digital_count}x21x")  # DIGUNIT, the location, SVC_CLASS, WINDOW, GRP_DLY
+        frequency_code, _ = self._read_fields("HH")  # FNOM, CFGCNT
+        station = Station(
+            name=name,
+            id_code=id_code,
+            is_polar=bool(formats & 1),
+            phasor_field_size=phasor_field_size,
+            frequency_field_size=frequency_field_size,
+            analog_field_size=analog_field_size,
+            phasor_names=names[:phasor_count],
+            phasor_scales=[scale for scale, _ in phasor_factors],
+            angle_offsets=[offset for _, offset in phasor_factors],
+            analog_names=names[phasor_count : phasor_count + analog_count],
+            analog_scales=analog_scales,
+            nominal_frequency=50.0 if frequency_code & 1 else 60.0,
+            status_offset=self._data_offset,
+            frequency_offset=self._data_offset + 2 + 2 * phasor_count * phasor_field_size,
+        )
+        self._data_offset = station.get_analog_offset(analog_count) + 2 * digital_count
+        return station

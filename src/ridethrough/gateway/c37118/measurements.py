@@ -1,157 +1,265 @@
-"""Extracts readings from data frames. One vectorized pass decodes the frames of many differently configured devices."""
+"""Extracts readings, gaps and watermarks from the data frames of many differently configured devices in one pass."""
 
 import math
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.gateway.c37118.frames import Configuration, Station
-from ridethrough.gateway.config import PmuChannel, PmuConfig
-from ridethrough.gateway.readings import Readings, Schema
-from ridethrough.model.arrays import FloatArray, IntArray, compute_offsets
-from ridethrough.model.messages import quote_value
+from ridethrough.gateway.c37118.fields import (
+    DATA_ERROR_BITS,
+    FIELD_DTYPE,
+    POLAR_MAGNITUDE,
+    RECTANGULAR_MAGNITUDE,
+    SCALAR,
+    SYNC_LOST_BIT,
+)
+from ridethrough.gateway.c37118.frames import Configuration
+from ridethrough.gateway.config import PmuConfig
+from ridethrough.gateway.formats.name_table import ByteArray
+from ridethrough.gateway.formats.readings import Readings
+from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.solver.jit import compile_inline, compile_kernel
 
-_DATA_ERROR_BITS = 0xC000
-_SYNC_LOST_BIT = 0x2000
-_SORTED_BY_ARRIVAL_BIT = 0x1000
-_ABSENT_INTEGER = -32768
-_PADDING = bytes(8)  # every field is read as a pair, and with both widths
+MAX_MISSING_SHARE = 0.1  # of a window; a longer run of missing frames is a gap, and `min_completeness` judges the rest
+MAX_TRACKED_LEAD_NS = 50_000_000  # a frame further ahead of the fleet's time says nothing about its stream's progress
+_ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
+_ABSENT_INTEGER = 0x8000
+_UNUSABLE_OUTCOMES = ("invalid", "time_quality", "late", "shed")
+_INVALID, _TIME_QUALITY, _LATE, _SHED, _READING_COUNT, _GAP_COUNT, _WATERMARK_COUNT = range(7)
 
 # Worst-case time error in seconds, by the code in FRACSEC and by the PMU_TQ code in STAT.
 _FRAME_TIME_ERRORS = np.array([0.0, *(float(f"1e{exponent}") for exponent in range(-9, 2)), *[math.inf] * 4])
 _STATION_TIME_ERRORS = np.array([0.0, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3, 1e-2, math.inf])
 
-_SCALAR, _POLAR_MAGNITUDE, _RECTANGULAR_MAGNITUDE, _RECTANGULAR_ANGLE = range(4)
-
-# One row describes how to compute one reading from a data frame.
-_FIELD_DTYPE = np.dtype(
+DEVICE_DTYPE = np.dtype(
     [
-        ("source", "i4"),
-        ("metric", "i4"),
-        ("status_offset", "i4"),
-        ("refused_bits", "u2"),
-        ("conversion", "u1"),
-        ("size", "u1"),
-        ("offset", "i8"),
-        ("scale", "f8"),
-        ("bias", "f8"),
+        *((name, "i8") for name in ("id_code", "frame_size", "time_base", "field_start", "field_end", "field_limit")),
+        ("reading_count", "i8"),  # in each frame
+        ("instants_per_second", "i8"),
+        ("period_ns", "i8"),  # rounded up; 0 if DATA_RATE is 0
+        ("previous_ns", "i8"),  # of the previous frame
+        ("is_interrupted", "i8"),  # frames before the next one may have been lost
+        ("max_time_error_s", "f8"),
     ]
 )
+# The progress of one source and metric, over all devices that carry it.
+_SERIES_DTYPE = np.dtype([("latest_ns", "i8"), ("period_ns", "i8"), ("watermark_ns", "i8")])
 
 
-class FieldTable(NamedTuple):
-    rows: bytes  # of _FIELD_DTYPE; joining bytes is far faster than concatenating structured arrays
-    time_base: int
-    max_time_error_s: float
-    problems: list[str]  # stations and channels that yield no readings
+class DecodedFrames(NamedTuple):
+    readings: Readings
+    unusable_counts: dict[str, int]  # readings, by outcome
+    gaps: IntArray  # rows of a source, and the time before which it lacks frames
+    watermarks: IntArray  # rows of a source, and a window boundary before which it will have no further frame
 
 
-def build_field_table(configuration: Configuration, config: PmuConfig, schema: Schema) -> FieldTable:
-    rows = []
-    problems = [f"the pipeline has no metric {quote_value(name)}" for name in config.channels.keys() - schema.metrics]
-    source_names = [
-        config.sources.get(str(station.id_code), config.sources.get(station.name, station.name))
-        for station in configuration.stations
-    ]
-    for station, source_name in zip(configuration.stations, source_names, strict=True):
-        label = f"station {station.id_code} {quote_value(station.name)}"
-        if source_name not in schema.sources:
-            problems.append(f"{label}: the pipeline has no source {quote_value(source_name)}")
-            continue
-        if source_names.count(source_name) > 1:
-            problems.append(f"{label}: another station also maps to source {quote_value(source_name)}")
-            continue
-        for metric_name in config.channels.keys() & schema.metrics:
-            channel = config.channels[metric_name]
-            names = station.analog_names if channel.quantity == "analog" else station.phasor_names
-            if channel.name is not None and (count := names.count(channel.name)) != 1:
-                problems.append(f"{label} has {count} {channel.quantity} channels named {quote_value(channel.name)}")
-                continue
-            index = 0 if channel.name is None else names.index(channel.name)
-            *location, scale, bias = _describe_field(station, channel, index)
-            # An angle is meaningless without synchronization: 26 microseconds are already a 1% error.
-            refused_bits = _DATA_ERROR_BITS | _SORTED_BY_ARRIVAL_BIT | (channel.quantity == "angle") * _SYNC_LOST_BIT
-            indices = schema.sources[source_name], schema.metrics[metric_name]
-            factors = scale * channel.scale, bias * channel.scale
-            rows.append((*indices, station.status_offset, refused_bits, *location, *factors))
-    data = np.array(rows, dtype=_FIELD_DTYPE).tobytes()
-    return FieldTable(data, configuration.time_base, config.max_time_error_s, problems)
+class FrameDecoder:
+    def __init__(self, device_count: int) -> None:
+        self.devices: NDArray[Any] = np.zeros(device_count, DEVICE_DTYPE)
+        self.fields: NDArray[Any] = np.zeros(0, FIELD_DTYPE)
+        self.is_shed: BoolArray = np.zeros(0, np.bool_)  # as in `Schema`
+        self._field_count = 0
+        self._series: NDArray[Any] = np.zeros((0, 0), _SERIES_DTYPE)
 
+    def configure_device(self, index: int, config: PmuConfig, configuration: Configuration, rows: NDArray[Any]) -> None:
+        device, rate = self.devices[index], configuration.data_rate
+        if device["field_start"] + len(rows) > device["field_limit"]:
+            device["field_start"] = self._field_count
+            device["field_limit"] = self._field_count = self._field_count + len(rows)
+            if self._field_count > len(self.fields):
+                self.fields = np.concatenate([self.fields, np.zeros(self._field_count, FIELD_DTYPE)])
+        device["field_end"] = device["field_start"] + len(rows)
+        self.fields[device["field_start"] : device["field_end"]] = rows
+        device["reading_count"] = np.count_nonzero(rows["source"] >= 0)
+        device["id_code"], device["max_time_error_s"] = config.id_code, config.max_time_error_s
+        device["frame_size"], device["time_base"] = configuration.data_frame_size, configuration.time_base
+        device["instants_per_second"] = max(rate, 1)
+        device["period_ns"] = -(-(10**9) // rate) if rate > 0 else -rate * 10**9
 
-def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[int, int, int, float, float]:
-    """Return the conversion, size, offset, scale and bias that give `channel` in SI units."""
-    if channel.quantity == "analog":
-        return _SCALAR, station.analog_field_size, station.get_analog_offset(index), 1.0, 0.0
-    size = station.frequency_field_size
-    if channel.quantity == "frequency":
-        scale, bias = (1e-3, station.nominal_frequency) if size == 2 else (1.0, 0.0)
-        return _SCALAR, size, station.frequency_offset, scale, bias
-    if channel.quantity == "rocof":
-        return _SCALAR, size, station.frequency_offset + size, 0.01 if size == 2 else 1.0, 0.0
-    size, offset = station.phasor_field_size, station.get_phasor_offset(index)
-    if channel.quantity == "magnitude":
-        conversion = _POLAR_MAGNITUDE if station.is_polar else _RECTANGULAR_MAGNITUDE
-        return conversion, size, offset, station.phasor_scales[index] if size == 2 else 1.0, 0.0
-    if station.is_polar:
-        return _SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, 0.0
-    return _RECTANGULAR_ANGLE, size, offset, 1.0, 0.0
+    def list_sources(self, index: int) -> IndexArray:
+        sources: IndexArray = self.fields["source"][
+            self.devices[index]["field_start"] : self.devices[index]["field_end"]
+        ]
+        return sources[sources >= 0]
 
+    def decode_frames(
+        self,
+        data: ByteArray,
+        frames: IntArray,
+        required_metrics: BoolArray,
+        window_ns: int,
+        times: tuple[int, int, int],
+    ) -> DecodedFrames:
+        """Decode verified data frames. Each row of `frames` is a device and the offset of a frame of its size.
 
-def decode_data_frames(frames: Sequence[bytes], tables: Sequence[FieldTable]) -> tuple[Readings, dict[str, int]]:
-    """Return the usable readings of `frames`, and the count of the others by reason.
-
-    `tables[index]` must come from a configuration whose `data_frame_size` is the length of `frames[index]`.
-    """
-    data = b"".join([*frames, _PADDING])
-    row_groups, time_bases, time_error_limits, _ = zip(*tables, strict=True)
-    fields = np.frombuffer(b"".join(row_groups), _FIELD_DTYPE)
-    field_counts = np.fromiter(map(len, row_groups), np.int64) // _FIELD_DTYPE.itemsize
-    frame_offsets = compute_offsets(np.fromiter(map(len, frames), np.int64))[:-1]
-    base_offsets = frame_offsets.repeat(field_counts)
-
-    seconds = _read_fields(data, ">u4", frame_offsets + 6).astype(np.int64)
-    quality_codes, fractions = np.divmod(_read_fields(data, ">u4", frame_offsets + 10).astype(np.int64), 2**24)
-    time_base = np.array(time_bases)
-    timestamps = (seconds * 10**9 + fractions * 10**9 // time_base).repeat(field_counts)
-    frame_errors = np.where(fractions < time_base, _FRAME_TIME_ERRORS[quality_codes & 15], math.inf)
-
-    status = _read_fields(data, ">u2", base_offsets + fields["status_offset"]).astype(np.uint16)
-    time_errors = np.maximum(frame_errors.repeat(field_counts), _STATION_TIME_ERRORS[status >> 6 & 7])
-    time_errors[(time_errors == 0) & (status & _SYNC_LOST_BIT != 0)] = math.inf  # the device gives no estimate
-    values = _read_values(data, base_offsets + fields["offset"], fields)
-    is_valid = (status & _DATA_ERROR_BITS == 0) & np.isfinite(values)
-    is_timed = (status & fields["refused_bits"] == 0) & (time_errors <= np.repeat(time_error_limits, field_counts))
-    usable = is_valid & is_timed
-    readings = Readings(fields["source"], fields["metric"], timestamps, values).select_rows(usable)
-    valid_count = int(is_valid.sum())
-    return readings, {"invalid": len(fields) - valid_count, "time_quality": valid_count - len(readings.values)}
-
-
-def _read_fields(data: bytes, dtype: str, offsets: IntArray) -> NDArray[Any]:
-    """Gather unaligned fields through a view that has one element at every byte offset."""
-    view: NDArray[Any] = np.ndarray((len(data) - 3,), dtype, data, strides=(1,))
-    return view[offsets]
-
-
-def _read_numbers(data: bytes, offsets: IntArray, sizes: IntArray) -> FloatArray:
-    integers = _read_fields(data, ">i2", offsets).astype(np.float64)
-    integers[integers == _ABSENT_INTEGER] = math.nan
-    return np.where(sizes == 2, integers, _read_fields(data, ">f4", offsets))
-
-
-def _read_values(data: bytes, offsets: IntArray, fields: NDArray[np.void]) -> FloatArray:
-    with np.errstate(invalid="ignore"):  # arbitrary bytes can be signalling NaNs
-        values = _read_numbers(data, offsets, fields["size"])
-        pairs = fields["conversion"].nonzero()[0]
-        conversions, sizes = fields["conversion"][pairs], fields["size"][pairs]
-        first, second = values[pairs], _read_numbers(data, offsets[pairs] + sizes, sizes)
-        # A polar integer magnitude is unsigned, and the angle marks it as absent.
-        polar_magnitudes = np.where(sizes == 2, _read_fields(data, ">u2", offsets[pairs]), first)
-        polar_magnitudes[np.isnan(second)] = math.nan
-        values[pairs] = conversions.choose(
-            [first, polar_magnitudes, np.hypot(first, second), np.arctan2(second, first)]
+        `times` are the earliest acceptable timestamp, the fleet's time and the latest acceptable timestamp.
+        """
+        if self._series.shape != required_metrics.shape:
+            previous, self._series = self._series, np.zeros(required_metrics.shape, _SERIES_DTYPE)
+            self._series[: previous.shape[0], : previous.shape[1]] = previous
+        size = int((self.devices["field_end"][frames[:, 0]] - self.devices["field_start"][frames[:, 0]]).sum())
+        columns = np.empty(size, np.int32), np.empty(size, np.int32), np.empty(size, np.int64), np.empty(size)
+        output = _Output(*columns, np.empty((size, 2), np.int64), np.empty((size, 2), np.int64), np.zeros(7, np.int64))
+        _decode_frames(
+            data,
+            frames,
+            self.devices,
+            self.fields,
+            self._series,
+            self.is_shed,
+            required_metrics,
+            window_ns,
+            times,
+            output,
         )
-        scaled: FloatArray = values * fields["scale"] + fields["bias"]
-    return scaled
+        counts = output.counts.tolist()
+        sources, metrics, timestamps, values = (column[: counts[_READING_COUNT]] for column in columns)
+        return DecodedFrames(
+            Readings(sources, metrics, timestamps, values),  # type: ignore[arg-type]
+            dict(zip(_UNUSABLE_OUTCOMES, counts, strict=False)),
+            output.gaps[: counts[_GAP_COUNT]],
+            output.watermarks[: counts[_WATERMARK_COUNT]],
+        )
+
+
+class _Output(NamedTuple):
+    sources: IndexArray
+    metrics: IndexArray
+    timestamps: IntArray
+    values: FloatArray
+    gaps: IntArray
+    watermarks: IntArray
+    counts: IntArray
+
+
+@compile_inline
+def read_uint16(data: ByteArray, offset: int) -> int:
+    return int(np.int64(data[np.uint64(offset)]) << 8 | np.int64(data[np.uint64(offset + 1)]))
+
+
+@compile_inline
+def _read_uint32(data: ByteArray, offset: int) -> int:
+    return read_uint16(data, offset) << 16 | read_uint16(data, offset + 2)
+
+
+@compile_inline
+def _read_number(data: ByteArray, offset: int, size: int) -> float:
+    if size == 4:
+        return float(np.float64(np.uint32(_read_uint32(data, offset)).view(np.float32)))
+    word = read_uint16(data, offset)
+    return math.nan if word == _ABSENT_INTEGER else float(word - 2 * (word & 0x8000))
+
+
+@compile_inline
+def _read_value(data: ByteArray, frame_offset: int, field: Any) -> float:
+    offset, size = frame_offset + field["offset"], field["size"]
+    value = _read_number(data, offset, size)
+    if field["conversion"] != SCALAR:
+        second = _read_number(data, offset + size, size)
+        if field["conversion"] == RECTANGULAR_MAGNITUDE:
+            value = math.sqrt(value * value + second * second)
+        elif field["conversion"] != POLAR_MAGNITUDE:
+            value = math.atan2(second, value)
+        elif math.isnan(second):  # a polar integer magnitude is unsigned, so the angle marks it as absent
+            value = math.nan
+        elif size == 2:
+            value = float(read_uint16(data, offset))
+    return float(value * field["scale"] + field["bias"])
+
+
+@compile_inline
+def _convert_fraction(fraction: int, device: Any) -> tuple[int, bool]:
+    """Return FRACSEC in nanoseconds, and whether it denotes a reporting instant.
+
+    The same instant gives the same value under every TIME_BASE, so that two concentrators' copies are duplicates.
+    """
+    fraction_ns, rate = fraction * 10**9 // device["time_base"], device["instants_per_second"]
+    instant_ns = (fraction_ns * rate + 10**9 // 2) // 10**9 * 10**9 // rate
+    is_instant = abs(fraction_ns - instant_ns) <= min(
+        _ROUNDING_NS + 10**9 // device["time_base"], device["period_ns"] // 3
+    )
+    return instant_ns if is_instant else fraction_ns, is_instant
+
+
+@compile_inline
+def _append_row(rows: IntArray, counts: IntArray, counter: int, source: int, timestamp: int) -> None:
+    rows[counts[counter], 0], rows[counts[counter], 1] = source, timestamp
+    counts[counter] += 1
+
+
+@compile_inline
+def _has_reached(all_series: NDArray[Any], required_metrics: BoolArray, source: int, boundary: int) -> bool:
+    is_reached = True
+    for metric in range(required_metrics.shape[1]):
+        is_reached &= all_series[source, metric]["watermark_ns"] >= boundary or not required_metrics[source, metric]
+    return is_reached
+
+
+@compile_kernel
+def _decode_frames(
+    data: ByteArray,
+    frames: IntArray,
+    devices: NDArray[Any],
+    fields: NDArray[Any],
+    all_series: NDArray[Any],
+    is_shed: BoolArray,
+    required_metrics: BoolArray,
+    window_ns: int,
+    times: tuple[int, int, int],
+    output: _Output,
+) -> None:
+    (earliest_ns, now_ns, latest_ns), counts = times, output.counts
+    for row in range(len(frames)):
+        device, offset = devices[frames[row, 0]], frames[row, 1]
+        fraction, period = _read_uint32(data, offset + 10) & 0xFFFFFF, device["period_ns"]
+        fraction_ns, is_instant = _convert_fraction(fraction, device)
+        timestamp = _read_uint32(data, offset + 6) * 10**9 + fraction_ns
+        frame_error = _FRAME_TIME_ERRORS[data[offset + 10] & 15] if fraction < device["time_base"] else math.inf
+        is_tracked = timestamp <= now_ns + MAX_TRACKED_LEAD_NS and period > 0
+        is_consecutive = is_tracked and abs(timestamp - device["previous_ns"] - period) < period // 2
+        is_resumed = device["is_interrupted"] != 0 and timestamp <= latest_ns
+        max_step = period + period // 2 + (0 if is_resumed else int(MAX_MISSING_SHARE * window_ns))
+        boundary = (timestamp // window_ns + 1) * window_ns
+        if is_tracked:
+            device["previous_ns"] = timestamp
+        if timestamp + max_step < earliest_ns:  # the next frame declares a gap, which ends before any open window
+            counts[_LATE] += device["reading_count"]
+            continue
+        if is_resumed:
+            device["is_interrupted"] = 0
+        for index in range(device["field_start"], device["field_end"]):
+            field = fields[index]
+            source = field["source"]
+            if source < 0:
+                continue
+            if source < len(is_shed) and is_shed[source]:
+                counts[_SHED] += 1
+                continue
+            series = all_series[source, field["metric"]]
+            if (is_tracked or is_resumed) and timestamp - series["latest_ns"] > max_step:
+                _append_row(output.gaps, counts, _GAP_COUNT, source, timestamp)
+            if is_tracked:
+                series["latest_ns"] = max(series["latest_ns"], timestamp)
+                series["period_ns"] = min(series["period_ns"] or period, period)
+            if timestamp < earliest_ns:
+                counts[_LATE] += 1
+                continue
+            status, value = read_uint16(data, offset + field["status_offset"]), _read_value(data, offset, field)
+            if status & DATA_ERROR_BITS or not math.isfinite(value):
+                counts[_INVALID] += 1
+                continue
+            time_error = max(frame_error, _STATION_TIME_ERRORS[status >> 6 & 7])
+            lacks_estimate = time_error == 0 and status & SYNC_LOST_BIT != 0
+            if status & field["refused_bits"] or lacks_estimate or time_error > device["max_time_error_s"]:
+                counts[_TIME_QUALITY] += 1
+                continue
+            position = counts[_READING_COUNT]
+            output.sources[position], output.metrics[position] = source, field["metric"]
+            output.timestamps[position], output.values[position] = timestamp, value
+            counts[_READING_COUNT] += 1
+            next_ns = timestamp + (series["period_ns"] if is_instant else series["period_ns"] * 3 // 4)
+            if is_consecutive and series["watermark_ns"] < boundary <= next_ns:
+                series["watermark_ns"] = boundary
+                if _has_reached(all_series, required_metrics, source, boundary):
+                    _append_row(output.watermarks, counts, _WATERMARK_COUNT, source, boundary)

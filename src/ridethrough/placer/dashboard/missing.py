@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 
-from ridethrough.model.result import MISSING_REASONS, MissingReason, Result
+from ridethrough.model.data.result import MISSING_REASONS, MissingReason, Result
 
 RANKED_SOURCE_COUNT = 100
 
@@ -24,6 +24,7 @@ class ReasonTotal(msgspec.Struct, frozen=True):
 class MissingSummary(msgspec.Struct, frozen=True):
     totals: list[ReasonTotal]  # of the reasons that occur
     sources: list[MissingSource]  # the most valuable, in descending order
+    source_count: int  # of the output
 
 
 def summarize_missing(result: Result, limit: int = RANKED_SOURCE_COUNT) -> MissingSummary:
@@ -41,4 +42,5 @@ def summarize_missing(result: Result, limit: int = RANKED_SOURCE_COUNT) -> Missi
             )
             for row in ranked
         ],
+        len(result.scope.sources),
     )

@@ -1,10 +1,13 @@
 """The monitor sidecar: observes results as a subscriber does, and answers the placer's queries about them."""
 
 import asyncio
+import heapq
+import itertools
 import logging
 import time
 from collections import deque
 from functools import lru_cache
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -12,22 +15,28 @@ from aiohttp import web
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
 from ridethrough.model.config import Role
+from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.placer.api.metrics import collect_output_metrics
 from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.dashboard.explanation import explain_source
 from ridethrough.placer.dashboard.missing import MissingSummary, summarize_missing
-from ridethrough.placer.dashboard.monitor_core import MAX_MONITORED_OUTPUTS, PipelineMonitor, select_outputs
+from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, PipelineMonitor, select_outputs
+from ridethrough.placer.dashboard.peers import OutputCoverage, PeerClient, PeerRequest
+from ridethrough.placer.dashboard.search import SourcePage, SourceQuery, export_sources, search_sources
 from ridethrough.placer.dashboard.tracker import RETAINED_ALERT_COUNT, Alert, OutputTracker, WindowSample
-from ridethrough.placer.metrics import collect_output_metrics
 from ridethrough.transport.http import create_json_response
 from ridethrough.transport.metrics import create_metrics_response, encode_metrics
-from ridethrough.transport.tcp import TcpLink, TcpNetwork
+from ridethrough.transport.tcp import TcpNetwork
 
 logger = logging.getLogger(__name__)
 
+QueryT = TypeVar("QueryT")
+
 RETAINED_EPOCH_COUNT = 100
 
-_get_missing_summary = lru_cache(maxsize=MAX_MONITORED_OUTPUTS)(summarize_missing)
+_get_missing_summary = lru_cache(maxsize=MAIN_OUTPUT_COUNT)(summarize_missing)
 
 
 class CoverageQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,10 +45,10 @@ class CoverageQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     since_ms: int = 0
 
 
-class OutputCoverage(msgspec.Struct, frozen=True):
+class ExplanationQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pipeline: str
-    output: str
-    coverage: float | None
+    source: str
+    output: str = ""  # by default the first
 
 
 class ObservedEpoch(msgspec.Struct, frozen=True):
@@ -60,43 +69,90 @@ class CoverageReport(msgspec.Struct, frozen=True):
     missing: MissingSummary | None  # of its latest window; None without a result
 
 
+async def _read_query(request: web.Request, query_type: type[QueryT]) -> QueryT:
+    try:
+        return msgspec.json.decode(await request.read(), type=query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"query: {error}") from None
+
+
 class Monitor:
     """Sets `shutdown` after an internal error, so that the process is restarted."""
 
-    def __init__(self, config: PlacerConfig, link_type: type[TcpLink], shutdown: asyncio.Event) -> None:
+    def __init__(self, config: PlacerConfig, shutdown: asyncio.Event) -> None:
         self._config = config
-        self._link_type = link_type
         self._shutdown = shutdown
-        self._placer_address = config.placers[config.index].address
+        self._placer_address = config.get_own_address()
         self._trackers: dict[str, dict[str, OutputTracker]] = {}  # by pipeline and output
         self._networks: dict[str, TcpNetwork] = {}  # by pipeline
+        self._followers: dict[str, EpochFollower] = {}  # by pipeline
+        self._record: EpochRecord | None = None
+        self.peers = PeerClient(config)
         self._epochs: deque[ObservedEpoch] = deque(maxlen=RETAINED_EPOCH_COUNT)
         self._task = asyncio.create_task(self._follow_epochs())
         self._task.add_done_callback(self._handle_failure)
 
     async def get_coverage(self, request: web.Request) -> web.Response:
-        try:
-            query = msgspec.json.decode(await request.read(), type=CoverageQuery, strict=False)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(f"query: {error}") from None
+        query = await _read_query(request, CoverageQuery)
         now_ms, trackers = time.time() * 1000, self._trackers.get(query.pipeline, {})
         selected = trackers.get(query.output)
-        alerts = [alert for tracker in trackers.values() for alert in tracker.alerts]
+        alerts = heapq.merge(
+            *(tracker.alerts for tracker in trackers.values()), key=lambda alert: (-alert.end_ms, -alert.peak_score)
+        )
         report = CoverageReport(
             outputs=[
-                OutputCoverage(pipeline, output, tracker.get_coverage(now_ms))
+                OutputCoverage(pipeline, output, tracker.get_coverage(now_ms), tracker.anomaly_count)
                 for (pipeline, output), tracker in self._flatten_trackers().items()
             ],
             epochs=list(self._epochs),
-            alerts=sorted(alerts, key=lambda alert: (-alert.end_ms, -alert.peak_score))[:RETAINED_ALERT_COUNT],
+            alerts=list(itertools.islice(alerts, RETAINED_ALERT_COUNT)),
             samples=selected.list_samples(query.since_ms) if selected else [],
             missing=_get_missing_summary(selected.result) if selected and selected.result else None,
         )
         return create_json_response(report)
 
+    async def get_peer_views(self, request: web.Request) -> web.Response:
+        return create_json_response(await self.peers.collect_views(await _read_query(request, PeerRequest)))
+
+    async def get_explanation(self, request: web.Request) -> web.Response:
+        """Like the searches, it runs in a thread, so that a large catalog does not delay the results."""
+        query = await _read_query(request, ExplanationQuery)
+        view, (output, tracker) = self._get_view(query.pipeline), self._find_tracker(query.pipeline, query.output)
+        arguments = output, query.source, tracker.sources, tracker.get_coverage(time.time() * 1000) is None
+        return create_json_response(await asyncio.to_thread(explain_source, view, *arguments))
+
+    async def get_sources(self, request: web.Request) -> web.Response:
+        query = await _read_query(request, SourceQuery)
+        table = self._find_tracker(query.pipeline, query.output)[1].sources
+        page = await asyncio.to_thread(search_sources, table, query) if table else SourcePage(0, 0, [])
+        return create_json_response(page)
+
+    async def get_export(self, request: web.Request) -> web.Response:
+        query = await _read_query(request, SourceQuery)
+        output, tracker = self._find_tracker(query.pipeline, query.output)
+        if tracker.sources is None:
+            raise InvalidInputError(f"this placer has received no result of {query.pipeline}/{output} yet")
+        return web.Response(text=await asyncio.to_thread(export_sources, tracker.sources, query))
+
     async def get_metrics(self, request: web.Request) -> web.Response:
         families = collect_output_metrics(self._flatten_trackers(), time.time() * 1000)
         return create_metrics_response(encode_metrics(families))
+
+    def _find_tracker(self, pipeline: str, output: str) -> tuple[str, OutputTracker]:
+        """The placer has checked that `pipeline` is deployed."""
+        if (trackers := self._trackers.get(pipeline)) is None:
+            raise RidethroughError(f"pipeline {pipeline!r} is not monitored yet")
+        if (output := output or next(iter(trackers))) not in trackers:
+            raise InvalidInputError(f"pipeline {pipeline!r} has no monitored output {output!r}")
+        return output, trackers[output]
+
+    def _get_view(self, pipeline: str) -> PipelineView:
+        """Return the view of the latest epoch. A follower's own skips an epoch that sheds the whole pipeline."""
+        record, view = self._record, self._followers[pipeline].view if pipeline in self._followers else None
+        deployment = record.epoch.find_deployment(pipeline) if record else None
+        if not (record and view and deployment and deployment.catalog_digest == view.deployment.catalog_digest):
+            raise RidethroughError(f"the sources of pipeline {pipeline!r} are not loaded yet")
+        return PipelineView(record, deployment, record.layouts[deployment.layout_digest], view.catalog)
 
     def _flatten_trackers(self) -> dict[tuple[str, str], OutputTracker]:
         return {
@@ -106,7 +162,7 @@ class Monitor:
         }
 
     async def _follow_epochs(self) -> None:
-        network = TcpNetwork(self._config, self._link_type, Role.READER)
+        network = TcpNetwork(self._config, Role.READER)
         follower = EpochFollower([self._placer_address], None, network)
         with ClientDriver(network, follower, follower).run_node() as driver:
             await driver.wait_until(lambda: follower.feed.record)
@@ -120,22 +176,25 @@ class Monitor:
                 await driver.wait_until(lambda: follower.feed.record is not record)
 
     def _update_subscriptions(self, record: EpochRecord) -> None:
-        layouts = {item.name: record.layouts[item.layout_digest] for item in record.epoch.deployments}
-        previous, self._trackers = self._trackers, {}
-        for pipeline, output in select_outputs({name: list(layout.outputs) for name, layout in layouts.items()}):
-            layout, tracker = layouts[pipeline], previous.get(pipeline, {}).get(output)
-            if tracker is None or tracker.window_ms != layout.window_ms:
-                tracker = OutputTracker(layout.window_ms, layout.deadline_ms, time.time() * 1000)
-            tracker.deadline_ms = layout.deadline_ms
-            self._trackers.setdefault(pipeline, {})[output] = tracker
+        previous, self._trackers, self._record = self._trackers, {}, record
+        monitored = select_outputs(record)
+        for deployment in record.epoch.deployments:
+            layout, trackers = record.layouts[deployment.layout_digest], self._trackers.setdefault(deployment.name, {})
+            for output, sample_count in monitored[deployment.name].items():
+                tracker = previous.get(deployment.name, {}).get(output)
+                if tracker is None or tracker.window_ms != layout.window_ms:
+                    tracker = OutputTracker(layout.window_ms, layout.deadline_ms, time.time() * 1000, sample_count)
+                tracker.deadline_ms, trackers[output] = layout.deadline_ms, tracker
         for pipeline, trackers in previous.items():
             if trackers != self._trackers.get(pipeline):
                 self._networks.pop(pipeline).stop()
+                del self._followers[pipeline]
         for pipeline in self._trackers.keys() - self._networks.keys():
-            network = self._networks[pipeline] = TcpNetwork(self._config, self._link_type, Role.READER)
+            network = self._networks[pipeline] = TcpNetwork(self._config, Role.READER)
             network.failure.add_done_callback(self._handle_failure)
             monitor = PipelineMonitor(self._placer_address, pipeline, self._trackers[pipeline], network)
             network.start(ClientDriver(network, monitor, monitor.follower))
+            self._followers[pipeline] = monitor.follower
 
     def _handle_failure(self, future: "asyncio.Future[None]") -> None:
         if not future.cancelled():
@@ -143,10 +202,13 @@ class Monitor:
             self._shutdown.set()
 
 
-def create_monitor_application(
-    config: PlacerConfig, link_type: type[TcpLink], shutdown: asyncio.Event
-) -> web.Application:
-    monitor, application = Monitor(config, link_type, shutdown), web.Application()
+def create_monitor_application(config: PlacerConfig, shutdown: asyncio.Event) -> web.Application:
+    monitor, application = Monitor(config, shutdown), web.Application()
     application.router.add_post("/coverage", monitor.get_coverage)
+    application.router.add_post("/peers", monitor.get_peer_views)
+    application.router.add_post("/explain", monitor.get_explanation)
+    application.router.add_post("/sources", monitor.get_sources)
+    application.router.add_post("/sources.csv", monitor.get_export)
+    application.on_cleanup.append(lambda _: monitor.peers.close())
     application.router.add_post("/metrics", monitor.get_metrics)
     return application

@@ -2,21 +2,37 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping
 
-from ridethrough.client.subscriber_core import SubscriberCore
-from ridethrough.placer.dashboard.tracker import OutputTracker
+from ridethrough.client.subscriber.core import SubscriberCore
+from ridethrough.model.epoch import EpochRecord
+from ridethrough.placer.dashboard.tracker import RETAINED_WINDOW_COUNT, OutputTracker
 from ridethrough.transport.node import Instant, Network
 
-MAX_MONITORED_OUTPUTS = 16
+MAIN_OUTPUT_COUNT = 16  # each costs its worker one more subscriber for every placer
+CLASSIFIER_WINDOW_COUNT = 120  # retained for a classifier that is not a main output
 TICK_INTERVAL = 0.2
 STALL_THRESHOLD = 0.5  # between two calls of `advance`, on the wall clock, so that a step of the clock also counts
 
 
-def select_outputs(outputs: Mapping[str, Sequence[str]]) -> Iterator[tuple[str, str]]:
-    """Yield the monitored pairs of pipeline and output: every pipeline's first output, then every second, and so on."""
-    rows = itertools.zip_longest(*([(pipeline, name) for name in names] for pipeline, names in outputs.items()))
-    return itertools.islice(filter(None, itertools.chain.from_iterable(rows)), MAX_MONITORED_OUTPUTS)
+def select_outputs(record: EpochRecord) -> dict[str, dict[str, int]]:
+    """Return the number of windows to retain for each monitored output, by pipeline and output.
+
+    The main outputs are every pipeline's first, then every second, and so on. Of the others, those are monitored that
+    can report anomalies, which are all but the aggregates.
+    """
+    layouts = {item.name: record.layouts[item.layout_digest] for item in record.epoch.deployments}
+    rows = itertools.zip_longest(*([(name, output) for output in item.outputs] for name, item in layouts.items()))
+    ranked = filter(None, itertools.chain.from_iterable(rows))
+    main = set(itertools.islice(ranked, max(MAIN_OUTPUT_COUNT, len(layouts))))
+    return {
+        name: {
+            output: RETAINED_WINDOW_COUNT if (name, output) in main else CLASSIFIER_WINDOW_COUNT
+            for output, operator in layout.outputs.items()
+            if (name, output) in main or operator in layout.specs
+        }
+        for name, layout in layouts.items()
+    }
 
 
 class PipelineMonitor(SubscriberCore):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import re
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -14,24 +15,30 @@ from aiohttp import web
 
 from ridethrough.model.config import Role
 from ridethrough.model.errors import RidethroughError
-from ridethrough.placer.controller import Runtime
+from ridethrough.model.reports.explanation import REASON_DESCRIPTIONS
+from ridethrough.model.reports.status import CertificateExpiry
+from ridethrough.placer.api.metrics import collect_placement_metrics, collect_placer_metrics
+from ridethrough.placer.api.overview import Overview, build_overview, build_placement_overview, list_placer_urls
+from ridethrough.placer.api.requests import get_pipeline_version
 from ridethrough.placer.core import PlacerCore
-from ridethrough.placer.dashboard.sidecars import SidecarClient
-from ridethrough.placer.metrics import collect_placement_metrics, collect_placer_metrics
-from ridethrough.placer.status import Overview, build_overview, build_pipeline_overviews
-from ridethrough.store.supervisor import EtcdSupervisor
-from ridethrough.transport.http import Handler, require_role
+from ridethrough.placer.dashboard.peers import PeerRequest
+from ridethrough.placer.epochs.controller import Runtime
+from ridethrough.process.sidecars import SidecarClient
+from ridethrough.store.etcd.supervisor import EtcdSupervisor
+from ridethrough.transport.http import create_json_response, require_role
 from ridethrough.transport.metrics import ProcessMetrics, create_gauge, create_metrics_response, encode_metrics
 
 MONITOR_TIMEOUT = 2.0
+EXPORT_TIMEOUT = 60.0
 CACHE_LIFETIME = 0.5  # bounds the placer's work, whatever the number of viewers and scrapers
 
 _CONTENT_TYPES = {".html": "text/html", ".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml"}
+_SECURITY_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; form-action 'none'; "
+    "frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
+)
+_POLICY_ORIGIN = re.compile(r"https?://[A-Za-z0-9.-]+(:\d+)?")  # a policy cannot name an IPv6 address
 _STATIC_HEADERS = {
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; base-uri 'none'; "
-        "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
-    ),
     "X-Content-Type-Options": "nosniff",
     "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-cache",
@@ -55,23 +62,20 @@ class _ResponseCache:
             return self._body
 
 
-def _create_file_handler(name: str, body: bytes) -> Handler:
-    content_type = _CONTENT_TYPES.get(PurePath(name).suffix, "text/plain")
-
-    async def get_file(request: web.Request) -> web.Response:
-        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_STATIC_HEADERS)
-
-    return get_file
-
-
 class MonitoringApi:
     def __init__(
-        self, core: PlacerCore, supervisor: EtcdSupervisor | None, monitor: SidecarClient, runtime: Runtime
+        self,
+        core: PlacerCore,
+        supervisor: EtcdSupervisor | None,
+        monitor: SidecarClient,
+        runtime: Runtime,
+        find_first_expiry: Callable[[], CertificateExpiry | None],
     ) -> None:
         self.process_metrics = ProcessMetrics()
         self._core = core
         self._supervisor = supervisor
         self._monitor = monitor
+        self._find_first_expiry = find_first_expiry
         self._runtime = runtime
         self._overview_cache = _ResponseCache(self._encode_overview)
         self._metrics_cache = _ResponseCache(self._encode_metrics)
@@ -81,13 +85,26 @@ class MonitoringApi:
         """The static files hold no data, so they need no token."""
         for file in resources.files(__package__).joinpath("static").iterdir():
             path = "/" if file.name == "index.html" else f"/static/{file.name}"
-            application.router.add_get(path, _create_file_handler(file.name, file.read_bytes()))
+            application.router.add_get(path, partial(self._get_file, file.name, file.read_bytes()))
         for path, handler in (
             ("/metrics", self._get_metrics),
             ("/v1/overview", self._get_overview),
             ("/v1/coverage", self._get_coverage),
+            ("/v1/peers", self._get_peer_views),
+            ("/v1/reasons", self._get_reasons),
+            ("/v1/explain", partial(self._query_pipeline, "/explain", "application/json", MONITOR_TIMEOUT)),
+            ("/v1/sources", partial(self._query_pipeline, "/sources", "application/json", MONITOR_TIMEOUT)),
+            ("/v1/sources.csv", partial(self._query_pipeline, "/sources.csv", "text/csv", EXPORT_TIMEOUT)),
         ):
             application.router.add_get(path, require_role(self._core.config, Role.READER, handler))
+
+    async def _get_file(self, name: str, body: bytes, request: web.Request) -> web.Response:
+        """The page may probe the other placers' `/healthz`, to offer those that the browser can reach."""
+        origins = (_POLICY_ORIGIN.fullmatch(url.rstrip("/")) for url in list_placer_urls(self._core).values())
+        policy = " ".join([_SECURITY_POLICY, *(f"{origin[0]}/healthz" for origin in origins if origin)])
+        content_type = _CONTENT_TYPES.get(PurePath(name).suffix, "text/plain")
+        headers = _STATIC_HEADERS | {"Content-Security-Policy": policy}
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=headers)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         return create_metrics_response(await self._metrics_cache.get_body())
@@ -99,10 +116,23 @@ class MonitoringApi:
         body = await self._monitor.send_request("/coverage", msgspec.json.encode(dict(request.query)))
         return web.Response(body=body, content_type="application/json")
 
+    async def _get_reasons(self, request: web.Request) -> web.Response:
+        return create_json_response(REASON_DESCRIPTIONS)
+
+    async def _get_peer_views(self, request: web.Request) -> web.Response:
+        urls = {index: url for index, url in list_placer_urls(self._core).items() if index in self._core.election.peers}
+        body = await self._monitor.send_request("/peers", msgspec.json.encode(PeerRequest(urls, dict(request.query))))
+        return web.Response(body=body, content_type="application/json")
+
+    async def _query_pipeline(self, path: str, content_type: str, timeout: float, request: web.Request) -> web.Response:
+        get_pipeline_version(self._core.controller.get_state().specification, request.query.get("pipeline", ""))
+        body = await self._monitor.send_request(path, msgspec.json.encode(dict(request.query)), timeout)
+        return web.Response(body=body, content_type=content_type, charset="utf-8")
+
     async def _build_overview(self) -> Overview:
         state = self._core.controller.get_state()
-        pipelines = await self._runtime.compute(partial(build_pipeline_overviews, state))
-        return build_overview(self._core, state, pipelines, self._runtime.read_clock())
+        placement = await self._runtime.compute(partial(build_placement_overview, state))
+        return build_overview(self._core, state, placement, self._runtime.read_clock())
 
     async def _encode_overview(self) -> bytes:
         return msgspec.json.encode(await self._build_overview())
@@ -112,9 +142,15 @@ class MonitoringApi:
         with contextlib.suppress(RidethroughError):
             output_metrics = await self._monitor.send_request("/metrics")
         placement_metrics = await self._encode_placement_metrics() if self._core.controller.state else b""
-        store_status = self._supervisor.get_status() if self._supervisor else None
+        store_status = self._supervisor.status if self._supervisor else None
+        expiry = self._find_first_expiry()
         families = [
             *collect_placer_metrics(self._core, store_status, time.monotonic()),
+            create_gauge(
+                "certificate_expiry_timestamp_seconds",
+                "When the first certificate of a connected process expires",
+                expiry.time.timestamp() if expiry else None,
+            ),
             create_gauge("monitor_up", "1 if the process that observes results answered", bool(output_metrics)),
         ]
         own_metrics = await self._runtime.compute(

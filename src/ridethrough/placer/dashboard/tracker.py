@@ -7,7 +7,8 @@ from typing import Literal, get_args
 
 import msgspec
 
-from ridethrough.model.result import Result
+from ridethrough.model.data.result import Result
+from ridethrough.placer.dashboard.sources import SourceTable, create_source_table
 
 RETAINED_WINDOW_COUNT = 3600
 RETAINED_ALERT_COUNT = 100
@@ -34,21 +35,29 @@ class Alert(msgspec.Struct):
     peak_score: float
     start_ms: int
     end_ms: int
+    is_active: bool = True  # reported in the latest window
 
 
 class OutputTracker:
     """Accounting starts at the first result, so the time between a deployment and its first reading is not a loss."""
 
-    def __init__(self, window_ms: int, deadline_ms: int, now_ms: float) -> None:
+    def __init__(
+        self, window_ms: int, deadline_ms: int, now_ms: float, sample_count: int = RETAINED_WINDOW_COUNT
+    ) -> None:
         self.window_ms = window_ms
         self.deadline_ms = deadline_ms
-        self.samples: deque[WindowSample] = deque(maxlen=RETAINED_WINDOW_COUNT)
+        self.samples: deque[WindowSample] = deque(maxlen=sample_count)
         self.alerts: list[Alert] = []  # most recently reported first
         self.result: Result | None = None  # of the latest window; None if it was skipped
+        self.sources: SourceTable | None = None  # of the latest window; None before the first result
         self.window_counts: dict[Outcome, int] = dict.fromkeys(get_args(Outcome), 0)
         self.lost_coverage_seconds = 0.0
         self._first_deadline_ms = now_ms + 2 * window_ms + deadline_ms + STARTUP_GRACE_MS
         self._last_end_ms = 0  # of the latest window that was recorded or excluded
+
+    @property
+    def anomaly_count(self) -> int:
+        return len(self.result.anomalies) if self.result else 0
 
     def get_coverage(self, now_ms: float) -> float | None:
         """Return the latest window's on-time coverage, or None while the first result is not yet due."""
@@ -63,11 +72,9 @@ class OutputTracker:
         if result.window_end_ms <= self._last_end_ms:
             return
         self._record_skipped(result.window_start_ms)
-        self.result = result
         outcome: Outcome = "on_time" if result.on_time else "late"
         coverage = result.coverage if result.on_time else 0.0
-        self._record_sample(WindowSample(result.window_end_ms, outcome, coverage, round(result.latency_ms, 1)))
-        self._record_alerts(result)
+        self._record_window(WindowSample(result.window_end_ms, outcome, coverage, round(result.latency_ms, 1)), result)
 
     def record_overdue_windows(self, now_ms: float) -> None:
         self._record_skipped(now_ms - self.deadline_ms - RESULT_GRACE_MS)
@@ -78,10 +85,19 @@ class OutputTracker:
 
     def _record_skipped(self, until_ms: float) -> None:
         while self.samples and self._last_end_ms + self.window_ms <= until_ms:
-            self.result = None
-            self._record_sample(WindowSample(self._last_end_ms + self.window_ms, "skipped", 0.0, None))
+            self._record_window(WindowSample(self._last_end_ms + self.window_ms, "skipped", 0.0, None), None)
 
-    def _record_sample(self, sample: WindowSample) -> None:
+    def _record_window(self, sample: WindowSample, result: Result | None) -> None:
+        start_ms = sample.end_ms - self.window_ms
+        if self.sources and self.samples[-1].end_ms == start_ms:
+            self.sources = self.sources.apply_window(start_ms, result)
+        elif scope := (result.scope if result else self.sources and self.sources.scope):
+            self.sources = create_source_table(scope, start_ms, result)
+        for alert in self.alerts:
+            alert.is_active = False
+        if result:
+            self._record_alerts(result)
+        self.result = result
         self.samples.append(sample)
         self.window_counts[sample.outcome] += 1
         self.lost_coverage_seconds += (1 - sample.coverage) * self.window_ms / 1000
@@ -94,6 +110,6 @@ class OutputTracker:
         for anomaly in heapq.nlargest(RETAINED_ALERT_COUNT, result.anomalies, key=lambda item: item.score):
             key = (anomaly.input, anomaly.metric, anomaly.direction)
             alert = ongoing.get(key) or Alert(result.output, *key, anomaly.score, start_ms, end_ms)
-            alert.peak_score, alert.end_ms = max(alert.peak_score, anomaly.score), end_ms
+            alert.peak_score, alert.end_ms, alert.is_active = max(alert.peak_score, anomaly.score), end_ms, True
             current.append(alert)
         self.alerts = [*current, *(alert for alert in self.alerts if alert.end_ms < end_ms)][:RETAINED_ALERT_COUNT]

@@ -6,19 +6,28 @@ import sys
 from functools import lru_cache
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.encoding import ENCODER, decompress, make_decoder
 from ridethrough.model.inventory import Inventory
-from ridethrough.placer.controller import Controller
-from ridethrough.placer.dashboard.sidecars import SidecarClient
-from ridethrough.placer.specification import PipelineBlobs, decode_pipeline
-from ridethrough.solver.problem import Problem
-from ridethrough.solver.what_if import compute_what_if
+from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.epochs.specification import PipelineBlobs, decode_pipeline
+from ridethrough.placer.epochs.state import State
+from ridethrough.process.sidecars import SidecarClient
+from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
+from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.what_if import (
+    PlacerHosts,
+    StartupTimes,
+    compute_what_if,
+    count_placer_hosts,
+    index_gateway_hosts,
+)
 from ridethrough.transport.http import create_json_response
 
-MAX_CACHED_TABLES = 4
+MAX_CACHED_RESPONSES = 8
 NICENESS = 10
 
 
@@ -26,38 +35,72 @@ class WhatIfRequest(msgspec.Struct, frozen=True):
     inventory_blob: bytes
     pipeline_blobs: tuple[PipelineBlobs, ...]
     clusters: IntArray
-    capacities: IntArray
-    limit: int
+    machine_demands: IntArray  # flattened
+    worker_counts: IntArray
+    live_counts: IntArray
+    placers: PlacerHosts
+    gateway_clusters: tuple[tuple[str, ...], ...]
+    startup: StartupTimes
+
+
+class PipelineShortfall(ShortfallProbability, frozen=True):
+    target_coverage: float
 
 
 class WhatIfClient:
-    """Computes one table at a time, and caches it until the epoch changes."""
+    """Computes one response at a time, and caches it until the epoch or the reachable placers change."""
 
-    def __init__(self, controller: Controller, sidecar: SidecarClient) -> None:
-        self._controller = controller
+    def __init__(self, core: PlacerCore, sidecar: SidecarClient) -> None:
+        self._core, self._controller = core, core.controller
+        self._placer_clusters: list[str | None] = []
         self._sidecar = sidecar
         self._lock = asyncio.Lock()
         self._epoch = 0
-        self._tables: dict[int, bytes] = {}  # of that epoch, by limit
+        self._responses: dict[str, bytes] = {}  # of that epoch, by path
 
-    async def get_table(self, limit: int) -> bytes:
-        """Return the first `limit` JSON rows of an epoch that was current at or after the call."""
+    async def get_table(self, limit: int, includes_pairs: bool) -> bytes:
+        """Return the first `limit` rows as JSON."""
+        return await self._get_response(f"/what-if?limit={limit}" + "&pairs" * includes_pairs)
+
+    async def get_shortfalls(self) -> bytes:
+        """Return each pipeline's `PipelineShortfall` as JSON."""
+        return await self._get_response("/shortfall")
+
+    def _get_startup_times(self, state: State) -> StartupTimes:
+        epoch, warm_clusters = state.epoch, np.full_like(state.clusters, SHED)
+        if epoch.standby_slots is not None and epoch.warm_standbys is not None:
+            warm_clusters = np.where(epoch.warm_standbys, epoch.find_clusters(epoch.standby_slots), SHED)
+        seconds = self._controller.reports.get_measurements().compute_start_seconds(state.specification)
+        return StartupTimes(seconds, warm_clusters)
+
+    async def _get_response(self, path: str) -> bytes:
+        """The response is for an epoch that was current at or after the call."""
         requested_epoch = self._controller.get_state().epoch.number
         async with self._lock:
-            if self._epoch < requested_epoch or limit not in self._tables:
+            peers = sorted(self._core.election.peers.items())
+            placer_clusters = [self._core.config.cluster, *(peer.heartbeat.cluster for _, peer in peers)]
+            if placer_clusters != self._placer_clusters:
+                self._placer_clusters, self._responses = placer_clusters, {}
+            if self._epoch < requested_epoch or path not in self._responses:
                 state = self._controller.get_state()
                 request = WhatIfRequest(
                     state.specification.inventory_blob.data,
                     tuple(version.blobs for version in state.specification.pipelines.values()),
                     state.clusters,
-                    state.epoch.capacities,
-                    limit,
+                    state.record.get_machine_demands().ravel(),
+                    np.diff(state.epoch.slot_offsets).astype(np.int64),
+                    state.live_counts,
+                    count_placer_hosts(
+                        state.specification.inventory, placer_clusters, len(self._core.election.member_indices)
+                    ),
+                    self._core.config.settings.gateway_clusters,
+                    self._get_startup_times(state),
                 )
-                table = await self._sidecar.send_request("/what-if", ENCODER.encode(request))
-                if self._epoch < state.epoch.number or len(self._tables) >= MAX_CACHED_TABLES:
-                    self._tables.clear()
-                self._epoch, self._tables[limit] = state.epoch.number, table
-            return self._tables[limit]
+                response = await self._sidecar.send_request(path, ENCODER.encode(request))
+                if self._epoch < state.epoch.number or len(self._responses) >= MAX_CACHED_RESPONSES:
+                    self._responses.clear()
+                self._epoch, self._responses[path] = state.epoch.number, response
+            return self._responses[path]
 
 
 @lru_cache(maxsize=1)
@@ -66,14 +109,46 @@ def _build_problem(inventory_blob: bytes, pipeline_blobs: tuple[PipelineBlobs, .
     return Problem(graphs, msgspec.json.decode(decompress(inventory_blob), type=Inventory))
 
 
-async def _compute_table(request: web.Request) -> web.Response:
+async def _read_problem(request: web.Request) -> tuple[WhatIfRequest, Problem, IntArray]:
+    """Return the request, its problem and the live capacities."""
     query: WhatIfRequest = make_decoder(WhatIfRequest).decode(await request.read())
     problem = _build_problem(query.inventory_blob, query.pipeline_blobs)
-    return create_json_response(compute_what_if(problem, query.clusters, query.capacities, query.limit))
+    problem = problem.replace_resources(
+        query.machine_demands.reshape(problem.machine_demands.shape), query.worker_counts
+    )
+    return query, problem, problem.compute_capacities(query.live_counts)
+
+
+async def _compute_table(request: web.Request) -> web.Response:
+    query, problem, capacities = await _read_problem(request)
+    limit, includes_pairs = int(request.query["limit"]), "pairs" in request.query
+    return create_json_response(
+        compute_what_if(
+            problem,
+            query.clusters,
+            capacities,
+            limit,
+            placers=query.placers,
+            includes_pairs=includes_pairs,
+            gateways=index_gateway_hosts(problem.inventory, query.gateway_clusters),
+            startup=query.startup,
+        )
+    )
+
+
+async def _compute_shortfalls(request: web.Request) -> web.Response:
+    query, problem, capacities = await _read_problem(request)
+    shortfalls, gateways = {}, index_gateway_hosts(problem.inventory, query.gateway_clusters)
+    for index, graph in enumerate(problem.graphs):
+        target = graph.pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
+        estimate = estimate_shortfall(problem, query.clusters, capacities, target, query.placers, index, gateways)
+        shortfalls[graph.pipeline.name] = PipelineShortfall(estimate.until_repair, estimate.after_repair, target)
+    return create_json_response(shortfalls)
 
 
 def create_what_if_application(shutdown: asyncio.Event) -> web.Application:
     os.nice(NICENESS)
     application = web.Application(client_max_size=sys.maxsize)
     application.router.add_post("/what-if", _compute_table)
+    application.router.add_post("/shortfall", _compute_shortfalls)
     return application

@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from ridethrough.testbed.faults.table import FaultTable
-from ridethrough.testbed.topology import EXTERNAL_CLIENT_ID
+from ridethrough.testbed.hosting.topology import EXTERNAL_CLIENT_ID
 
 _SOURCE_HEADER = "X-Testbed-Node"
 

@@ -13,7 +13,7 @@ from typing import ClassVar
 
 from ridethrough.model.scenario import Traffic
 from ridethrough.testbed.faults.table import HEAL_POLL_INTERVAL, FaultTable
-from ridethrough.testbed.topology import EXTERNAL_CLIENT_ID
+from ridethrough.testbed.hosting.topology import EXTERNAL_CLIENT_ID
 from ridethrough.transport import messages
 from ridethrough.transport.tcp import UNACKNOWLEDGED_TIMEOUT_MS, TcpLink, TcpNetwork
 
@@ -24,10 +24,9 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         (messages.Heartbeat, messages.RelayReport, messages.Probe, messages.ProbeReply, messages.PlacerHeartbeat),
         Traffic.HEARTBEATS,
     ),
+    messages.PathProbe: Traffic.DATA,
     messages.ReportAcknowledgement: Traffic.HEARTBEATS,
-    **dict.fromkeys(
-        (messages.Batch, messages.Partials, messages.Checkpoint, messages.Ping, messages.Pong), Traffic.DATA
-    ),
+    **dict.fromkeys((messages.DataMessage, messages.DeliveryMessage, messages.Ping, messages.Pong), Traffic.DATA),
 }
 
 
@@ -51,7 +50,7 @@ class PartitionableLink(TcpLink):
         self._poll_timer: asyncio.TimerHandle | None = None
         self._hold_deadline: float | None = None
         super().__init__(network, address)
-        if address is not None:
+        if address in self.node_ids:  # a server that the testbed did not start expects no preamble
             self._output[:0] = _PREAMBLE.pack(_PREAMBLE_MARKER, self.node_id)
 
     async def connect_socket(self, host: str, port: int) -> socket.socket:

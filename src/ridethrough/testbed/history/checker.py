@@ -8,15 +8,17 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cache, partial
+from itertools import pairwise
 
 import numpy as np
 
 from ridethrough.testbed.history import epochs, records
+from ridethrough.testbed.history.changes import check_requests
 from ridethrough.testbed.history.classifiers import ClassifierChecker
 from ridethrough.testbed.history.coverage import CoverageMeter
 from ridethrough.testbed.history.index import History, PipelineVersion
 from ridethrough.testbed.history.ledger import COUNT, Ledger
-from ridethrough.testbed.history.outages import OutageTimeline
+from ridethrough.testbed.history.outages import Membership, OutageTimeline
 from ridethrough.testbed.history.report import FaultReport, Promise, Report, Violation
 from ridethrough.testbed.history.results import PlacementChecker, check_contents, check_result_order, create_violation
 
@@ -55,7 +57,13 @@ class _HistoryChecker:
         placer_count = start.placer_count if start else 1
         worker_count = max((len(epoch.incarnations) for epoch in history.epochs.values()), default=math.inf)
         faults, polls = history.get_records(records.FaultApplied), history.get_records(records.HealthPolled)
-        self._outages = OutageTimeline(faults, polls, placer_count, worker_count)
+        cluster_count = max((len(epoch.cluster_names) for epoch in history.epochs.values()), default=math.inf)
+        memberships = [
+            Membership(history.get_commit_time(epoch.number), {index % placer_count for index in epoch.placers.indices})
+            for previous, epoch in pairwise(history.epochs.values())
+            if epoch.placers.indices != previous.placers.indices
+        ]
+        self._outages = OutageTimeline(faults, polls, placer_count, worker_count, cluster_count, memberships)
         self._placement = PlacementChecker(history)
         self._classifiers = ClassifierChecker()
         self._meter = CoverageMeter()
@@ -76,6 +84,7 @@ class _HistoryChecker:
         violations += epochs.check_epoch_chain(history)
         violations += epochs.check_epoch_order(history)
         violations += epochs.check_acknowledgements(history)
+        violations += check_requests(history)
         for epoch in history.epochs.values():
             violations += epochs.check_capacity(history, epoch)
             if self._is_timed:
@@ -87,7 +96,17 @@ class _HistoryChecker:
         violations.sort(key=lambda violation: violation.time)
 
         if history.epochs:
-            report.epoch_count = history.find_highest_number(math.inf) - min(history.epochs) + 1
+            report.epoch_count = len(
+                {
+                    *history.epochs,
+                    *(
+                        entry.epoch
+                        for listing in history.get_records(records.HistoryListed)
+                        for entry in listing.entries
+                        if entry.epoch > min(history.epochs)
+                    ),
+                }
+            )
         report.readings_per_second = sum(self._reading_rates) / max(len(self._reading_rates), 1)
         lags = [sent.lag_seconds for sent in history.get_records(records.WindowSent)]
         report.max_load_lag_seconds = max(lags, default=0.0)

@@ -69,6 +69,7 @@ class ClassifierChecker:
         if (model, window) not in self._signals:
             self._signals = {(model, window): (model.compute_noise(window), model.compute_steps(window))}
         noise, steps = self._signals[model, window]
+        is_white = model.profile.signal == "white"  # other signals have no known size in standard deviations
         self._time = result.time
         self.report.warming_up_count += result.warming_up
         alerts = {(anomaly.input, anomaly.metric) for anomaly in result.anomalies}
@@ -83,11 +84,12 @@ class ClassifierChecker:
                     self._count_score(key, has_alert, result.warming_up)
                     metric_noise = noise[model.index.pipeline.metrics.index(metric)]
                     sigma = abs(metric_noise[sources].sum()) / math.sqrt(len(sources)) if has_alert else math.inf
-                    if sigma < MIN_ALERT_SIGMA:
+                    if is_white and sigma < MIN_ALERT_SIGMA:
                         message = f"alert on {name}, whose covered sources deviate by only {sigma:.2f} sigma"
                         yield create_violation(Promise.CLASSIFIER, result, message)
                 elif (
                     (start := model.find_step_start(name, window)) is not None
+                    and is_white
                     and model.profile.step_sigma >= MIN_STEP_SIGMA
                     and len(sources) >= MIN_STEP_COVERAGE * len(model.scored_sources[name])
                     and not result.warming_up

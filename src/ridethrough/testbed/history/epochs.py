@@ -7,6 +7,9 @@ import numpy as np
 
 from ridethrough.model.encoding import compute_digest
 from ridethrough.model.epoch import Epoch
+from ridethrough.model.inventory import Cluster
+from ridethrough.model.pipeline import AGGREGATE_KIND, Pipeline
+from ridethrough.model.resources import SCALE, list_machine_resources, select_memory, tabulate_resources
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.index import History, list_operator_workers
 from ridethrough.testbed.history.outages import Fault, OutageTimeline
@@ -58,7 +61,7 @@ def check_epoch_order(history: History) -> Iterator[Violation]:
         polls = {p.placer: p for p in history.get_records(records.HealthPolled) if p.observer == stop.observer}
         expected = history.find_highest_number(stop.time - COMMIT_TIMEOUT)
         for placer, poll in polls.items():
-            if poll.health and poll.health.leader == placer and 0 < poll.health.epoch < expected:
+            if poll.health and poll.health.leader == poll.health.index and 0 < poll.health.epoch < expected:
                 message = f"placer {placer} leads with epoch {poll.health.epoch}, but clients saw epoch {expected}"
                 yield Violation(Promise.EPOCH_DURABILITY, message, stop.time)
 
@@ -83,19 +86,21 @@ def check_capacity(history: History, epoch: Epoch) -> Iterator[Violation]:
         yield Violation(Promise.HISTORY, f"the inventory or a pipeline of epoch {epoch.number} is not recorded", time)
         return
     pipelines = [history.versions[deployment.pipeline_digest].pipeline for deployment in epoch.deployments]
-    demands = np.array([operator.demand for pipeline in pipelines for operator in pipeline.operators])
+    demands = np.array([operator.units for pipeline in pipelines for operator in pipeline.operators])
     slot_loads = np.zeros(len(epoch.incarnations), dtype=np.int64)
-    for slots in (epoch.operator_slots, epoch.standby_slots):
+    is_aggregate = [operator.kind == AGGREGATE_KIND for pipeline in pipelines for operator in pipeline.operators]
+    for slots, units in ((epoch.operator_slots, demands), (epoch.standby_slots, demands * is_aggregate)):
         if slots is not None:
-            np.add.at(slot_loads, slots[slots >= 0], demands[slots >= 0])
+            np.add.at(slot_loads, slots[slots >= 0], units[slots >= 0])
     if dead_slots := np.flatnonzero((slot_loads > 0) & (epoch.incarnations == 0)).tolist():
         yield Violation(Promise.CAPACITY, f"epoch {epoch.number} assigns operators to down slots {dead_slots}", time)
     clusters = {cluster.name: cluster for cluster in inventory.clusters}
+    yield from (Violation(Promise.CAPACITY, text, time) for text in _check_machine_loads(epoch, pipelines, clusters))
     loads = np.add.reduceat(slot_loads, epoch.slot_offsets[:-1]).tolist()
     live_counts = np.add.reduceat((epoch.incarnations != 0).astype(np.int64), epoch.slot_offsets[:-1]).tolist()
     rows = zip(epoch.cluster_names, loads, live_counts, np.diff(epoch.slot_offsets).tolist(), strict=True)
     for name, load, live_count, worker_count in rows:
-        capacity = clusters[name].capacity * live_count // worker_count if name in clusters else 0
+        capacity = clusters[name].units * live_count // worker_count if name in clusters else 0
         if load > capacity:
             yield Violation(
                 Promise.CAPACITY,
@@ -103,6 +108,28 @@ def check_capacity(history: History, epoch: Epoch) -> Iterator[Violation]:
                 f"with {live_count} of {worker_count} workers up",
                 time,
             )
+
+
+def _check_machine_loads(epoch: Epoch, pipelines: list[Pipeline], clusters: dict[str, Cluster]) -> Iterator[str]:
+    """Each operator counts with the larger of its declared demand and the measured one that the epoch records."""
+    names, sizes = list_machine_resources(item.capacity for item in clusters.values()), np.diff(epoch.slot_offsets)
+    if not names:
+        return
+    demands = tabulate_resources([item.demand for pipeline in pipelines for item in pipeline.operators], names)
+    primary, warm, cold = (
+        demands * 0 if table is None else table.reshape(demands.shape)
+        for table in (epoch.machine_demands, epoch.warm_demands, epoch.cold_demands)
+    )
+    demands, loads = np.maximum(demands, primary), np.zeros((sizes.sum(), len(names)), np.int64)
+    memory = select_memory(demands, names)
+    if epoch.warm_standbys is not None:
+        cold = np.where(epoch.warm_standbys[:, None], np.maximum(warm, memory), cold)
+    for slots, amounts in ((epoch.operator_slots, demands), (epoch.standby_slots, cold), (epoch.learner_slots, memory)):
+        if slots is not None:
+            np.add.at(loads, slots[slots >= 0], amounts[slots >= 0])
+    shares = tabulate_resources([clusters[name].capacity for name in epoch.cluster_names], names) // sizes[:, None]
+    for slot, column in np.argwhere(loads > shares.repeat(sizes, axis=0)).tolist():
+        yield f"epoch {epoch.number} assigns {loads[slot, column] / SCALE:g} {names[column]} to overloaded slot {slot}"
 
 
 def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epoch) -> Iterator[Violation]:
@@ -156,7 +183,7 @@ def measure_repair_delay(
 def _find_earliest_repair(history: History, number: int, down_workers: set[str]) -> int:
     """Return the first epoch from `number` on that may have no operator on `down_workers`.
 
-    An epoch that the subscriber missed is judged by its cause, which names the workers and clusters that it changes.
+    An unobserved epoch is judged by its cause, which names the workers, clusters and domains that it changes.
     """
     assigned_workers: set[str] = set()
     while True:
@@ -165,6 +192,8 @@ def _find_earliest_repair(history: History, number: int, down_workers: set[str])
             assigned_workers = down_workers.intersection(list_operator_workers(epoch))
         elif ": " in cause and not cause.endswith(" more"):
             names = set(cause.partition(": ")[2].split(", "))
+            clusters = (cluster for inventory in history.inventories.values() for cluster in inventory.clusters)
+            names |= {cluster.name for cluster in clusters if not names.isdisjoint(cluster.domains)}
             assigned_workers = {name for name in assigned_workers if names.isdisjoint((name, name.rpartition("/")[0]))}
         elif cause != "rebalance":
             return number

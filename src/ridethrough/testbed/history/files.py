@@ -17,8 +17,8 @@ _LENGTH = struct.Struct("<I")
 _DECODER = make_decoder(Record)
 
 
-def encode_record(record: Record) -> bytes:
-    data = zstandard.ZstdCompressor(write_checksum=True).compress(ENCODER.encode(record))
+def encode_record(record: Record, compressor: zstandard.ZstdCompressor | None = None) -> bytes:
+    data = (compressor or zstandard.ZstdCompressor(write_checksum=True)).compress(ENCODER.encode(record))
     return _LENGTH.pack(len(data)) + data
 
 
@@ -29,9 +29,10 @@ class HistoryWriter:
         self.name = f"{prefix}-{secrets.token_hex(4)}"
         Path(directory).mkdir(parents=True, exist_ok=True)
         self._file = (Path(directory) / f"{self.name}.history").open("xb")
+        self._compressor = zstandard.ZstdCompressor(1, write_checksum=True)
 
     def append(self, record: Record) -> None:
-        self.append_encoded(encode_record(record))
+        self.append_encoded(encode_record(record, self._compressor))
 
     def append_encoded(self, data: bytes) -> None:
         self._file.write(data)

@@ -100,10 +100,5 @@ class History:
 
 def list_operator_workers(epoch: Epoch) -> list[str | None]:
     """Return the `CLUSTER/INDEX` of each operator's worker, or None for a shed operator."""
-    offsets = epoch.slot_offsets.tolist()
-    names = [
-        f"{cluster_name}/{index}"
-        for cluster, cluster_name in enumerate(epoch.cluster_names)
-        for index in range(offsets[cluster + 1] - offsets[cluster])
-    ]
-    return [names[slot] if slot >= 0 else None for slot in epoch.operator_slots.tolist()]
+    names = {slot: epoch.format_worker_name(slot) for slot in set(epoch.operator_slots.tolist()) if slot >= 0}
+    return list(map(names.get, epoch.operator_slots.tolist()))

@@ -8,14 +8,16 @@ import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.testbed.history import records
+from ridethrough.testbed.history.held_values import KNOWN, HeldValues
 from ridethrough.testbed.history.index import History, PipelineVersion
 from ridethrough.testbed.load.model import RAMP_SLOPE, LoadModel
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.load.schedule import Batch, WindowSchedule
 
 # A *copy* is one producer's readings for a window, as an array indexed by metric, one of these fields, and source.
-COUNT, SUM, MINIMUM, MAXIMUM, SQUARED_DEVIATIONS = range(5)
-FIELD_COUNT = 5
+# HELD is a state of `HeldValues`. COSINES and SINES are sums, and only of angles.
+FIELD_COUNT = 9
+COUNT, SUM, MINIMUM, MAXIMUM, SQUARED_DEVIATIONS, COSINES, SINES, HELD, HELD_VALUE = range(FIELD_COUNT)
 
 
 @dataclass(eq=False)
@@ -55,6 +57,7 @@ class Ledger:
                     batches = self._batches.setdefault(window, {}).setdefault(accepted.producer, [])
                     batches.append((version, _filter_batch(batch, windows == window)))
         self._source_maps: dict[tuple[PipelineVersion, PipelineVersion], IntArray] = {}
+        self._held_values: dict[PipelineVersion, HeldValues] = {}
 
     def list_windows(self) -> list[int]:
         """Return the windows for which any producer was running."""
@@ -76,9 +79,17 @@ class Ledger:
                 sent_sources[share.version, share.model].append(share.groups[sent.group_index])
         for (owner, model), groups in sent_sources.items():
             counts = model.compute_counts(window) * make_mask(owner, np.concatenate(groups))
-            copies.append((owner, _compute_ramp_copy(counts.astype(np.float64), model.compute_means(window))))
+            copies.append((owner, _compute_ramp_copy(owner, counts, model.compute_means(window))))
         generated = [self._convert_copy(copy, owner, version) for owner, copy in copies]
-        return self._list_application_copies(window, version) + generated
+        all_copies = self._list_application_copies(window, version) + generated
+        if version.hold_ns.any():
+            all_copies = all_copies or [_reduce_batches(version, ())]
+            states, values = self._find_held_values(window, version)
+            has_readings = [copy[:, COUNT].any(axis=0) for copy in all_copies]
+            for copy, has_own in zip(all_copies, has_readings, strict=True):  # readings beat held values
+                is_held = (copy[:, COUNT] == 0) & (has_own | ~np.any(has_readings, axis=0))
+                copy[:, HELD], copy[:, HELD_VALUE] = states * is_held, values * is_held
+        return all_copies
 
     def find_offered(self, window: int, version: PipelineVersion) -> BoolArray:
         """Mark the sources that the schedule has complete by half the deadline, whether or not they were sent."""
@@ -90,11 +101,15 @@ class Ledger:
                     scheduled[share.version, share.model].append(sources)
         offered = np.zeros(len(version.weights), dtype=np.bool_)
         for copy in self._list_application_copies(window, version):
-            offered |= copy[:, COUNT].min(axis=0) >= version.required_counts
+            offered |= mark_complete(copy, version)
         for (owner, model), groups in scheduled.items():
             if set(version.pipeline.metrics) <= set(owner.pipeline.metrics):
                 counts = model.compute_counts(window) * make_mask(owner, np.concatenate(groups))
                 offered |= self._convert_sources(counts.astype(np.float64), owner, version) >= version.required_counts
+                if version.hold_ns.any():
+                    is_held = (self._find_held_values(window, version)[0] == KNOWN) | ~version.has_metrics
+                    mask = make_mask(owner, np.concatenate(groups)).astype(np.float64)
+                    offered |= is_held.all(axis=0) & (self._convert_sources(mask, owner, version) > 0)
         return offered
 
     def map_sources(self, owner: PipelineVersion, version: PipelineVersion) -> IntArray:
@@ -104,19 +119,44 @@ class Ledger:
             self._source_maps[owner, version] = np.array(indices)
         return self._source_maps[owner, version]
 
-    def _list_application_copies(self, window: int, version: PipelineVersion) -> list[FloatArray]:
-        """Return one copy for each producer of `ReadingsAccepted`, also if `window` spans a pipeline update."""
+    def _find_held_values(self, window: int, version: PipelineVersion) -> tuple[FloatArray, FloatArray]:
+        held = self._held_values.get(version)
+        if held is None or held.next_window > window:
+            held = self._held_values[version] = HeldValues(version, min([window, *self.list_windows()[:1]]) - 1)
+        for earlier in range(held.next_window, window + 1):
+            is_stalled = np.zeros(len(version.weights), dtype=np.bool_)
+            sent = {
+                (sent.producer, sent.group_index) for sent in self.sent_windows.get(earlier, ()) if not sent.refused
+            }
+            batches = [batch for batches in self._list_application_batches(earlier, version) for batch in batches]
+            for producer, share in self._shares.items():
+                sources = share.groups[0][share.version.hold_ns[share.groups[0]] > 0]
+                if (producer, 0) not in sent and share.first_window - 1 <= earlier <= share.last_windows[0] + 1:
+                    is_stalled |= np.isin(self.map_sources(share.version, version), sources)
+                elif (producer, 0) in sent and earlier < window:
+                    last = WindowSchedule(share.model, earlier, 0, sources).make_last_batches()
+                    batches += [self._convert_batch(batch, share.version, version) for batch in last]
+            held.record_stall(is_stalled, earlier)
+            for batch in batches:
+                if earlier < window and batch.metric in version.pipeline.metrics:
+                    held.record_batch(batch)
+        held.next_window = window
+        return held.find_values(window)
+
+    def _list_application_batches(self, window: int, version: PipelineVersion) -> list[list[Batch]]:
+        """Return the `ReadingsAccepted` of each producer, also if `window` spans a pipeline update."""
+        metrics = version.pipeline.metrics
         return [
-            _reduce_batches(
-                version,
-                (
-                    self._convert_batch(batch, owner, version)
-                    for owner, batch in batches
-                    if batch.metric in version.pipeline.metrics
-                ),
-            )
+            [self._convert_batch(batch, owner, version) for owner, batch in batches if batch.metric in metrics]
             for batches in self._batches.get(window, {}).values()
         ]
+
+    def _list_application_copies(self, window: int, version: PipelineVersion) -> list[FloatArray]:
+        """Return one copy for each producer, and their union."""
+        groups = self._list_application_batches(window, version)
+        if len(groups) > 1:
+            groups.append(_unite_batches([batch for batches in groups for batch in batches]))
+        return [_reduce_batches(version, batches) for batches in groups]
 
     def _convert_batch(self, batch: Batch, owner: PipelineVersion, version: PipelineVersion) -> Batch:
         if owner.source_list_digest == version.source_list_digest:
@@ -143,9 +183,29 @@ def make_mask(version: PipelineVersion, sources: IntArray) -> BoolArray:
     return mask
 
 
-def _compute_ramp_copy(counts: FloatArray, means: FloatArray) -> FloatArray:
+def mark_complete(copy: FloatArray, version: PipelineVersion) -> BoolArray:
+    """Mark the sources that have enough readings, or a held value, of each of their metrics."""
+    is_sufficient = (copy[:, COUNT] >= version.required_counts) | (copy[:, HELD] > 0) | ~version.has_metrics
+    return np.asarray(is_sufficient.all(axis=0))
+
+
+def _unite_batches(batches: list[Batch]) -> list[Batch]:
+    united = []
+    for metric in dict.fromkeys(batch.metric for batch in batches):
+        columns = zip(*(batch[1:] for batch in batches if batch.metric == metric), strict=True)
+        sources, timestamps, values = map(np.concatenate, columns)
+        rows = np.unique(np.stack([sources, timestamps]), axis=1, return_index=True)[1]
+        united.append(Batch(metric, sources[rows], timestamps[rows], values[rows]))
+    return united
+
+
+def _compute_ramp_copy(version: PipelineVersion, source_counts: IntArray, means: FloatArray) -> FloatArray:
     """Return the closed-form statistics of the load model's readings, in time proportional to the source count."""
-    copy = np.empty((len(means), FIELD_COUNT, len(counts)))
+    counts = (source_counts * version.has_metrics).astype(np.float64)
+    copy = np.zeros((len(means), FIELD_COUNT, len(source_counts)))
+    if version.pipeline.angle_metrics:
+        lengths = np.sin(counts * RAMP_SLOPE) / np.sin(RAMP_SLOPE)
+        copy[:, COSINES], copy[:, SINES] = lengths * np.cos(means), lengths * np.sin(means)
     half_range = (counts - 1) * RAMP_SLOPE
     copy[:, COUNT] = counts
     copy[:, SUM] = means * counts
@@ -182,6 +242,9 @@ def _reduce_batches(version: PipelineVersion, batches: Iterable[Batch]) -> Float
         values = np.concatenate([batch.values for batch in metric_batches])
         fields[COUNT] = np.bincount(sources, minlength=source_count)
         fields[SUM] = np.bincount(sources, values, source_count)
+        if metric in version.pipeline.angle_metrics:
+            fields[COSINES] = np.bincount(sources, np.cos(values), source_count)
+            fields[SINES] = np.bincount(sources, np.sin(values), source_count)
         fields[MINIMUM], fields[MAXIMUM] = np.inf, -np.inf
         np.minimum.at(fields[MINIMUM], sources, values)
         np.maximum.at(fields[MAXIMUM], sources, values)

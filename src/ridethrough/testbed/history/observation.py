@@ -1,15 +1,20 @@
 """Converts what a client sent or received into history records."""
 
+import time
+from collections.abc import Awaitable, Callable
+
 import msgspec
 from pyroaring import BitMap
 
+from ridethrough.model.data.result import Result
 from ridethrough.model.encoding import ENCODER, compress, compute_digest
+from ridethrough.model.errors import RidethroughError, VersionConflictError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
-from ridethrough.model.result import Result
-from ridethrough.model.status import ChangeReport
+from ridethrough.model.reports.status import ChangeReport
 from ridethrough.testbed.history.records import (
     ChangeAcknowledged,
+    ChangeRequested,
     InventoryDefined,
     PipelineDefined,
     Record,
@@ -51,6 +56,47 @@ def describe_change(
     return [definition, ChangeAcknowledged(time, action, report.epoch, report.committed, definition.digest)]
 
 
+def describe_request(
+    times: tuple[float, float],
+    action: str,
+    subject: Pipeline | Inventory | str,
+    outcome: ChangeReport | RidethroughError | None,
+) -> ChangeRequested:
+    """`subject` is the document, or else the name that `action` takes. `outcome` is None without an answer."""
+    content: bytes | None
+    if isinstance(subject, str):
+        target = f"pipelines/{subject}" if action == "undeploy" else f"drains/{subject}"
+        content = b"" if action == "drain" else None
+    else:
+        target = f"pipelines/{subject.name}" if isinstance(subject, Pipeline) else "inventory"
+        content = _hash_document(subject)
+    if isinstance(outcome, ChangeReport):
+        shed_count = len(outcome.shed) if outcome.expected_losses else None
+        return ChangeRequested(*times, action, target, content, outcome.epoch, outcome.committed, shed_count)
+    is_refused = isinstance(outcome, VersionConflictError) and str(outcome).startswith(outcome.NOT_APPLIED)
+    return ChangeRequested(*times, action, target, content, None, is_refused=is_refused)
+
+
+async def record_request(
+    write: Callable[[list[Record]], None],
+    action: str,
+    subject: Pipeline | Inventory | str,
+    call: Awaitable[ChangeReport],
+) -> ChangeReport:
+    """Await an admin client's `call`, and record it even if it fails."""
+    start_time = time.time()
+    outcome: ChangeReport | RidethroughError | None = None
+    try:
+        outcome = report = await call
+        write(describe_change(time.time(), action, report, None if isinstance(subject, str) else subject))
+        return report
+    except RidethroughError as error:
+        outcome = error
+        raise
+    finally:
+        write([describe_request((start_time, time.time()), action, subject, outcome)])
+
+
 def describe_result(observer: str, time: float, result: Result) -> ResultReceived:
     return ResultReceived(
         observer=observer,
@@ -68,4 +114,8 @@ def describe_result(observer: str, time: float, result: Result) -> ResultReceive
         metrics=result.metrics,
         anomalies=result.anomalies,
         warming_up=result.warming_up,
+        held_count=len(result.held),
+        payload=result.payload,
+        provisional=result.provisional,
+        state=result.state,
     )

@@ -19,6 +19,16 @@ class Fault(NamedTuple):
     return_times: dict[str, float]  # of each worker that the fault took down
 
 
+class Membership(NamedTuple):
+    """From `time` on, only the hosts of the placers at `positions` are members."""
+
+    time: float
+    positions: set[int]
+
+
+_Event = FaultApplied | HealthPolled | Membership
+
+
 class _State(NamedTuple):
     start_time: float
     down_workers: frozenset[str] = frozenset()
@@ -28,9 +38,51 @@ class _State(NamedTuple):
     are_commits_observed: bool = True  # `is_observed`, and a placer that could lead has a path to the subscriber
 
 
+class _EvidenceTracker:
+    """Placers that restart without a quorum count once all are up, or most clusters' workers have kept running."""
+
+    def __init__(self, cluster_count: float) -> None:
+        self._cluster_count = cluster_count
+        self._down_workers: frozenset[str] = frozenset()
+        self._down_placers: set[int] = set()
+        self._crashed_placers: set[int] = set()  # that have not been ready since
+        self._crash_times: dict[str, float] = {}  # by cluster, of a worker
+        self._loss_time = math.inf  # of the quorum, while evidence is awaited
+
+    def update_state(
+        self, record: _Event, members: set[int], down_placers: set[int], down_workers: frozenset[str]
+    ) -> bool:
+        """Return whether the placers have evidence after `record`."""
+        if isinstance(record, HealthPolled):
+            self._crashed_placers -= {record.placer} - down_placers
+        elif isinstance(record, FaultApplied) and record.action in (Action.CRASH, Action.STOP):
+            self._crashed_placers |= down_placers - self._down_placers
+            self._crash_times |= dict.fromkeys(_list_clusters(down_workers - self._down_workers), record.time)
+        self._down_placers, self._down_workers = down_placers, down_workers
+        if 2 * len(members & (self._crashed_placers | down_placers)) < len(members):
+            self._loss_time = math.inf
+        elif members & self._crashed_placers:
+            self._loss_time = min(self._loss_time, record.time)
+        if self._loss_time == math.inf or members.isdisjoint(down_placers):
+            return True
+        # A relay that crashed shortly before may not have been replaced.
+        restarted = {name for name, time in self._crash_times.items() if time > self._loss_time - CATCH_UP_SECONDS}
+        return 2 * len(restarted | _list_clusters(down_workers)) < self._cluster_count
+
+
+def _list_clusters(workers: Iterable[str]) -> set[str]:
+    return {worker.partition("/")[0] for worker in workers}
+
+
 class OutageTimeline:
     def __init__(
-        self, records: Iterable[FaultApplied], polls: Iterable[HealthPolled], placer_count: int, worker_count: float
+        self,
+        records: Iterable[FaultApplied],
+        polls: Iterable[HealthPolled],
+        placer_count: int,
+        worker_count: float,
+        cluster_count: float = math.inf,
+        memberships: Iterable[Membership] = (),
     ) -> None:
         self.faults: list[Fault] = []
         self._worker_count = worker_count
@@ -38,10 +90,12 @@ class OutageTimeline:
         self._causes: dict[str, Fault] = {}  # by down worker
         self._down_placers: set[int] = set()
         self._catch_up_seconds: dict[int, float] = {}  # remaining, by placer
+        self._evidence = _EvidenceTracker(cluster_count)
         self._clock_jump_times = [-math.inf]
         latest: dict[str, FaultApplied] = {}  # by host
         shifted_targets: set[str] = set()
-        events: list[FaultApplied | HealthPolled] = [*records, *_select_ready_polls(polls)]
+        members = set(range(placer_count))
+        events: list[_Event] = [*records, *_select_ready_polls(polls), *memberships]
         for record in sorted(events, key=lambda record: record.time):
             down_workers = self._states[-1].down_workers
             if isinstance(record, FaultApplied):
@@ -49,14 +103,17 @@ class OutageTimeline:
                 self._update_clocks(record, shifted_targets)
                 down_workers = frozenset(worker for item in latest.values() for worker in item.down_workers)
                 self._update_workers(record, down_workers)
+            elif isinstance(record, Membership):
+                members = record.positions
             down_placers = {placer for item in latest.values() for placer in item.down_placers}
-            voters = set(range(placer_count)) - self._update_placers(record, down_placers)
+            voters = members - self._update_placers(record, down_placers)
             cut_links = {frozenset(link) for item in latest.values() for link in item.cut_placer_links}
-            leaders = _find_possible_leaders(voters, cut_links, placer_count)
+            leaders = _find_possible_leaders(voters, cut_links, len(members))
             unobserved_placers = {placer for item in latest.values() for placer in item.unobserved_placers}
             is_observed = not any(item.is_subscriber_down for item in latest.values())
             are_commits_observed = is_observed and not (leaders and leaders <= unobserved_placers)
-            flags = bool(leaders), is_observed, bool(shifted_targets), are_commits_observed
+            has_evidence = self._evidence.update_state(record, members, down_placers, down_workers)
+            flags = bool(leaders) and has_evidence, is_observed, bool(shifted_targets), are_commits_observed
             self._states.append(_State(record.time, down_workers, *flags))
 
     def _update_clocks(self, record: FaultApplied, shifted_targets: set[str]) -> None:
@@ -76,14 +133,14 @@ class OutageTimeline:
             self._causes[worker] = fault
             fault.return_times[worker] = math.inf
 
-    def _update_placers(self, record: FaultApplied | HealthPolled, down_placers: set[int]) -> set[int]:
+    def _update_placers(self, record: _Event, down_placers: set[int]) -> set[int]:
         """Return the placers that cannot vote after `record`."""
         if (previous := self._states[-1]).has_majority:
             for placer in self._catch_up_seconds.keys() - self._down_placers:
                 self._catch_up_seconds[placer] -= record.time - previous.start_time
         if isinstance(record, HealthPolled):
             self._catch_up_seconds.pop(record.placer, None)
-        elif record.has_lost_disk:
+        elif isinstance(record, FaultApplied) and record.has_lost_disk:
             self._catch_up_seconds.update(dict.fromkeys(self._down_placers - down_placers, CATCH_UP_SECONDS))
         self._down_placers = down_placers
         return down_placers | {placer for placer, seconds in self._catch_up_seconds.items() if seconds > 0}

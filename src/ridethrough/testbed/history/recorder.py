@@ -16,12 +16,12 @@ from ridethrough.model.config import ClientConfig
 from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.status import Health
+from ridethrough.model.reports.status import Health
+from ridethrough.process.children import exit_with_parent
+from ridethrough.process.setup import run_process
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.files import HistoryWriter, encode_record
 from ridethrough.testbed.history.observation import describe_inventory, describe_pipeline, describe_result
-from ridethrough.transport.process import run_process, set_parent_death_signal
-from ridethrough.transport.tcp import TcpLink
 
 if TYPE_CHECKING:
     from ridethrough.client.connection import Client
@@ -38,12 +38,12 @@ class RecorderConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     min_coverage: float = 1.0
 
 
-def run_recorder(config: RecorderConfig, link_type: type[TcpLink] = TcpLink) -> None:
+def run_recorder(config: RecorderConfig) -> None:
     """Record until SIGTERM."""
 
     async def record_history(shutdown: asyncio.Event) -> None:
         with HistoryWriter(config.history_directory, "recorder") as writer:
-            async with ridethrough.connect(config.client, link_type=link_type) as client:
+            async with ridethrough.connect(config.client) as client:
                 await _Recorder(config, client, writer, fetcher).record_until(shutdown)
 
     import ridethrough.client.admin  # before the fork, so that aiohttp is imported once
@@ -54,7 +54,7 @@ def run_recorder(config: RecorderConfig, link_type: type[TcpLink] = TcpLink) -> 
 
 
 def _initialize_fetcher() -> None:
-    set_parent_death_signal()
+    exit_with_parent(os.getppid())
     os.nice(_FETCHER_NICENESS)
     for signal_number in (signal.SIGTERM, signal.SIGINT):  # sent to the process group, they must stop only the parent
         signal.signal(signal_number, signal.SIG_IGN)
@@ -136,7 +136,7 @@ class _Recorder:
 
     async def _poll_health(self) -> None:
         while True:
-            for placer, health in enumerate(await self._client.admin.get_health()):
+            for placer, health in enumerate(await self._client.admin.get_health(configured_only=True)):
                 if health != self._health.get(placer):
                     self._health[placer] = health
                     self._writer.append(records.HealthPolled(self._writer.name, time.time(), placer, health))
@@ -158,7 +158,7 @@ class _Recorder:
                 }
                 losses = {name: pipeline.expected_loss for name, pipeline in status.pipelines.items()}
                 self._writer.append(records.StatusPolled(time.time(), placer, status.epoch, digests, losses))
-                if health.leader == placer:
+                if health.leader == health.index:
                     entries = await self._client.admin.get_history(limit=HISTORY_ENTRY_COUNT)
                     self._writer.append(records.HistoryListed(time.time(), entries))
                 recorded_epoch = health.epoch

@@ -1,13 +1,15 @@
 """The records of a history. Times are Unix seconds. Window `w` starts `w * window_ms` after the Unix epoch."""
 
+from typing import Any
+
 import msgspec
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
+from ridethrough.model.data.result import Anomaly, ResultState, Statistics
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
-from ridethrough.model.result import Anomaly, Statistics
-from ridethrough.model.status import Health, HistoryEntry
+from ridethrough.model.reports.status import Health, HistoryEntry
 from ridethrough.testbed.load.profile import LoadProfile
 
 
@@ -84,6 +86,10 @@ class ResultReceived(_Record, frozen=True):
     metrics: dict[str, Statistics]
     anomalies: list[Anomaly]
     warming_up: bool
+    held_count: int = 0
+    payload: Any = None
+    provisional: bool = False
+    state: ResultState | None = None
 
 
 class EpochObserved(_Record, frozen=True):
@@ -124,6 +130,20 @@ class ChangeAcknowledged(_Record, frozen=True):
     document_digest: bytes | None  # of the deployed pipeline or the applied inventory
 
 
+class ChangeRequested(_Record, frozen=True):
+    """An admin request with all its attempts, whatever their outcome."""
+
+    time: float  # before the first attempt
+    version_time: float  # by which the client had read the version that the request expects
+    action: str
+    target: str  # `pipelines/NAME`, `drains/TARGET` or `inventory`
+    content: bytes | None  # the document's digest, empty for a drain, and None for a removal
+    epoch: int | None  # of the acknowledgement; the next two are from its report
+    committed: bool | None = None
+    shed_count: int | None = None  # None if the report had expired
+    is_refused: bool = False  # the sender was told that no attempt was applied
+
+
 class FaultApplied(_Record, frozen=True):
     """A fault or its reversal, with every node of `observer` that is crashed, paused or cut off afterwards."""
 
@@ -154,5 +174,6 @@ Record = (
     | StatusPolled
     | HistoryListed
     | ChangeAcknowledged
+    | ChangeRequested
     | FaultApplied
 )

@@ -8,12 +8,26 @@ from itertools import product
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.testbed.history.held_values import UNKNOWN
 from ridethrough.testbed.history.index import History, PipelineVersion, list_operator_workers
-from ridethrough.testbed.history.ledger import COUNT, MAXIMUM, MINIMUM, SQUARED_DEVIATIONS, SUM, make_mask
+from ridethrough.testbed.history.ledger import (
+    COSINES,
+    COUNT,
+    HELD,
+    HELD_VALUE,
+    MAXIMUM,
+    MINIMUM,
+    SINES,
+    SQUARED_DEVIATIONS,
+    SUM,
+    make_mask,
+    mark_complete,
+)
 from ridethrough.testbed.history.records import ResultReceived
 from ridethrough.testbed.history.report import Promise, Violation
 
 TOLERANCE = 1e-9  # relative, for the statistics that involve a division; the others must be equal
+ANGLE_TOLERANCE = 1e-6
 MAX_COPY_COMBINATIONS = 4096
 
 
@@ -40,8 +54,7 @@ def check_contents(result: ResultReceived, version: PipelineVersion, copies: lis
         return create_violation(Promise.EXACT_COVERAGE, result, message)
 
     selections = [copy if len(covered) == copy.shape[-1] else copy.take(covered, axis=-1) for copy in copies]
-    required_counts = version.required_counts[covered]
-    is_complete = np.array([selection[:, COUNT].min(axis=0) >= required_counts for selection in selections])
+    is_complete = np.array([mark_complete(copy, version)[covered] for copy in copies])
     is_complete = is_complete.reshape(len(copies), len(covered))
     if len(unsent := covered[~is_complete.any(axis=0)]):
         name = version.pipeline.sources[unsent[0]].name
@@ -79,25 +92,41 @@ def _compare_combinations(
 
 def _compare_statistics(result: ResultReceived, version: PipelineVersion, copy: FloatArray) -> Violation | None:
     for metric, fields in zip(version.pipeline.metrics, copy, strict=True):
-        count, value_sum = int(fields[COUNT].sum()), float(fields[SUM].sum())
-        source_means = fields[SUM] / fields[COUNT]
-        between_sources = (fields[COUNT] * (source_means - value_sum / count) ** 2).sum()
-        expectations = [
-            ("count", count, 0.0),
-            ("sum", value_sum, 0.0),
-            ("min", fields[MINIMUM].min(), 0.0),
-            ("max", fields[MAXIMUM].max(), 0.0),
-            ("mean", value_sum / count, TOLERANCE),
-            ("total", source_means.sum(), TOLERANCE),
-            ("stddev", math.sqrt((fields[SQUARED_DEVIATIONS].sum() + between_sources) / count), TOLERANCE),
-        ]
         statistics = result.metrics[metric]
-        for name, expected, tolerance in expectations:
-            if not math.isclose(actual := getattr(statistics, name), expected, rel_tol=tolerance, abs_tol=tolerance):
-                promise = Promise.EXACTLY_ONCE if statistics.count > count else Promise.EXACT_COVERAGE
+        for name, (expected, tolerance) in _compute_statistics(
+            fields, metric in version.pipeline.angle_metrics
+        ).items():
+            actual = getattr(statistics, name)
+            if actual is None or not math.isclose(actual, expected, rel_tol=tolerance, abs_tol=tolerance):
+                promise = Promise.EXACTLY_ONCE if statistics.count > fields[COUNT].sum() else Promise.EXACT_COVERAGE
                 message = f"{name} of {metric} is {actual}; expected {expected} for {copy.shape[-1]} covered sources"
                 return create_violation(promise, result, message)
+    if result.held_count != (held_count := int(copy[:, HELD].any(axis=0).sum())):
+        message = f"{result.held_count} sources are listed as held; expected {held_count}"
+        return create_violation(Promise.EXACT_COVERAGE, result, message)
     return None
+
+
+def _compute_statistics(fields: FloatArray, is_angle: bool) -> dict[str, tuple[float, float]]:
+    """Return the expected value and the tolerance of each statistic that the history determines."""
+    held_total, is_total_known = fields[HELD_VALUE].sum(), not (fields[HELD] == UNKNOWN).any()
+    fields = fields if fields[COUNT].all() else fields[:, fields[COUNT] > 0]
+    count, value_sum = int(fields[COUNT].sum()), float(fields[SUM].sum())
+    source_means = np.arctan2(fields[SINES], fields[COSINES]) if is_angle else fields[SUM] / fields[COUNT]
+    tolerance = ANGLE_TOLERANCE if is_angle else TOLERANCE
+    statistics = {"count": (count, 0.0), "sum": (value_sum, 0.0)}
+    if count:
+        if is_angle:
+            cosine, sine = fields[COSINES].sum() / count, fields[SINES].sum() / count
+            mean, variance = math.atan2(sine, cosine), max(-2 * math.log(math.hypot(cosine, sine)), 0)
+        else:
+            mean = value_sum / count
+            variance = (fields[SQUARED_DEVIATIONS].sum() + (fields[COUNT] * (source_means - mean) ** 2).sum()) / count
+        statistics |= {"min": (fields[MINIMUM].min(), 0.0), "max": (fields[MAXIMUM].max(), 0.0)}
+        statistics |= {"mean": (mean, tolerance), "stddev": (math.sqrt(variance), tolerance)}
+    if is_total_known:
+        statistics["total"] = source_means.sum() + held_total, tolerance
+    return statistics
 
 
 class PlacementChecker:

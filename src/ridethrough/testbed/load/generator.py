@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from contextlib import nullcontext
+from collections.abc import Sequence
+from contextlib import AsyncExitStack, nullcontext
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -13,22 +14,24 @@ from pyroaring import BitMap
 import ridethrough
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.config import ClientConfig
+from ridethrough.model.documents.loading import load_pipeline
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.loading import load_pipeline
 from ridethrough.model.pipeline import Pipeline
+from ridethrough.process.setup import run_process
 from ridethrough.testbed.history.files import HistoryWriter
 from ridethrough.testbed.history.observation import describe_pipeline
 from ridethrough.testbed.history.records import LoadStarted, WindowSent
 from ridethrough.testbed.load.model import DEFAULT_RATE, LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.load.schedule import WindowSchedule
-from ridethrough.transport.process import run_process
-from ridethrough.transport.tcp import TcpLink
 
 if TYPE_CHECKING:
-    from ridethrough.client.producer import Producer
+    from ridethrough.client.producer.api import Producer
+    from ridethrough.testbed.load.gateway_sender import GatewaySender
 
 READINGS_PER_SECOND_PER_PROCESS = 500_000
+# Devices have their own clocks, so the schedule ignores an injected shift of this host's `time.time`.
+_read_true_time = partial(time.clock_gettime, time.CLOCK_REALTIME)
 
 
 class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -39,6 +42,7 @@ class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     share_index: int = 0
     share_count: int = 1
     duration_s: float | None = None  # counted from the connection
+    gateway_urls: tuple[str, ...] = ()  # each gets every reading, instead of the generator's own producer
 
 
 class LoadTotals(msgspec.Struct):
@@ -55,25 +59,24 @@ def choose_process_count(pipeline: Pipeline, rate_scale: float = 1.0) -> int:
     return max(1, round(rate * rate_scale / READINGS_PER_SECOND_PER_PROCESS))
 
 
-def run_generator(
-    config: GeneratorConfig, link_type: type[TcpLink] = TcpLink, totals: LoadTotals | None = None
-) -> None:
+def run_generator(config: GeneratorConfig, totals: LoadTotals | None = None) -> None:
     """Send readings for `config.duration_s` or until SIGTERM, then finish the current window. Update `totals`."""
     model = LoadModel(PipelineIndex(load_pipeline(config.pipeline_file)), config.profile)
-    generate_load = partial(_generate_load, config, model, link_type, totals or LoadTotals())
+    generate_load = partial(_generate_load, config, model, totals or LoadTotals())
     run_process(f"producer:{config.share_index}", generate_load)
 
 
 async def _generate_load(
-    config: GeneratorConfig, model: LoadModel, link_type: type[TcpLink], totals: LoadTotals, shutdown: asyncio.Event
+    config: GeneratorConfig, model: LoadModel, totals: LoadTotals, shutdown: asyncio.Event
 ) -> None:
     pipeline = model.index.pipeline
     definition = describe_pipeline(pipeline)
     groups = model.split_share(config.share_index, config.share_count)
     directory = config.history_directory
     async with (
-        ridethrough.connect(config.client, link_type=link_type) as client,
+        ridethrough.connect(config.client) as client,
         client.producer(pipeline.name) as producer,
+        AsyncExitStack() as stack,
     ):
         deployed = (list(producer.source_names), tuple(producer.metrics), producer.window_ms)
         if deployed != (list(model.index.source_indices), pipeline.metrics, pipeline.window_ms):
@@ -81,11 +84,17 @@ async def _generate_load(
                 f'{config.pipeline_file}: sources, metrics or window_ms differ from the deployed "{pipeline.name}"; '
                 "deploy this file first"
             )
+        producers: list[Producer | GatewaySender] = [producer] * len(groups)
+        if config.gateway_urls:
+            from ridethrough.testbed.load.gateway_sender import open_sender  # deferred, because it imports aiohttp
+
+            senders = (open_sender(config.client, config.gateway_urls, pipeline) for _ in groups)
+            producers = [await stack.enter_async_context(sender) for sender in senders]
         with HistoryWriter(directory, f"producer-{config.share_index}") if directory else nullcontext() as writer:
             if writer and config.share_index == 0:
                 writer.append(definition)
-            start_time, duration = time.time(), math.inf if config.duration_s is None else config.duration_s
-            sender = ShareSender(model, producer, writer, totals, start_time, start_time + duration)
+            start_time, duration = _read_true_time(), math.inf if config.duration_s is None else config.duration_s
+            sender = ShareSender(model, producers, writer, totals, start_time, start_time + duration)
             if writer:
                 share = config.share_index, config.share_count
                 writer.append(
@@ -107,19 +116,19 @@ class ShareSender:
     def __init__(
         self,
         model: LoadModel,
-        producer: "Producer",
+        producers: Sequence["Producer | GatewaySender"],  # by delay group
         writer: HistoryWriter | None,
         totals: LoadTotals,
         start_time: float,
         end_time: float,
     ) -> None:
-        self._model, self._producer, self._writer, self._totals = model, producer, writer, totals
+        self._model, self._producers, self._writer, self._totals = model, producers, writer, totals
         self._start_time, self._end_time = start_time, end_time
         self._window_seconds = model.index.pipeline.window_ms / 1000
         self.first_window = int(start_time / self._window_seconds) + 1
 
     def request_stop(self) -> None:
-        self._end_time = min(self._end_time, time.time())
+        self._end_time = min(self._end_time, _read_true_time())
 
     async def send_group(self, group_index: int, sources: IntArray) -> None:
         deadline_seconds = (self._model.index.pipeline.deadline_ms + self._model.get_delay_ms(group_index)) / 1000
@@ -129,24 +138,24 @@ class ShareSender:
             # Preparing the next window at once would delay the transmission of the one just sealed.
             await asyncio.sleep(min(self._model.profile.tick_ms / 1000, self._window_seconds / 2) / 2)
             # After a pause of this process, the windows that are already due are skipped.
-            window = max(window + 1, int((time.time() - deadline_seconds) / self._window_seconds))
+            window = max(window + 1, int((_read_true_time() - deadline_seconds) / self._window_seconds))
 
     async def _send_window(self, window: int, group_index: int, sources: IntArray) -> None:
         schedule = WindowSchedule(self._model, window, group_index, sources)
-        is_partial = window < self.first_window
+        producer, is_partial = self._producers[group_index], window < self.first_window
         refused, sent_count = BitMap(), 0
         for tick in range(schedule.tick_count):
             if is_partial and (tick == 0 or schedule.get_due_time(tick) < self._start_time):
                 continue
             batches = schedule.make_batches(tick)
-            while (delay := schedule.get_due_time(tick) - time.time()) > 0:
+            while (delay := schedule.get_due_time(tick) - _read_true_time()) > 0:
                 await asyncio.sleep(delay)
             for batch in batches:
-                report = await self._producer.send(batch.sources, batch.timestamps, batch.values, metric=batch.metric)
+                report = await producer.send(batch.sources, batch.timestamps, batch.values, metric=batch.metric)
                 refused.update(sent_count + int(index) for index in report.refused)
                 sent_count += len(batch.sources)
         if not is_partial:
-            lag = time.time() - schedule.get_due_time(schedule.tick_count - 1)
+            lag = _read_true_time() - schedule.get_due_time(schedule.tick_count - 1)
             accepted_count = sent_count - len(refused)
             totals = self._totals
             totals.window_count = max(totals.window_count, window - self.first_window + 1)
@@ -155,4 +164,4 @@ class ShareSender:
             totals.max_load_lag_seconds = max(totals.max_load_lag_seconds, lag)
             if self._writer:
                 self._writer.append(WindowSent(self._writer.name, window, group_index, lag, accepted_count, refused))
-        await self._producer.advance_watermark(schedule.end_ns, schedule.reporting_sources)
+        await producer.advance_watermark(schedule.end_ns, schedule.reporting_sources)

@@ -13,10 +13,12 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.pipeline import ANOMALY_KIND, Pipeline
 from ridethrough.testbed.load.profile import LoadProfile
+from ridethrough.testbed.load.signals import compute_signal
 
 RESOLUTION = 2.0**-14
 RAMP_SLOPE = 2.0**-8
 DEFAULT_RATE = 10.0  # mean readings per second of the sources that declare no rate
+READINGS_PER_HOLD = 3  # instead, for a source with `hold_ms`
 DELAY_GROUP_COUNT = 3
 BURST_INTERVAL_WINDOWS = 10
 BURST_SOURCE_SHARE = 0.1
@@ -24,7 +26,7 @@ SILENCE_WINDOWS = 10
 STEP_WARMUP_WINDOWS = 30
 STEP_INTERVAL_WINDOWS = 40
 STEP_WINDOWS = 3
-_STATIC_STREAM, _COUNT_STREAM, _SILENCE_STREAM, _NOISE_STREAM = range(4)
+_STATIC_STREAM, _COUNT_STREAM, _SILENCE_STREAM = range(3)
 
 
 class PipelineIndex:
@@ -38,7 +40,14 @@ class PipelineIndex:
         self.weights: FloatArray = values / values.sum()
         self.rates = np.array([source.rate or 0.0 for source in pipeline.sources], dtype=np.float64)
         required = np.round(pipeline.min_completeness * self.rates * pipeline.window_ms / 1000, 9)
-        self.required_counts: FloatArray = np.maximum(np.floor(required), 1)
+        self.hold_ns = np.array([source.hold_ms or 0 for source in pipeline.sources], dtype=np.int64) * 1_000_000
+        self.required_counts: FloatArray = np.where(self.hold_ns, 1, np.maximum(np.floor(required), 1))
+        self.has_metrics: BoolArray = np.array(
+            [
+                [not source.metrics or metric in source.metrics for source in pipeline.sources]
+                for metric in pipeline.metrics
+            ]
+        )
 
     def find_upstream(self, name: str, excluded: Container[str] = ()) -> set[str]:
         """Return `name` and the operators that reach it without passing through an `excluded` operator."""
@@ -53,12 +62,25 @@ class PipelineIndex:
     def find_sources(self, name: str, excluded: Container[str] = ()) -> IntArray:
         operators = (self.operators[upstream] for upstream in self.find_upstream(name, excluded))
         indices = [self.source_indices[source] for operator in operators for source in operator.sources]
-        return np.sort(np.array(indices, dtype=np.int64))
+        return np.array(sorted(set(indices)), dtype=np.int64)
 
     def list_scored_inputs(self, name: str) -> list[str]:
         """Return the operators that the operator `name` scores. A leaf classifier scores itself."""
         operator = self.operators[name]
         return list(operator.inputs or [name]) if operator.kind == ANOMALY_KIND else []
+
+
+def _group_overlapping(source_sets: list[IntArray], source_count: int) -> IntArray:
+    """Return, for each set, the index of one set among those that are connected to it by shared sources.
+
+    Such inputs step together. Otherwise some step would be active most of the time, and would be ordinary variation.
+    """
+    groups, owners = np.arange(len(source_sets)), np.full(source_count, -1)
+    for index, sources in enumerate(source_sets):
+        overlapping = owners[sources]
+        groups[np.isin(groups, groups[overlapping[overlapping >= 0]])] = index
+        owners[sources] = index
+    return groups
 
 
 class LoadModel:
@@ -70,18 +92,23 @@ class LoadModel:
         window_seconds = pipeline.window_ms / 1000
         default_rates = DEFAULT_RATE * generator.lognormal(-(profile.skew**2) / 2, profile.skew, source_count)
         default_counts = np.maximum(default_rates * window_seconds, 1)
+        np.divide(READINGS_PER_HOLD * window_seconds * 1e9, index.hold_ns, out=default_counts, where=index.hold_ns > 0)
         self.mean_counts = np.where(index.rates > 0, index.rates * window_seconds, default_counts) * profile.rate_scale
         self._levels = generator.uniform(50, 250, (len(pipeline.metrics), source_count))
         self._always_silent = generator.permutation(source_count)[: round(profile.silent_share / 2 * source_count)]
         late = generator.permutation(source_count)[: round(profile.late_share * source_count)]
         self._delay_groups = np.zeros(source_count, dtype=np.int64)
         self._delay_groups[late] = DELAY_GROUP_COUNT - np.arange(len(late)) % DELAY_GROUP_COUNT
+        self._delay_groups[index.hold_ns > 0] = 0  # the clock seals them, so a delayed reading would be refused
         scored = sorted({name for operator in index.operators for name in index.list_scored_inputs(operator)})
         self.scored_sources = {name: index.find_sources(name) for name in scored}
         phases = generator.permutation(len(scored)) * STEP_INTERVAL_WINDOWS // max(len(scored), 1)
+        phases = phases[_group_overlapping(list(self.scored_sources.values()), source_count)]
         first_step = int(profile.start_time / window_seconds) + STEP_WARMUP_WINDOWS
         self._first_steps = dict(zip(scored, (first_step + phases).tolist(), strict=True))
-        leaves = [operator.sources for operator in pipeline.operators if operator.sources]
+        first_leaves = {name: operator for operator in reversed(pipeline.operators) for name in operator.sources}
+        leaves = [[name for name in leaf.sources if first_leaves[name] is leaf] for leaf in pipeline.operators]
+        leaves = [leaf for leaf in leaves if leaf]
         self._sources_by_leaf = np.array([index.source_indices[name] for leaf in leaves for name in leaf])
         leaf_sizes = np.array([len(leaf) for leaf in leaves])
         counts = self.mean_counts[self._sources_by_leaf]
@@ -112,7 +139,8 @@ class LoadModel:
 
     def compute_counts(self, window: int) -> IntArray:
         """Return each source's number of readings per metric."""
-        phase = window % 4096  # a fractional rate accumulates across windows
+        # A fractional rate accumulates across windows. Sources with `hold_ms` take turns.
+        phase = window % 4096 + np.arange(len(self.mean_counts)) * (self.index.hold_ns > 0)
         counts: IntArray = (self.mean_counts * (phase + 1) + 1e-6).astype(np.int64)
         counts -= (self.mean_counts * phase + 1e-6).astype(np.int64)
         generator = self._create_generator(_COUNT_STREAM, window)
@@ -133,16 +161,16 @@ class LoadModel:
         return window - age if age < STEP_WINDOWS else None
 
     def compute_steps(self, window: int) -> FloatArray:
-        """Return each source's offset. It moves an input's total by `step_sigma` standard deviations of that total."""
+        """Return each source's offset. It moves an input's total by at least `step_sigma` times its white noise."""
         offsets = np.zeros(len(self.mean_counts))
         for name, sources in self.scored_sources.items():
             if self.find_step_start(name, window) is not None:
-                offsets[sources] += self.profile.step_sigma / np.sqrt(len(sources))
+                offsets[sources] = np.maximum(offsets[sources], self.profile.step_sigma / np.sqrt(len(sources)))
         return offsets
 
     def compute_noise(self, window: int) -> FloatArray:
-        """Return the standard normal deviation of each source's mean, indexed by metric and source."""
-        return self._create_generator(_NOISE_STREAM, window).standard_normal(self._levels.shape)
+        """Return the ordinary deviation of each source's mean, indexed by metric and source."""
+        return compute_signal(self.profile.signal, self.profile.seed, window, *self._levels.shape)
 
     def compute_means(self, window: int) -> FloatArray:
         means = self._levels + self.compute_noise(window) + self.compute_steps(window)

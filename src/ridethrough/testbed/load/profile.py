@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from ridethrough.model.fields import Probability
+from ridethrough.testbed.load.signal_kind import SignalKind
 
 
 class LoadProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -18,5 +19,6 @@ class LoadProfile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     max_delay_ms: Annotated[int, Meta(ge=0, le=60_000)] = 300
     silent_share: Probability = 0.0  # half of them are silent from the start, and the other half changes
     incomplete_share: Probability = 0.0  # of the source-windows; they have half of their readings
+    signal: SignalKind = "white"  # the ordinary variation of the sources
     step_sigma: Annotated[float, Meta(ge=0, le=100)] = 6.0  # size of the steps in classifier inputs; 0 disables them
     tick_ms: Annotated[int, Meta(ge=1, le=60_000)] = 100  # interval between batches

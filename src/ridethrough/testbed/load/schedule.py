@@ -32,7 +32,8 @@ class WindowSchedule:
         self._intervals = self._window_ns // np.maximum(self._counts, 1)
         self.tick_count = min(max(2, round(window_ms / model.profile.tick_ms)), MAX_TICK_COUNT)
         self.end_ns = self._start_ns + self._window_ns
-        self.reporting_sources = sources[~model.find_silent(window)[sources]]
+        self.reporting_sources = sources[~model.find_silent(window)[sources] & (model.index.hold_ns[sources] == 0)]
+        self._has_metrics = model.index.has_metrics[:, sources]
 
     def get_due_time(self, tick: int) -> float:
         return (self._start_ns + self._window_ns * (tick + 1) // self.tick_count) / 1e9 + self._delay_seconds
@@ -40,11 +41,20 @@ class WindowSchedule:
     def make_batches(self, tick: int) -> list[Batch]:
         starts = -(-self._counts * tick // self.tick_count)
         lengths = -(-self._counts * (tick + 1) // self.tick_count) - starts
+        return self._create_batches(starts, lengths)
+
+    def make_last_batches(self) -> list[Batch]:
+        """Return each source's last reading."""
+        return self._create_batches(self._counts - 1, np.minimum(self._counts, 1))
+
+    def _create_batches(self, starts: IntArray, lengths: IntArray) -> list[Batch]:
         ordinals = expand_ranges(starts, lengths)
         sources = np.repeat(self._sources, lengths)
         timestamps = self._start_ns + ordinals * np.repeat(self._intervals, lengths)
         ramp = ordinals * (2 * RAMP_SLOPE)
-        return [
-            Batch(metric, sources, timestamps, np.repeat(first_values, lengths) + ramp)
-            for metric, first_values in zip(self._metrics, self._first_values, strict=True)
-        ]
+        batches = []
+        for metric, first_values, has_metric in zip(self._metrics, self._first_values, self._has_metrics, strict=True):
+            rows = slice(None) if has_metric.all() else np.repeat(has_metric, lengths)
+            values = np.repeat(first_values, lengths) + ramp
+            batches.append(Batch(metric, sources[rows], timestamps[rows], values[rows]))
+        return batches

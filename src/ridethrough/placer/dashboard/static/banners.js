@@ -1,8 +1,15 @@
-// States in words what is wrong, most severe first.
+// States in words what is wrong and what to do, most severe first. A banner is `[severity, title, detail, placers]`.
 
-import { createElement, formatCount, formatDateTime, formatList, groupBy, renderOnChange, sumBy } from "./dom.js";
+import { createElement, renderChildren } from "./dom.js";
+import { formatCount, formatDateTime, formatList, formatNumber, formatPercent, sumBy } from "./format.js";
+import { listConditions } from "./health.js";
+import { STATES } from "./sources.js";
+import { getCoverageSeverity } from "./summary.js";
 
-function describeConnection({ overview, overviewError, coverageError }) {
+const SEVERITIES = ["blocking", "critical", "warning", "neutral", "good"];
+const MAX_COVERAGE_BANNERS = 3;
+
+function describeConnection({ overview, overviewError, coverageError, betterViews }) {
   if (overviewError) {
     const cause = overviewError.status
       ? `The placer reports: ${overviewError.message}.`
@@ -13,70 +20,124 @@ function describeConnection({ overview, overviewError, coverageError }) {
   const banners = [];
   if (!overview.has_majority) {
     const reachable = `${sumBy(overview.placers, (placer) => placer.reachable)} of ${overview.placers.length}`;
-    const effect = `Epoch ${overview.epoch} keeps running, but failures are not repaired and cluster health may be stale.`;
+    const effect = `Epoch ${overview.epoch} keeps running, but it repairs no failure, and cluster health is unknown.`;
     banners.push(["blocking", "No placer majority", `This placer reaches ${reachable} placers. ${effect}`]);
   }
   if (coverageError) banners.push(["blocking", "Coverage is unknown", "This placer's monitor does not answer."]);
+  if (betterViews.length) {
+    const detail = "Other placers receive them, and the coverage shown is theirs.";
+    banners.push(["blocking", "This placer is missing results", detail, betterViews.map(({ placer }) => placer)]);
+  }
   return banners;
 }
 
-/** Names the largest failure domains whose clusters are all down, then the remaining down clusters. */
-function nameOutage(clusters, downClusters) {
-  const remaining = new Set(downClusters);
-  const domains = groupBy(clusters, (cluster) => cluster.domains)
-    .filter(([, members]) => members.length > 1 && members.every((cluster) => remaining.has(cluster)))
-    .sort(([, first], [, second]) => second.length - first.length);
-  const names = [];
-  for (const [name, members] of domains) {
-    if (members.some((cluster) => remaining.has(cluster))) names.push(name);
-    for (const cluster of members) remaining.delete(cluster);
-  }
-  return formatList([...names, ...[...remaining].map((cluster) => cluster.name)]);
-}
-
 function describeFleet(session) {
+  const { has_majority, is_membership_current, liveness, outage, pipelines } = session.overview;
+  if (!is_membership_current) {
+    const reason = liveness.withheld.join("; ") || "a repair is in progress";
+    return has_majority ? [["critical", "Workers have failed", `Cluster health is unknown while ${reason}.`]] : [];
+  }
   const clusters = session.listClusters();
-  const down = clusters.filter((cluster) => !cluster.workers_up);
+  const downCount = sumBy(clusters, (cluster) => !cluster.workers_up);
   const partial = clusters.filter((cluster) => cluster.workers_up && cluster.workers_up < cluster.worker_count);
-  const shedCount = sumBy(session.overview.pipelines, (pipeline) => pipeline.shed_count);
-  if (!down.length && !partial.length && !shedCount) return [];
+  const shedCount = sumBy(pipelines, (pipeline) => pipeline.shed_count);
+  if (!downCount && !partial.length && !shedCount) return [];
   const facts = [];
-  if (down.length) facts.push(`${down.length} of ${formatCount(clusters.length, "cluster")} down.`);
+  if (downCount) facts.push(`${downCount} of ${formatCount(clusters.length, "cluster")} down.`);
   if (partial.length) {
     const workerCount = sumBy(partial, (cluster) => cluster.worker_count - cluster.workers_up);
     facts.push(`${formatCount(workerCount, "worker")} down in ${formatList(partial.map((cluster) => cluster.name))}.`);
   }
   facts.push(shedCount ? `${formatCount(shedCount, "operator")} shed.` : "Every operator is placed.");
+  const evacuated = liveness.evacuations.map(({ target, cause }) => `${target} (${cause})`);
+  if (evacuated.length) facts.push(`Evacuated: ${formatList(evacuated)}.`);
   const fault = session.listEpochs().find((entry) => entry.detected_ms !== null);
   if (fault) facts.push(`Latest fault at ${formatDateTime(fault.detected_ms)} (epoch ${fault.epoch}).`);
-  const title = down.length ? `Outage: ${nameOutage(clusters, down)}` : "Reduced capacity";
+  const title = downCount ? `Outage: ${formatList(outage)}` : "Reduced capacity";
   return [[shedCount ? "critical" : "warning", title, facts.join(" ")]];
 }
 
-function describeOutputs({ coverage }) {
-  const names = coverage.outputs.filter((item) => item.coverage === 0).map((item) => `${item.pipeline}/${item.output}`);
-  return names.length ? [["critical", "No on-time result", `In the latest window of ${formatList(names)}.`]] : [];
+function describeOperators({ overview }) {
+  const failing = overview.unready_operators.filter(({ phase }) => phase === "failing");
+  const names = [...new Set(failing.map(({ pipeline, operator }) => `${pipeline}/${operator}`))];
+  return names.length ? [["critical", `Failing: ${formatList(names, 3)}`, "Their errors are under Operators."]] : [];
 }
 
-function createPlacerLinks({ overview, token }) {
-  const fragment = `#token=${encodeURIComponent(token)}`;
-  return (overview?.placer_urls ?? [])
-    .map((url, index) => Object.assign(createElement("a", "", `Open placer ${index}`), { href: url + fragment }))
-    .filter((_, index) => index !== overview.placer);
+function describeConditions({ overview }) {
+  const conditions = listConditions(overview).filter(([, label]) => !["Evacuated", "Drained"].includes(label));
+  const labels = new Set(conditions.map(([, label]) => label.toLowerCase()));
+  return labels.size
+    ? [["warning", "Links or hosts need attention", `See Links and hosts: ${[...labels].join(", ")}.`]]
+    : [];
 }
+
+/** With `missing`, many missing sources count as a loss even if their value is small. */
+function describeLoss({ key, coverage }, missing) {
+  const missingCount = sumBy(missing?.totals ?? [], ({ count }) => count);
+  const severity = getCoverageSeverity(Math.min(coverage, missing ? 1 - missingCount / missing.source_count : 1));
+  if (severity === "good") return [];
+  const reasons = missing?.totals.map(
+    ({ reason, count }) => `${formatNumber(count)} ${STATES[reason].label.toLowerCase()}`,
+  );
+  const detail = missing ? `Of ${formatCount(missing.source_count, "substation")}: ${reasons.join(", ")}.` : "";
+  return [[severity, `${formatPercent(1 - coverage)} of the value of ${key} is missing`, detail]];
+}
+
+/** Reports every output without a result, and a loss in the selected output or in a pipeline's first. */
+function describeOutputs(session) {
+  const outputs = session.listOutputs();
+  const selectedKey = `${session.pipeline?.name}/${session.output?.name}`;
+  const mainKeys = new Set(session.overview.pipelines.map(({ name, outputs }) => `${name}/${outputs[0].name}`));
+  const banners = outputs
+    .filter(({ key, coverage }) => (key === selectedKey || mainKeys.has(key)) && coverage)
+    .sort((first, second) => first.coverage - second.coverage)
+    .flatMap((output) => describeLoss(output, output.key === selectedKey ? session.coverage.missing : null))
+    .slice(0, MAX_COVERAGE_BANNERS);
+  const names = outputs.filter(({ coverage }) => coverage === 0).map(({ key }) => key);
+  if (names.length) {
+    const remedy =
+      "Check the producers, and `systemctl status ridethrough-gateway`. Only on a test cluster, run `ridethrough loadgen pipeline.yaml`.";
+    banners.unshift(["critical", "No on-time result", `In the latest window of ${formatList(names)}. ${remedy}`]);
+  }
+  return banners;
+}
+
+/** Text between backticks is a command. */
+const createDetail = (text) =>
+  createElement(
+    "span",
+    "",
+    ...text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part)),
+  );
 
 export function renderBanners(session) {
   const banners = describeConnection(session);
   if (session.overview && !session.overviewError) {
-    banners.push(...describeFleet(session), ...describeOutputs(session));
-    const placement = session.pipeline ? "Every operator is placed." : "No pipeline is deployed.";
-    if (!banners.length) banners.push(["good", "Every worker is up", placement]);
+    banners.push(
+      ...describeFleet(session),
+      ...describeOperators(session),
+      ...describeOutputs(session),
+      ...describeConditions(session),
+    );
+    if (!session.pipeline) {
+      banners.push([
+        "neutral",
+        "No pipeline is deployed",
+        "Run `ridethrough deploy pipeline.yaml` with the admin's client file.",
+      ]);
+    }
+    if (!banners.length) banners.push(["good", "Every worker is up", "Every operator is placed."]);
   }
-  renderOnChange("banners", banners, () =>
-    banners.map(([severity, title, detail]) => {
-      const links = severity === "blocking" ? createPlacerLinks(session) : [];
-      const text = [createElement("strong", "", title), createElement("span", "", detail)];
-      return createElement("div", `banner ${severity}`, ...text, ...links);
-    }),
-  );
+  banners.sort(([first], [second]) => SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second));
+  const elements = banners.map(([severity, title, detail, placers]) => {
+    const links = severity === "blocking" ? session.placerLinks.createLinks(session.token, placers) : [];
+    return createElement(
+      "div",
+      `banner ${severity}`,
+      createElement("strong", "", title),
+      createDetail(detail),
+      ...links,
+    );
+  });
+  renderChildren("banners", elements);
 }

@@ -1,6 +1,7 @@
 // The coverage of each window over time, with a marker for each epoch.
 
-import { formatPercent, formatTime, getElement } from "./dom.js";
+import { getElement } from "./dom.js";
+import { formatPercent, formatTime } from "./format.js";
 
 const HEIGHT = 216;
 const MIN_RANGE_MS = 30_000;
@@ -8,9 +9,11 @@ const LABEL_HEIGHT = 17;
 const MAX_LABEL_LENGTH = 44;
 const CURSOR_DISTANCE = 6; // pixels within which the cursor selects an epoch
 const AXIS_MINIMUMS = [95, 90, 80, 60, 40];
+const UNMARKED_CAUSES = ["adjustment", "preparation"]; // They change only standbys and reservations.
 
 let chart = null;
 let visibleSamples = []; // one for each point of the chart
+let windowMs = 0;
 let epochs = [];
 
 const getStyle = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
@@ -56,7 +59,7 @@ function describeCursor({ cursor }) {
   const parts = entry ? [`Epoch ${entry.epoch}, ${entry.cause}`] : [];
   if (sample?.outcome) {
     parts.push(
-      formatTime(sample.endMs),
+      formatTime(sample.endMs - windowMs),
       sample.outcome === "on_time" ? formatPercent(sample.coverage, 2) : sample.outcome,
     );
     if (sample.latencyMs !== null) parts.push(`${Math.round(sample.latencyMs)} ms`);
@@ -64,7 +67,17 @@ function describeCursor({ cursor }) {
   getElement("cursor").textContent = parts.join(" · ");
 }
 
+/** The arrow keys move the cursor by one window. */
+function moveCursor(event) {
+  const step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+  if (!step || !visibleSamples.length) return;
+  event.preventDefault();
+  const index = Math.min(Math.max((chart.cursor.idx ?? visibleSamples.length) + step, 0), visibleSamples.length - 1);
+  chart.setCursor({ left: chart.valToPos(visibleSamples[index].endMs, "x"), top: 0 });
+}
+
 function createChart(container) {
+  container.addEventListener("keydown", moveCursor);
   const axis = {
     stroke: () => getStyle("neutral"),
     font: `11px ${getStyle("font")}`,
@@ -96,7 +109,7 @@ function createChart(container) {
 }
 
 /** Starts each run of consecutive windows with a point at its start. Windows that were not observed form a gap. */
-function listPoints(samples, windowMs) {
+function listPoints(samples) {
   return samples.flatMap((sample, index) => {
     const startMs = sample.endMs - windowMs;
     if (samples[index - 1]?.endMs === startMs) return [sample];
@@ -107,13 +120,11 @@ function listPoints(samples, windowMs) {
 export function renderChart(session, rangeMs) {
   const container = getElement("chart");
   const nowMs = session.overview.time_ms;
-  const observedMs = nowMs - (session.samples[0]?.endMs ?? nowMs);
+  const observedMs = nowMs - (session.series.samples[0]?.endMs ?? nowMs);
   const range = { min: nowMs - Math.min(rangeMs, Math.max(observedMs, MIN_RANGE_MS)), max: nowMs };
-  epochs = session.listEpochs();
-  visibleSamples = listPoints(
-    session.samples.filter((sample) => sample.endMs > range.min),
-    session.pipeline?.window_ms,
-  );
+  epochs = session.listEpochs().filter(({ cause }) => !UNMARKED_CAUSES.includes(cause));
+  windowMs = session.pipeline?.window_ms;
+  visibleSamples = listPoints(session.series.samples.filter((sample) => sample.endMs > range.min));
   chart ??= createChart(container);
   chart.batch(() => {
     if (chart.width !== container.clientWidth) chart.setSize({ width: container.clientWidth, height: HEIGHT });

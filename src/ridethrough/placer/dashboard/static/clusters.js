@@ -1,15 +1,8 @@
 // The clusters, in one row for each domain of the selected kind, and grouped within a row by a second kind.
 
-import {
-  createBadge,
-  createElement,
-  formatNumber,
-  formatPercent,
-  getElement,
-  groupBy,
-  renderOnChange,
-  sumBy,
-} from "./dom.js";
+import { createBadge, createElement, createNote, getElement, renderChildren } from "./dom.js";
+import { formatPercent, groupBy, sumBy } from "./format.js";
+import { createDetailsButton, renderChoice } from "./selection.js";
 
 const MAX_STRETCHED_CLUSTERS = 25;
 const MAX_LABELED_CLUSTERS = 100;
@@ -19,18 +12,19 @@ const STATE_SEVERITIES = {
   drained: "neutral",
   probation: "violet",
   down: "critical",
+  unknown: "neutral",
 };
 
 function createTile(cluster, hostsOutput, isLabeled) {
   const share = cluster.capacity ? cluster.load / cluster.capacity : 0;
-  const tile = createElement("div", `tile ${cluster.state} ${STATE_SEVERITIES[cluster.state]}`);
+  const tile = createDetailsButton(
+    `tile ${cluster.state} ${STATE_SEVERITIES[cluster.state]}`,
+    "cluster",
+    cluster.name,
+    "",
+  );
   tile.style.setProperty("--load", `${100 * share}%`);
-  tile.title = [
-    `${cluster.name}: ${cluster.state}`,
-    `${cluster.workers_up} of ${cluster.worker_count} workers up`,
-    `Load ${formatNumber(cluster.load)} of ${formatNumber(cluster.capacity)}`,
-    cluster.domains.join(", "),
-  ].join("\n");
+  tile.title = `${cluster.name}: ${cluster.state}`;
   if (isLabeled) {
     const workers = cluster.state === "degraded" ? ` · ${cluster.workers_up}/${cluster.worker_count} up` : "";
     const detail = cluster.capacity ? formatPercent(share, 0) + workers : cluster.state;
@@ -38,6 +32,7 @@ function createTile(cluster, hostsOutput, isLabeled) {
   } else if (cluster.state === "down") {
     tile.append("×");
   }
+  if (!isLabeled) tile.setAttribute("aria-label", tile.title);
   if (hostsOutput) tile.append(createElement("i", "", "◆"));
   return tile;
 }
@@ -45,20 +40,20 @@ function createTile(cluster, hostsOutput, isLabeled) {
 function createRowHeading(name, clusters) {
   const downCount = sumBy(clusters, (cluster) => !cluster.workers_up);
   const load = sumBy(clusters, (cluster) => cluster.load) / (sumBy(clusters, (cluster) => cluster.capacity) || 1);
-  const status = downCount
-    ? createBadge("critical", `${downCount} of ${clusters.length} down`)
-    : createElement("span", "note", `${formatPercent(load, 0)} load`);
+  let status = createNote(`${formatPercent(load, 0)} load`);
+  if (downCount) status = createBadge("critical", `${downCount} of ${clusters.length} down`);
+  if (clusters[0].state === "unknown") status = createNote("unknown");
   return createElement("div", "domain-heading", createElement("h3", "", name), status);
 }
 
 export function renderClusters(session) {
   const domainKinds = new Map(Object.entries(session.overview.domain_kinds));
   const kinds = [...new Set(domainKinds.values())].sort((first, second) => (second === "power") - (first === "power"));
-  renderOnChange("grouping", kinds, () => kinds.map((kind) => new Option(`By ${kind}`, kind)));
+  const rowKind = renderChoice("grouping", new Map(kinds.map((kind) => [kind, `By ${kind}`])));
   getElement("grouping").hidden = kinds.length < 2;
-  const rowKind = getElement("grouping").value;
   const groupKind = kinds.find((kind) => kind !== rowKind);
-  const clusters = session.listClusters();
+  const unknown = session.overview.is_membership_current ? {} : { state: "unknown", capacity: 0 };
+  const clusters = session.listClusters().map((cluster) => ({ ...cluster, ...unknown }));
   const outputCluster = session.output?.cluster;
   const isLabeled = clusters.length <= MAX_LABELED_CLUSTERS;
 
@@ -81,7 +76,5 @@ export function renderClusters(session) {
   }
 
   getElement("clusters").classList.toggle("compact", !isLabeled);
-  renderOnChange("clusters", [clusters, [...domainKinds], rowKind, outputCluster], () =>
-    groupByKind(clusters, rowKind).map(createRow),
-  );
+  renderChildren("clusters", groupByKind(clusters, rowKind).map(createRow));
 }

@@ -1,4 +1,6 @@
-// Element construction and formatting. Strings enter the page only as text nodes or attribute values.
+// Element construction and updates. Strings enter the page only as text nodes or attribute values.
+
+const FOCUS_STEPS = { ArrowLeft: -1, ArrowUp: -1, ArrowRight: 1, ArrowDown: 1 };
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -10,67 +12,75 @@ export function createElement(tag, className, ...children) {
 }
 
 export const createBadge = (severity, text) => createElement("span", `badge ${severity}`, text);
+export const createNote = (...children) => createElement("span", "note", ...children);
+export const createNotedText = (text, note) => createElement("span", "", text, " ", createNote(note));
 
-const renderedInputs = new Map();
-
-/** Replaces the children of element `id` only if `inputs` changed, which preserves selections, focus and tooltips. */
-export function renderOnChange(id, inputs, createChildren) {
-  const key = JSON.stringify(inputs);
-  if (renderedInputs.get(id) === key) return;
-  renderedInputs.set(id, key);
-  getElement(id).replaceChildren(...createChildren());
+/** A click applies `changes` to the selection. They also identify the button across updates. */
+export function createButton(className, changes, ...children) {
+  const button = createElement("button", className, ...children);
+  button.dataset.select = JSON.stringify(changes);
+  return button;
 }
 
 /** Each of `columns` is `[heading, className, getCell]`. */
-export function renderTable(id, rows, columns, emptyText, note = "") {
-  getElement(`${id}-note`).textContent = note;
-  renderOnChange(id, [rows, emptyText], () => {
-    if (!rows.length) return [createElement("p", "empty", emptyText)];
-    const headings = columns.map(([heading, className]) => createElement("th", className, heading));
-    const createRow = (row) =>
-      createElement("tr", "", ...columns.map(([, className, getCell]) => createElement("td", className, getCell(row))));
-    const head = createElement("thead", "", createElement("tr", "", ...headings));
-    return [createElement("table", "", head, createElement("tbody", "", ...rows.map(createRow)))];
-  });
+export function createTable(rows, columns) {
+  const headings = columns.map(([heading, className]) => createElement("th", className, heading));
+  const createRow = (row) =>
+    createElement("tr", "", ...columns.map(([, className, getCell]) => createElement("td", className, getCell(row))));
+  const head = createElement("thead", "", createElement("tr", "", ...headings));
+  return createElement("table", "", head, createElement("tbody", "", ...rows.map(createRow)));
 }
 
-const NUMBER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 2 });
-const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
-const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric" });
-
-export const formatNumber = (value) => NUMBER_FORMAT.format(value);
-export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
-export const formatTime = (timeMs) => TIME_FORMAT.format(timeMs);
-
-/** Includes the date unless it is today's. */
-export function formatDateTime(timeMs) {
-  const date = DATE_FORMAT.format(timeMs);
-  return date === DATE_FORMAT.format() ? formatTime(timeMs) : `${date} ${formatTime(timeMs)}`;
-}
-
-/** Never rounds a partial share to 0% or 100%. */
-export function formatPercent(share, digits = 1) {
-  if (share === null) return "–";
-  const step = 10 ** -digits;
-  const percent = Number((100 * share).toFixed(9));
-  if (percent > 0 && percent < step) return `<${step.toFixed(digits)}%`;
-  if (percent === 0 || percent === 100) return `${percent}%`;
-  return `${Math.min(percent, 100 - step).toFixed(digits)}%`;
-}
-
-export function formatList(names, limit = 5) {
-  return names.slice(0, limit).join(", ") + (names.length > limit ? ` and ${names.length - limit} more` : "");
-}
-
-export const sumBy = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
-
-export function groupBy(items, getKeys) {
-  const groups = new Map();
-  for (const item of items) {
-    for (const key of getKeys(item)) {
-      if (!groups.has(key)) groups.set(key, []);
-      groups.get(key).push(item);
+function patchNode(node, model) {
+  if (node.nodeName !== model.nodeName || node.dataset?.select !== model.dataset?.select) {
+    node.replaceWith(model);
+  } else if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== model.data) node.data = model.data;
+  } else if (!node.isEqualNode(model)) {
+    for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+    for (const { name, value } of model.attributes) {
+      if (name === "style")
+        node.style.cssText = value; // The security policy forbids setting the attribute.
+      else node.setAttribute(name, value);
     }
+    patchChildren(node, model);
   }
-  return [...groups].sort(([first], [second]) => first.localeCompare(second, "en", { numeric: true }));
+}
+
+function patchChildren(parent, model) {
+  const [nodes, models] = [[...parent.childNodes], [...model.childNodes]];
+  for (const [index, child] of models.entries()) {
+    if (index < nodes.length) patchNode(nodes[index], child);
+    else parent.append(child);
+  }
+  for (const node of nodes.slice(models.length)) node.remove();
+}
+
+/** Makes `children` the content of element `id`. Unchanged nodes stay, and with them focus, clicks and selected text. */
+export function renderChildren(id, children) {
+  const container = getElement(id);
+  const model = createElement("div", "", ...children);
+  if (container.classList.contains("arrow-keys")) {
+    for (const [index, button] of model.querySelectorAll("button").entries()) button.tabIndex = index ? -1 : 0;
+  }
+  const focused = container.contains(document.activeElement) ? document.activeElement : null;
+  patchChildren(container, model);
+  if (focused && !focused.isConnected) {
+    const buttons = [...container.querySelectorAll("button, a")];
+    const successor = buttons.find((button) => button.dataset.select === focused.dataset.select) ?? buttons[0];
+    successor?.focus({ preventScroll: true });
+  }
+}
+
+export function renderTable(id, rows, columns, emptyText, note = "") {
+  renderChildren(`${id}-note`, [note]);
+  renderChildren(id, [rows.length ? createTable(rows, columns) : createElement("p", "empty", emptyText)]);
+}
+
+/** A long list of buttons is one tab stop, within which the arrow keys move the focus. */
+export function moveFocus(event) {
+  const buttons = [...(event.target.closest(".arrow-keys")?.querySelectorAll("button") ?? [])];
+  if (!buttons.length || !FOCUS_STEPS[event.key]) return;
+  event.preventDefault();
+  buttons[buttons.indexOf(event.target) + FOCUS_STEPS[event.key]]?.focus();
 }

@@ -1,26 +1,14 @@
-// The tables of missing sources, epochs, what-if rows and classifier alerts.
+// The tables of epochs, what-if rows and classifier alerts.
 
-import { createBadge, createElement, formatDateTime, formatNumber, formatPercent, renderTable, sumBy } from "./dom.js";
-import { REASONS } from "./summary.js";
+import { createBadge, createNotedText, renderTable } from "./dom.js";
+import { formatCount, formatDateTime, formatNumber, formatPercent, sumBy } from "./format.js";
+import { createDetailsButton, renderChoice } from "./selection.js";
 
-function createNotedText(text, note) {
-  return Object.assign(createElement("span", "", text, " ", createElement("span", "note", note)), { title: note });
-}
-
-export function renderMissing({ coverage: { missing } }) {
-  const rows = missing?.sources ?? [];
-  const count = sumBy(missing?.totals ?? [], (total) => total.count);
-  const createReason = ({ severity, label, title }) => Object.assign(createBadge(severity, label), { title });
-  const columns = [
-    ["Source", "text", (row) => row.name],
-    ["Reason", "", (row) => createReason(REASONS[row.reason])],
-    ["Value", "number", (row) => formatNumber(row.value)],
-    ["Share", "number", (row) => formatPercent(row.share, rows[0].share < 0.001 ? 4 : 2)],
-  ];
-  const note = `${count > rows.length ? `Top ${rows.length} of ` : ""}${formatNumber(count)}, by value`;
-  const emptyText = missing ? "Every source is covered." : "No result for the latest window.";
-  renderTable("missing", rows, columns, emptyText, count ? note : "");
-}
+const MIN_NOTED_STARTUP_LOSS = 0.01; // coverage-seconds
+const FAILURE_COUNTS = new Map([
+  ["1", "One failure"],
+  ["2", "Two domains"],
+]);
 
 export function renderHistory(session) {
   function createCause(entry) {
@@ -29,9 +17,9 @@ export function renderHistory(session) {
     return createNotedText(createBadge(severity, kind), targets.join(": "));
   }
   const columns = [
-    ["Epoch", "", (entry) => entry.epoch],
-    ["Time", "", (entry) => formatDateTime(entry.committed_ms)],
-    ["Cause", "text", createCause],
+    ["Epoch", "", (entry) => createDetailsButton("link", "epoch", entry.epoch)],
+    ["Committed", "", (entry) => formatDateTime(entry.committed_ms)],
+    ["Cause", "text clamped", createCause],
     ["Moved", "number", (entry) => (entry.moved_count === undefined ? "–" : formatNumber(entry.moved_count))],
     ["Shed", "number", (entry) => formatNumber(entry.shed_count)],
   ];
@@ -40,29 +28,51 @@ export function renderHistory(session) {
 }
 
 export function renderWhatIf({ whatIf, overview }) {
-  const rows = whatIf.rows.filter((row) => row.operator_count);
+  function createFailure({ name, gateway_share, startup_seconds, startup_coverage_seconds }) {
+    const startup = `start-up of ${formatNumber(startup_seconds)} s costs ${formatNumber(startup_coverage_seconds)} coverage-seconds`;
+    const notes = [
+      gateway_share && `takes the gateways of ${formatPercent(gateway_share, 0)} of sources`,
+      startup_coverage_seconds >= MIN_NOTED_STARTUP_LOSS && startup,
+    ];
+    return createNotedText(name.replace("+", " + "), notes.filter(Boolean).join("; "));
+  }
+  function createRemainingLoss(row) {
+    if (row.loses_placer_majority) return createBadge("critical", "No majority");
+    return row.shed_operator_count || row.gateway_share ? createBadge("warning", formatPercent(row.shed_share)) : "0%";
+  }
   const columns = [
-    ["Domain or cluster", "text", (row) => row.name],
-    ["Probability", "number", (row) => formatPercent(row.failure_probability, 2)],
+    ["Failure", "text", createFailure],
+    ["Probability", "number", (row) => formatPercent(row.failure_probability, row.kind === "pair" ? 4 : 2)],
     ["Until repair", "number", (row) => formatPercent(row.cut_share)],
-    [
-      "After repair",
-      "number",
-      (row) => (row.shed_operator_count ? createBadge("warning", formatPercent(row.shed_share)) : "0%"),
-    ],
+    ["After repair", "number", createRemainingLoss],
   ];
-  const isCurrent = whatIf.epoch === overview.epoch;
+  let rows = (whatIf.value ?? []).filter((row) => row.operator_count || row.gateway_share || row.loses_placer_majority);
+  if (renderChoice("failures", FAILURE_COUNTS) === "2") {
+    rows = rows.filter(({ kind }) => kind === "pair").sort((first, second) => second.shed_share - first.shed_share);
+  }
   const progress = whatIf.error ? `Unavailable: ${whatIf.error.message}` : "Computing…";
-  const note = isCurrent ? "Share of all output value lost" : `As of epoch ${whatIf.epoch}. ${progress}`;
-  renderTable("what-if", rows, columns, isCurrent ? "No operator is placed." : progress, whatIf.epoch ? note : "");
+  const age = whatIf.value && !whatIf.isCurrent ? `, as of epoch ${whatIf.epoch}. ${progress}` : "";
+  const note = `Additional loss, as a share of all output value${age}`;
+  if (!overview.is_membership_current) renderTable("what-if", [], [], "Unknown, because cluster health is.");
+  else
+    renderTable("what-if", rows, columns, whatIf.isCurrent ? "No such failure affects an operator." : progress, note);
 }
 
-export function renderAlerts({ coverage, coverageError, overview, pipeline }) {
-  const isActive = (alert) => alert.end_ms + pipeline.window_ms + pipeline.deadline_ms > overview.time_ms;
-  const rows = coverage.alerts.map((alert) => ({ ...alert, isActive: isActive(alert) }));
+function describeNoAlerts({ coverage, coverageError, pipeline }) {
+  if (coverageError) return "Unknown: this placer's monitor does not answer.";
+  if (!pipeline) return "No pipeline is deployed.";
+  const classifiers = new Set(pipeline.outputs.filter((output) => output.is_classifier).map(({ name }) => name));
+  if (!classifiers.size) return `No output of ${pipeline.name} is a classifier.`;
+  const reporting = coverage.outputs.filter((item) => item.pipeline === pipeline.name && item.coverage);
+  const unknownCount = classifiers.size - sumBy(reporting, ({ output }) => classifiers.has(output));
+  const unknown = unknownCount ? ` It has no current result from ${formatCount(unknownCount, "classifier")}.` : "";
+  return `This placer has seen no anomaly in ${pipeline.name}.${unknown}`;
+}
+
+export function renderAlerts(session) {
   function createScore(row) {
     const score = row.peak_score === null || row.peak_score > 999 ? ">999" : row.peak_score.toFixed(1);
-    return createBadge(row.isActive ? "warning" : "neutral", `${row.direction === "above" ? "▲" : "▼"} ${score} σ`);
+    return createBadge(row.is_active ? "warning" : "neutral", `${row.direction === "above" ? "▲" : "▼"} ${score} σ`);
   }
   const columns = [
     ["Start", "", (row) => formatDateTime(row.start_ms)],
@@ -71,9 +81,12 @@ export function renderAlerts({ coverage, coverageError, overview, pipeline }) {
     [
       "Duration",
       "number",
-      (row) => (row.isActive ? "active" : `${formatNumber((row.end_ms - row.start_ms) / 1000)} s`),
+      (row) => (row.is_active ? "active" : `${formatNumber((row.end_ms - row.start_ms) / 1000)} s`),
     ],
   ];
-  const note = rows.length ? `${sumBy(rows, (row) => row.isActive)} active` : "";
-  renderTable("alerts", rows, columns, coverageError ? "Unknown." : "No classifier has reported an anomaly.", note);
+  const outputs = session.listOutputs();
+  const activeCount = sumBy(outputs, (item) => (item.pipeline === session.pipeline?.name ? item.alert_count : 0));
+  const otherCount = sumBy(outputs, (item) => item.alert_count) - activeCount;
+  const note = `${formatNumber(activeCount)} active${otherCount ? `, and ${formatNumber(otherCount)} in other pipelines` : ""}`;
+  renderTable("alerts", session.coverage.alerts, columns, describeNoAlerts(session), outputs.length ? note : "");
 }

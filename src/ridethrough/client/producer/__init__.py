@@ -1,0 +1,1 @@
+"""Accepts readings, seals source-windows and sends them to the leaves."""

@@ -1,0 +1,206 @@
+"""The Python producer."""
+
+import asyncio
+import operator
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence, Set
+from typing import TYPE_CHECKING, Any, cast
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from pyroaring import AbstractBitMap
+
+from ridethrough.client.driver import ClientDriver
+from ridethrough.client.producer.reports import ProducerCounters, SendReport
+from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
+from ridethrough.model.data.result import PipelineView
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.transport.tcp import TcpNetwork
+
+if TYPE_CHECKING:
+    from ridethrough.client.producer.core import ProducerCore
+
+Sources = Sequence[str] | Sequence[int] | NDArray[Any]
+
+DEFAULT_ALLOWED_LATENESS_MS = 100
+DEFAULT_MAX_LEAD_MS = 5000
+FLUSH_POLL_INTERVAL = 0.005
+BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
+# Seconds that calls wait for their output in total, after the producer opens or the caller has blocked the event loop.
+# It is short because the connection to an unreachable worker always has queued output.
+IMPLICIT_FLUSH_BUDGET = 0.05
+
+_loading_lock = threading.Lock()
+
+
+def load_kernels() -> None:
+    """Import Numba and load the producer's compiled loops. Opening a process's first producer otherwise does it."""
+    with _loading_lock:
+        is_numba_shared = "numba" in sys.modules  # `load_from_cache` would then disturb another thread's compilation
+        # Deferred, so that subscribers do not import Numba.
+        from ridethrough.client.producer.reading_log import warm_up
+        from ridethrough.solver.kernel_cache import load_from_cache
+
+        if is_numba_shared or not load_from_cache(warm_up):
+            warm_up()
+
+
+def _convert_column(name: str, column: ArrayLike, kinds: str, description: str) -> NDArray[Any]:
+    try:
+        array = np.asarray(column)
+    except ValueError as error:
+        raise InvalidInputError(f"{name} must be a flat sequence of {description}: {error}") from None
+    if array.ndim != 1 or (len(array) and array.dtype.kind not in kinds):
+        raise InvalidInputError(
+            f"{name} must be a flat sequence of {description}, got dtype {array.dtype} and shape {array.shape}"
+        )
+    return array
+
+
+async def _wait_while(condition: Callable[[], bool], timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    while time.monotonic() < deadline and condition():
+        await asyncio.sleep(FLUSH_POLL_INTERVAL)
+
+
+class Producer:
+    """Buffers readings, and sends each source's window to its leaf once that window is sealed."""
+
+    def __init__(self, core: "ProducerCore", driver: ClientDriver, network: TcpNetwork) -> None:
+        self._core = core
+        self._driver = driver
+        self._network = network
+        self._flush_budget = IMPLICIT_FLUSH_BUDGET
+
+    @property
+    def source_names(self) -> tuple[str, ...]:
+        """The name of each source index. A pipeline update appends new sources and never renumbers."""
+        return tuple(self._core.source_indices)
+
+    @property
+    def view(self) -> PipelineView:
+        """The pipeline version and epoch by which the producer routes."""
+        return cast(PipelineView, self._core.view)
+
+    @property
+    def metrics(self) -> tuple[str, ...]:
+        return self._core.sealer.layout.metrics
+
+    @property
+    def window_ms(self) -> int:
+        return self._core.sealer.layout.window_ms
+
+    @property
+    def counters(self) -> ProducerCounters:
+        return self._core.counters
+
+    async def send(
+        self, sources: Sources, timestamps: ArrayLike, values: ArrayLike, metric: str = "value"
+    ) -> SendReport:
+        """Add readings: equal-length source names or indices, Unix nanoseconds, and floats.
+
+        Late, repeated and otherwise invalid readings are refused individually and listed in the report. An unknown
+        source or metric raises `InvalidInputError`, and no reading of the call is accepted.
+        """
+        self._driver.check_errors()
+        if metric not in self.metrics:
+            raise InvalidInputError(f"unknown metric {metric!r}; the pipeline's metrics are {', '.join(self.metrics)}")
+        indices = self._resolve_sources(sources)
+        times = _convert_column("timestamps", timestamps, "iuM", "integer Unix nanoseconds")
+        if times.dtype.kind == "M":
+            times = times.astype("datetime64[ns]", copy=False)
+        numbers = _convert_column("values", values, "fiub", "numbers")
+        if not len(indices) == len(times) == len(numbers):
+            raise InvalidInputError(
+                f"sources, timestamps and values must have equal lengths, got {len(indices)}, {len(times)} and "
+                f"{len(numbers)}"
+            )
+        report = self.add_readings(indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers)
+        await self._yield_to_network()
+        return report
+
+    async def advance_watermark(self, timestamp_ns: int, sources: Sources | None = None) -> None:
+        """Assert that `sources` (by default all) have no further readings before `timestamp_ns`."""
+        self._driver.check_errors()
+        if not isinstance(timestamp_ns, int | np.integer):
+            raise InvalidInputError(f"timestamp_ns must be integer Unix nanoseconds, got {timestamp_ns!r}")
+        indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
+        self.set_watermark(operator.index(timestamp_ns), indices)
+        await self._yield_to_network()
+
+    def add_readings(
+        self, sources: IndexArray, metrics: IndexArray | int, timestamps: IntArray, values: FloatArray
+    ) -> SendReport:
+        """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
+        self._driver.check_errors()
+        sealer = self._core.sealer
+        previous_seal_time = sealer.clock_seal_time
+        report = sealer.add_readings(sources, timestamps, values, metrics, self._network.read_clock().wall)
+        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time:
+            self._network.schedule_advance()
+        return report
+
+    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray) -> None:
+        """Like `advance_watermark`, for an adapter: takes valid indices and one timestamp, or one for each."""
+        self._driver.check_errors()
+        self._core.sealer.advance_watermark(timestamps, sources, self._network.read_clock().wall)
+        if self._core.sealer.has_sealed_windows:
+            self._network.schedule_advance()
+
+    def declare_gap(self, until_ns: IntArray | int | None = None, sources: Sources | None = None) -> None:
+        """Declare that readings of `sources` (by default all) before `until_ns` (by default now) may be missing.
+
+        Their unsealed windows that start earlier are reported as incomplete, and their last values are no longer held.
+        """
+        indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
+        now_ns = self.get_time_ns()
+        self._core.sealer.declare_gap(now_ns if until_ns is None else until_ns, indices, now_ns / 1e9)
+
+    def get_time_ns(self) -> int:
+        """Return the fleet's time, by which the producer judges timestamps."""
+        return int(self._network.read_clock().wall * 1e9)
+
+    async def flush(self) -> None:
+        """Wait until the sealed windows are written to their connections, or for at most the pipeline's deadline."""
+        await self._wait_until_written(self._core.sealer.layout.deadline_ms / 1000)
+
+    async def wait_until_received(self) -> None:
+        """Like `flush`, and also wait until the workers have read the windows.
+
+        A reply to a closed socket resets the connection, which discards whatever the worker has not read by then.
+        """
+        await _wait_while(lambda: self._core.has_unacknowledged_windows, self._core.sealer.layout.deadline_ms / 1000)
+
+    async def _wait_until_written(self, timeout: float) -> None:
+        await _wait_while(lambda: self._core.has_unsent_windows or self._network.has_queued_output, timeout)
+
+    async def _yield_to_network(self) -> None:
+        """Run one loop iteration. A new connection needs several, so wait longer if the caller may block the loop."""
+        if time.monotonic() - self._driver.advance_time > BLOCKED_LOOP_THRESHOLD:
+            self._flush_budget = IMPLICIT_FLUSH_BUDGET
+        has_sealed_windows = self._core.sealer.has_sealed_windows
+        await asyncio.sleep(0)
+        if has_sealed_windows and self._flush_budget > 0:
+            start = time.monotonic()
+            await self._wait_until_written(self._flush_budget)
+            self._flush_budget -= time.monotonic() - start
+
+    def _resolve_sources(self, sources: Sources) -> IntArray:
+        known = self._core.source_indices
+        if isinstance(sources, str) or not hasattr(sources, "__len__"):
+            raise InvalidInputError(f"sources must be a sequence of names or indices, got {sources!r:.80}")
+        if isinstance(next(iter(sources), None), str):
+            names: Sequence[Any] = sources.tolist() if isinstance(sources, np.ndarray) else sources
+            try:
+                return np.fromiter(map(known.__getitem__, names), np.int64, len(names))
+            except (KeyError, TypeError) as error:
+                raise InvalidInputError(f"unknown source {error!s:.200}") from None
+        if isinstance(sources, Set | AbstractBitMap) or getattr(sources, "dtype", None) == np.object_:
+            sources = np.array(list(sources))
+        indices = _convert_column("sources", sources, "iu", "names or indices").astype(np.int64, copy=False)
+        if len(indices) and indices.view(np.uint64).max() >= len(known):
+            index = indices[indices.view(np.uint64).argmax()]
+            raise InvalidInputError(f"source index {index} is out of range for {len(known)} sources")
+        return indices

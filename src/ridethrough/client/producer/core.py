@@ -1,0 +1,180 @@
+"""The producer's state machine: seals readings into source-windows and routes them by epoch. Performs no I/O."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from ridethrough.client.follower import EpochFollower
+from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
+from ridethrough.client.producer.reports import ProducerCounters
+from ridethrough.client.producer.router import Router
+from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.model.arrays import NO_INDICES, IntArray
+from ridethrough.model.data.result import PipelineView
+from ridethrough.model.layout import Layout
+from ridethrough.transport.clock import CLOCK_TOLERANCE
+from ridethrough.transport.delivery.endpoint import Endpoint
+from ridethrough.transport.messages import CopyConflict, DeliveryMessage, Message
+from ridethrough.transport.node import Instant, Link, Network
+
+SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their batches
+MAINTENANCE_INTERVAL = 0.2
+FUTURE_CHECK_INTERVAL = 0.02  # while a timestamp is ahead of the clock
+MAX_CLOCK_STEP = 5.0  # after a longer step back, nothing that was sealed under the earlier clock stays sealed
+# Shares of the deadline, from a window's end. Sources with `hold_ms` are sealed after the allowed lateness, within the
+# first two; leaves merge their held values the third later. What remains of the deadline is left for a failover.
+MIN_HOLD_SHARE, MAX_HOLD_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
+MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays held values no further
+SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
+
+
+def _get_row_format(layout: Layout) -> object:
+    return layout.metrics, layout.angle_metrics, layout.window_ms
+
+
+class ProducerCore:
+    """Source indices are positions in `source_indices`, which a pipeline update only extends."""
+
+    sealer: WindowSealer  # exists once `view` is set
+
+    def __init__(
+        self,
+        placer_addresses: Sequence[str],
+        pipeline: str,
+        network: Network,
+        allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
+        max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
+    ) -> None:
+        self.follower = EpochFollower(placer_addresses, pipeline, network)
+        self.view: PipelineView | None = None
+        self.counters = ProducerCounters()
+        self.source_indices: dict[str, int] = {}
+        self._time_limits = (allowed_lateness_ms, max_lead_ms)
+        self._endpoint = Endpoint(network, self.handle_message)
+        self._router = Router(self._endpoint, network.keychain.incarnation)
+        self._pipeline_indices = np.zeros(0, dtype=np.int64)
+        self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
+        self._hold_delay = 0.0
+        self._max_wall_time = self._sealer_start_time = -math.inf
+        self._clock_offset = math.nan  # fleet time minus the monotonic clock
+        self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
+        self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
+        self._next_hold_time = self._next_silence_time = -math.inf
+
+    @property
+    def has_unsent_windows(self) -> bool:
+        return self.sealer.has_sealed_windows or self._router.has_unsent_windows
+
+    @property
+    def has_unacknowledged_windows(self) -> bool:
+        is_replaying = self._router.replay_pacer.has_tasks
+        return is_replaying or self.has_unsent_windows or self._endpoint.has_unacknowledged_frames
+
+    def handle_message(self, link: Link, message: Message, now: Instant) -> None:
+        if isinstance(message, DeliveryMessage):
+            self._endpoint.handle_message(link, message, now)
+        elif isinstance(message, CopyConflict):
+            self._router.record_conflict(message, self._endpoint.get_sender(link), now)
+        else:
+            had_error = self.follower.error is not None
+            self.follower.handle_message(link, message, now)
+            if self.follower.view is not None and self.follower.view is not self.view:
+                was_undeployed = had_error and self.view is not None
+                self._adopt_view(self.follower.view, now)
+                if was_undeployed:  # calls have failed since then
+                    self.sealer.declare_gap(int(now.wall * 1e9), np.arange(len(self.source_indices)), now.wall)
+
+    def handle_close(self, link: Link, now: Instant) -> None:
+        self.follower.handle_close(link, now)
+        self._endpoint.handle_close(link, now.monotonic)
+
+    def advance(self, now: Instant) -> float:
+        next_time = self.follower.advance(now)
+        if self.view is None:
+            return next_time
+        previous_offset, self._clock_offset = self._clock_offset, now.wall - now.monotonic
+        if abs(step := self._clock_offset - previous_offset) > CLOCK_TOLERANCE:
+            self._handle_clock_step(self.view, step, now)
+        self._max_wall_time = max(self._max_wall_time, now.wall)
+        if now.monotonic >= self._next_maintenance_time:
+            self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
+            self._run_maintenance(self.view, now)
+        next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.layout, now))
+        next_time = min(next_time, self._router.send_windows(now))
+        if now.monotonic >= self._next_silence_time:
+            window_seconds, delay = (
+                self.view.layout.window_ms / 1000,
+                SILENCE_SHARE * self.view.layout.deadline_ms / 1000,
+            )
+            self._next_silence_time = now.find_next_multiple(window_seconds, delay)
+            self._router.report_silence(int((now.wall + SEAL_INTERVAL - delay) / window_seconds) - 1, now)
+        return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
+
+    def _seal_windows(self, layout: Layout, now: Instant) -> float:
+        """Pass the sealed windows to the router, and return the time of the next call."""
+        if now.wall >= self.sealer.clock_seal_time and now.monotonic >= self._next_future_time:
+            self._next_future_time = now.monotonic + FUTURE_CHECK_INTERVAL
+            self.sealer.advance_clock(now.wall)
+        if now.monotonic >= self._next_hold_time:
+            self._next_hold_time = now.find_next_multiple(layout.window_ms / 1000, self._hold_delay)
+            self.sealer.seal_hold_sources(now.wall + SEAL_INTERVAL - self._hold_delay)  # a timer may fire early
+        if self.sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
+            self._next_seal_time = now.monotonic + SEAL_INTERVAL
+            for sealed in self.sealer.collect_sealed(now.wall):
+                self._router.add_window(sealed, now)
+        return min(
+            self._next_hold_time,
+            self._next_seal_time if self.sealer.has_sealed_windows else math.inf,
+            max(self._next_future_time, now.monotonic + self.sealer.clock_seal_time - now.wall),
+        )
+
+    def _handle_clock_step(self, view: PipelineView, step: float, now: Instant) -> None:
+        """Give up the windows that had expired, that began before the sealer, or that span a long `step`."""
+        layout, gap_end = view.layout, self._sealer_start_time + self._clock_offset
+        lead = int(self.sealer.find_input_ends().max(initial=0)) / 1e9 - (now.wall - step)
+        if lead > CLOCK_TOLERANCE:  # the sender's clock may be up to a window further ahead than its last reading
+            self._input_lead = min(max(self._input_lead, lead + layout.window_ms / 1000), self._time_limits[1] / 1000)
+        is_far_behind = now.wall < self._max_wall_time - MAX_CLOCK_STEP
+        if is_far_behind:
+            self._max_wall_time = now.wall
+            self._replace_sealer(view, NO_INDICES, now)
+        if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
+            gap_end = now.wall + self._input_lead
+        expiry_ns = layout.find_first_open_window(self._max_wall_time) * layout.window_ms * 10**6
+        self.sealer.invalidate_windows(np.full(len(self.source_indices), max(expiry_ns, int(gap_end * 1e9))))
+
+    def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
+        self.sealer.discard_expired(now.wall)
+        self._router.discard_windows(view.layout.find_first_open_window(now.wall), now)
+        sources = self.sealer.list_observed_sources()
+        if self._linked != (view, len(sources)):
+            self._linked = (view, len(sources))
+            self._router.update_links(sources, now)
+        if report := self._endpoint.collect_report(now.monotonic):
+            self.follower.placer_links.broadcast(report)
+
+    def _replace_sealer(self, view: PipelineView, gap_ends: IntArray, now: Instant) -> None:
+        self.sealer = WindowSealer(view.layout, *self._time_limits, self.counters)
+        self._sealer_start_time = now.monotonic
+        self.sealer.set_sources(view.layout, view.catalog, self._pipeline_indices, now.wall)
+        self.sealer.invalidate_windows(gap_ends)
+        self._router.discard_windows(math.inf, now)
+
+    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
+        previous, self.view, layout = self.view, view, view.layout
+        if previous is None or previous.layout.schema_digest != layout.schema_digest:
+            known = self.source_indices
+            own_indices = [known.setdefault(name, len(known)) for name in view.catalog.source_names]
+            self._pipeline_indices = np.full(len(known), -1)
+            self._pipeline_indices[own_indices] = np.arange(len(own_indices))
+        deadline = layout.deadline_ms / 1000
+        scale = min(deadline, MAX_SCALED_DEADLINE)
+        self._hold_delay = min(max(self._time_limits[0] / 1000, MIN_HOLD_SHARE * scale), MAX_HOLD_SHARE * deadline)
+        if previous is None or _get_row_format(previous.layout) != _get_row_format(layout):
+            self._replace_sealer(view, self.sealer.find_input_ends() if previous else NO_INDICES, now)
+        elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
+            self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
+        self._next_hold_time = -math.inf if self.sealer.has_hold_sources else math.inf
+        self._endpoint.set_epoch(view.record.epoch, now.monotonic)
+        self._router.set_view(view, self._pipeline_indices, self._hold_delay + MERGE_SHARE * scale, now)

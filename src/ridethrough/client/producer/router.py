@@ -1,0 +1,246 @@
+"""Sends sealed source-windows to their leaves' workers, and replays them when a leaf moves. Performs no I/O.
+
+A worker gets each source-window once, as moments. Raw readings are added for a leaf of a user-defined kind, and for a
+source whose copies from several producers differ. Raw readings wait while their worker has too many bytes
+unacknowledged, and those with the most value per byte go first.
+"""
+
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import pairwise
+
+import numpy as np
+from pyroaring import BitMap
+
+from ridethrough.client.producer.reading_log import extend_array
+from ridethrough.client.producer.sealer import SealedWindow
+from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.model.data.result import PipelineView, convert_bitmap
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT, SourceRows
+from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
+from ridethrough.transport.delivery.endpoint import Endpoint
+from ridethrough.transport.delivery.pacing import WindowPacer
+from ridethrough.transport.messages import Batch, CopyConflict, RawReadings
+from ridethrough.transport.node import Instant
+
+TARGET_BATCH_BYTES = 512 << 10
+MAX_UNACKNOWLEDGED_BYTES = 8 << 20  # to one worker
+RETRY_INTERVAL = 0.01  # for raw readings that wait
+RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for a `CopyConflict`
+
+
+@dataclass(slots=True, eq=False)
+class _RetainedWindow:
+    sealed: SealedWindow
+    sealed_time: float
+    # A key is `(slot * row_count + row) * 2`, plus 1 with raw readings.
+    sent_keys: IntArray = field(default_factory=NO_INDICES.copy)
+    sent_incarnations: IntArray = field(default_factory=NO_INDICES.copy)
+
+
+class Router:
+    """Source indices are the producer's own; `set_view` maps them to those of the current pipeline version."""
+
+    _view: PipelineView
+
+    def __init__(self, endpoint: Endpoint, incarnation: int) -> None:
+        self._endpoint = endpoint
+        self._incarnation = incarnation
+        self._schema_digest = b""
+        self._merge_delay = 0.0
+        self._pipeline_indices = self._own_indices = NO_INDICES
+        self._conflict_ends = np.zeros((0, 2), dtype=np.int64)  # by source: the first window not CONTESTED, not SPLIT
+        self._last_conflict_end = 0
+        self._retained: list[_RetainedWindow] = []
+        self._send_times: dict[_RetainedWindow, float] = {}
+        self.replay_pacer = WindowPacer()
+        self._last_windows: dict[str, int] = {}  # the newest that was sent to each worker of an observed source
+
+    @property
+    def has_unsent_windows(self) -> bool:
+        return bool(self._send_times)
+
+    def set_view(self, view: PipelineView, pipeline_indices: IntArray, merge_delay: float, now: Instant) -> None:
+        """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
+        is_same_schema, self._schema_digest = (
+            self._schema_digest == view.layout.schema_digest,
+            view.layout.schema_digest,
+        )
+        self._view, self._pipeline_indices, self._merge_delay = view, pipeline_indices, merge_delay
+        if not is_same_schema:
+            self._own_indices = pipeline_indices.argsort()[-view.layout.source_count :]
+        self._conflict_ends = extend_array(self._conflict_ends, len(pipeline_indices))
+        self.replay_pacer = WindowPacer()
+        for retained in self._retained:
+            slots = retained.sent_keys // (2 * len(retained.sealed.rows))
+            incarnations = view.record.epoch.incarnations.take(slots, mode="clip")
+            is_current = (incarnations == retained.sent_incarnations) & is_same_schema
+            retained.sent_keys, retained.sent_incarnations = retained.sent_keys[is_current], incarnations[is_current]
+            window, replay = retained.sealed.window, partial(self._schedule_window, retained)
+            is_awaited = view.layout.is_window_awaited(window, now.wall)
+            if is_awaited and not self.replay_pacer.defer_task(view.layout, window, replay, now):
+                replay(now)
+
+    def add_window(self, sealed: SealedWindow, now: Instant) -> None:
+        self._retained.append(_RetainedWindow(sealed, now.monotonic))
+        self._schedule_window(self._retained[-1], now)
+
+    def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> None:
+        """Mark those of the sources that this epoch routes to `sender`, which is an address or an incarnation."""
+        layout, epoch = self._view.layout, self._view.record.epoch
+        if conflict.schema_digest != layout.schema_digest or not layout.is_window_open(conflict.window, now.wall):
+            return
+        end = conflict.window + layout.conflict_window_count
+        self._last_conflict_end = max(self._last_conflict_end, end)
+        is_sender = (
+            epoch.get_address_table() == sender.encode() if isinstance(sender, str) else epoch.incarnations == sender
+        )
+        for ends, sources in zip(self._conflict_ends.T, (conflict.sources, conflict.split_sources), strict=True):
+            known = convert_bitmap(sources & BitMap(range(layout.source_count)))
+            indices, _, slots = self._find_receivers(known)
+            np.maximum.at(ends, self._own_indices[known[indices[is_sender[slots]]]], end)
+        for retained in self._retained:
+            if retained.sealed.window >= conflict.window:  # the delay lets the conflicts of many workers share a pass
+                self._send_times.setdefault(retained, now.monotonic + RETRY_INTERVAL)
+
+    def discard_windows(self, first_open_window: float, now: Instant) -> None:
+        self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
+        self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
+        self._send_times = {
+            key: time for key, time in self._send_times.items() if key.sealed.window >= first_open_window
+        }
+        for retained in self._retained:
+            is_old = len(retained.sealed.readings) and now.monotonic > retained.sealed_time + RAW_RETENTION
+            if is_old and not self._view.layout.needs_raw_readings.any():
+                retained.sealed.rows["flags"] &= ~np.uint8(HAS_RAW)
+                retained.sealed = retained.sealed._replace(readings=np.zeros((0, 2)))
+
+    def send_windows(self, now: Instant) -> float:
+        """Send what the workers of this epoch do not have yet, and return the time of the next call."""
+        replay_time = self.replay_pacer.advance(now)
+        for retained in [retained for retained, time in self._send_times.items() if time <= now.monotonic]:
+            del self._send_times[retained]
+            if self._view.layout.is_window_open(retained.sealed.window, now.wall):
+                self._send_retained(retained, now)
+        return min([replay_time, *self._send_times.values()])
+
+    def report_silence(self, window: int, now: Instant) -> None:
+        """Send an empty batch to each worker that has none of `window`, so that it knows that this producer is up."""
+        for address in [address for address, last_window in self._last_windows.items() if last_window < window]:
+            self._send_batch(address, self._create_batch(window, b""), now)
+
+    def update_links(self, sources: IntArray, now: Instant) -> None:
+        """Keep links to exactly the workers of `sources`, so that a window never waits for a connection."""
+        epoch = self._view.record.epoch
+        _, leaves, slots = self._find_receivers(self._pipeline_indices[sources])
+        operators = leaves + self._view.deployment.operator_offset
+        spare_slots = NO_INDICES if epoch.fallback_slots is None else epoch.fallback_slots[operators]
+        addresses, spare_addresses = (
+            {epoch.get_address(slot) for slot in set(group.tolist()) - {UNASSIGNED}} for group in (slots, spare_slots)
+        )
+        self._endpoint.set_destinations(addresses, spare_addresses, now.monotonic)
+        self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
+
+    def _schedule_window(self, retained: _RetainedWindow, now: Instant) -> None:
+        self._send_times[retained] = now.monotonic
+
+    def _find_receivers(self, sources: IntArray) -> tuple[IntArray, IntArray, IntArray]:
+        """Return (index into `sources`, leaf, slot) for each leaf that is not shed, and each aggregate's standby."""
+        layout, epoch = self._view.layout, self._view.record.epoch
+        known = (sources >= 0).nonzero()[0]
+        rows, leaves = layout.find_edges(sources[known])
+        operators = leaves + self._view.deployment.operator_offset
+        slots = epoch.operator_slots[operators].astype(np.int64)
+        if epoch.standby_slots is not None:  # any other kind forwards its input to its standby
+            standby_slots = np.where(np.isin(leaves, list(layout.specs)), UNASSIGNED, epoch.standby_slots[operators])
+            rows, leaves, slots = np.tile(rows, 2), np.tile(leaves, 2), np.append(slots, standby_slots)
+        is_assigned = slots != UNASSIGNED
+        return known[rows[is_assigned]], leaves[is_assigned], slots[is_assigned]
+
+    def _send_retained(self, retained: _RetainedWindow, now: Instant) -> None:
+        sealed, layout = retained.sealed, self._view.layout
+        row_count, sources, flags = (
+            len(sealed.rows),
+            self._pipeline_indices[sealed.rows["source"]],
+            sealed.rows["flags"],
+        )
+        if sealed.window < self._last_conflict_end:
+            is_marked = sealed.window < self._conflict_ends[sealed.rows["source"]]
+            flags |= is_marked @ np.array([CONTESTED, SPLIT], dtype=np.uint8)
+        indices, leaves, slots = self._find_receivers(sources)
+        has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0)) & (
+            flags[indices] & HAS_RAW > 0
+        )
+        keys = np.sort((slots * row_count + indices) * 2 + has_raw)
+        keys = keys[np.diff(keys >> 1, append=-1) != 0]  # one for each worker and source, raw if any leaf needs that
+        if has_raw.any():
+            keys = self._limit_raw_readings(retained, _subtract_keys(keys, retained.sent_keys), sources, now)
+        if not len(keys := _subtract_keys(keys, retained.sent_keys)):
+            return
+        slots, indices = np.divmod(keys >> 1, row_count)
+        retained.sent_keys = np.append(retained.sent_keys, keys)
+        retained.sent_incarnations = np.append(retained.sent_incarnations, self._view.record.epoch.incarnations[slots])
+        rows = sealed.rows.take(indices)
+        rows["source"], rows["flags"] = sources[indices], rows["flags"] & ~np.uint8(HAS_RAW) | (keys & 1) * HAS_RAW
+        self._send_rows(sealed, rows, sealed.reading_starts[indices], slots, now)
+
+    def _limit_raw_readings(
+        self, retained: _RetainedWindow, keys: IntArray, sources: IntArray, now: Instant
+    ) -> IntArray:
+        """Return `keys` without the raw readings that exceed their worker's limit, and schedule a retry for those."""
+        slots, indices = np.divmod(keys >> 1, len(sources))
+        sizes = retained.sealed.rows["counts"].sum(axis=1)[indices] * (keys & 1) * BYTES_PER_READING
+        slot_sizes = np.bincount(slots, sizes)
+        for slot in slot_sizes.nonzero()[0].tolist():
+            address = self._view.record.epoch.get_address(slot)
+            available = MAX_UNACKNOWLEDGED_BYTES - self._endpoint.get_unacknowledged_bytes(address)
+            if slot_sizes[slot] > available:
+                entries = ((slots == slot) & (sizes > 0)).nonzero()[0]
+                values = self._view.catalog.source_values[sources[indices[entries]]]
+                entries = entries[np.argsort(-values / sizes[entries], kind="stable")]
+                keys[entries[compute_offsets(sizes[entries])[:-1] >= available]] -= 1
+                self._send_times[retained] = now.monotonic + RETRY_INTERVAL
+        return keys
+
+    def _send_rows(
+        self, sealed: SealedWindow, rows: SourceRows, starts: IntArray, slots: IntArray, now: Instant
+    ) -> None:
+        lengths = rows["counts"].sum(axis=1) * (rows["flags"] & HAS_RAW > 0)
+        readings, offsets = (
+            take_ranges(sealed.readings, starts[lengths > 0], lengths[lengths > 0]),
+            compute_offsets(lengths),
+        )
+        byte_offsets = offsets[:-1] * BYTES_PER_READING + np.arange(len(rows)) * rows.itemsize
+        # Both terms are non-decreasing, so a batch ends at a new destination or at the size target.
+        bounds = [*find_run_starts(slots + byte_offsets // TARGET_BATCH_BYTES).tolist(), len(rows)]
+        for start, stop in pairwise(bounds):
+            raw = None
+            if (first := offsets.item(start)) < (end := offsets.item(stop)):
+                rate_counts = self._view.catalog.get_rate_counts(rows["source"][start:stop])
+                raw = encode_raw_readings(readings[first:end], rate_counts)
+            data = rows[start:stop].tobytes()
+            is_packed = len(data) >= MIN_PACKED_BYTES
+            batch = self._create_batch(
+                sealed.window, pack_rows(data, rows.itemsize) if is_packed else data, raw, is_packed
+            )
+            self._send_batch(self._view.record.epoch.get_address(slots.item(start)), batch, now)
+
+    def _create_batch(self, window: int, rows: bytes, raw: RawReadings | None = None, is_packed: bool = False) -> Batch:
+        return Batch(self._incarnation, self._schema_digest, window, self._merge_delay, rows, raw, is_packed)
+
+    def _send_batch(self, address: str, batch: Batch, now: Instant) -> None:
+        self._last_windows[address] = max(self._last_windows.get(address, 0), batch.window)
+        expiry = now.monotonic + self._view.layout.get_deadline(batch.window) - now.wall
+        byte_count = len(batch.rows) + (len(batch.raw.values) + len(batch.raw.offsets) if batch.raw else 0)
+        self._endpoint.send(address, batch, now.monotonic, expiry, byte_count=byte_count)
+
+
+def _subtract_keys(keys: IntArray, sent_keys: IntArray) -> IntArray:
+    if not len(sent_keys):
+        return keys
+    ordered = np.sort(sent_keys)
+    # The next key at or above a reduced row's key may be that of its raw form, which includes the reduced one.
+    found = ordered.take(ordered.searchsorted(keys), mode="clip")
+    remaining: IntArray = keys[(found != keys) & (found != keys | 1)]
+    return remaining

@@ -1,0 +1,235 @@
+"""Decides which readings a producer accepts and when a source's window is sealed. Reads no clock.
+
+A source-window is sealed once the event time of each of its metrics has passed its end plus the allowed lateness, or
+the watermark has reached its end. It is incomplete if the source was first observed after its start, or had a gap since
+then. The clock seals only sources with `hold_ms`; otherwise it refuses readings and discards expired windows.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from ridethrough.client.producer import kernels
+from ridethrough.client.producer.kernels import NEVER, OutcomeArray
+from ridethrough.client.producer.reading_log import ReadingLog, ReducedWindow, extend_array
+from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
+from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray, compute_offsets
+from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.layout import Catalog, Layout
+from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
+from ridethrough.operators.moments import HAS_RAW, HELD, INCOMPLETE, SourceRows, compute_flags, create_rows
+
+_OUTCOME_NAMES = {
+    kernels.ACCEPTED: "accepted",
+    kernels.LATE: "late",
+    kernels.FUTURE: "future",
+    kernels.NON_FINITE: "non_finite",
+    kernels.OUT_OF_RANGE: "out_of_range",
+    kernels.DUPLICATE: "duplicate",
+    kernels.UNKNOWN: "unknown",
+    kernels.REMOVED: "removed",
+}
+
+
+class SealedWindow(NamedTuple):
+    window: int
+    rows: SourceRows  # with the producer's own source indices
+    readings: FloatArray  # of the rows with HAS_RAW
+    reading_starts: IntArray
+
+
+class WindowSealer:
+    """Source indices are the producer's own. `set_sources` must be called before any reading is added."""
+
+    def __init__(self, layout: Layout, allowed_lateness_ms: int, max_lead_ms: int, counters: ProducerCounters) -> None:
+        self.layout = layout
+        self._window_ns = layout.window_ms * 1_000_000
+        self._lead_ns = int(max_lead_ms * 1_000_000)
+        self._counters = counters
+        self._log = ReadingLog(layout.is_angle, self._window_ns, min(int(allowed_lateness_ms * 1_000_000), NEVER // 4))
+        self._buffered_count = 0
+        self._collected: list[SealedWindow] = []  # before the caller asked for them
+        self._is_removed = np.zeros(0, dtype=np.bool_)
+        self._rate_counts = np.zeros((0, 2), dtype=np.int64)
+        self._hold_sources = NO_INDICES
+        # By source, in nanoseconds:
+        self._hold_ns = NO_INDICES
+        self._known_times = NO_INDICES  # when the producer learned of the source
+        self._gap_ends = NO_INDICES  # no window that starts earlier is whole
+        self._hold_floors = NO_INDICES  # an earlier value may have been superseded during a gap
+        self._hold_starts = NO_INDICES  # of the next window that may have a held value, or NEVER
+
+    def set_sources(self, layout: Layout, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
+        """Adopt a pipeline version. `pipeline_indices` maps to its sources, with -1 for one that it has removed."""
+        self.layout, self._is_removed = layout, pipeline_indices < 0
+        source_count, metric_count = len(pipeline_indices), len(layout.metrics)
+        is_expected = ~self._is_removed[:, None].repeat(metric_count, axis=1)
+        if catalog.has_metrics is not None:
+            is_expected &= catalog.has_metrics.reshape(-1, metric_count)[pipeline_indices]
+        self._log.set_sources(is_expected, layout.mark_sources(layout.needs_raw_readings)[pipeline_indices])
+        self._rate_counts = catalog.get_rate_counts(pipeline_indices)
+        self._gap_ends = extend_array(self._gap_ends, source_count)
+        self._hold_floors = extend_array(self._hold_floors, source_count, 1)
+        self._hold_starts = extend_array(self._hold_starts, source_count, NEVER)
+        hold_ms = 0 if catalog.hold_ms is None else catalog.hold_ms[pipeline_indices]
+        self._hold_ns = np.where(self._is_removed, 0, hold_ms * 1_000_000)
+        self._hold_sources = self._hold_ns.nonzero()[0]
+        self._known_times = extend_array(self._known_times, source_count, int(wall_time * 1e9))
+
+    @property
+    def has_sealed_windows(self) -> bool:
+        return self._log.has_sealed_windows or bool(self._collected)
+
+    @property
+    def clock_seal_time(self) -> float:
+        """The Unix time from which `advance_clock` may seal a window without any further reading."""
+        return self._log.clock_seal_time / 1e9
+
+    @property
+    def has_hold_sources(self) -> bool:
+        return len(self._hold_sources) > 0
+
+    def list_observed_sources(self) -> IntArray:
+        return np.flatnonzero((self._log.arrays.first_observed != NEVER) | (self._hold_starts != NEVER))
+
+    def find_input_ends(self) -> IntArray:
+        """Return, by source, the time before which a sealer that replaces this one would lack readings."""
+        return np.maximum(self._log.find_newest_times(np.arange(len(self._gap_ends))) + 1, self._gap_ends)
+
+    def add_readings(
+        self, sources: IndexArray, timestamps: IntArray, values: FloatArray, metrics: IndexArray | int, wall_time: float
+    ) -> SendReport:
+        """Accept the valid readings. Lateness is judged against the state before this call."""
+        lengths = [len(sources), len(timestamps), len(values), *np.shape(metrics)]
+        if min(lengths) != max(lengths):
+            raise InvalidInputError(f"the columns must have equal lengths, got {', '.join(map(str, lengths))}")
+        if self._buffered_count + len(sources) > MAX_BUFFERED_READINGS:
+            self._check_buffer_limit(len(sources))
+        now_ns, earliest = int(wall_time * 1e9), self.layout.find_first_open_window(wall_time) * self._window_ns
+        time_limits = earliest, now_ns, now_ns + self._lead_ns
+        outcomes = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
+        self._buffered_count += len(sources)
+        if not np.count_nonzero(outcomes):
+            self._counters.accepted += len(sources)
+            return SendReport(len(sources), 0, 0, 0, NO_INDICES)
+        self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[2]))
+        late = (outcomes == kernels.LATE).nonzero()[0]
+        if len(late) and self.has_hold_sources:
+            series = sources[late] * len(self.layout.metrics) + np.broadcast_to(metrics, len(sources))[late]
+            self._hold_late_values(series.astype(np.int64), timestamps[late], values[late], earliest)
+        totals = np.bincount(outcomes, minlength=len(_OUTCOME_NAMES)).tolist()
+        counts = {name: totals[outcome] for outcome, name in _OUTCOME_NAMES.items()}
+        for name, count in counts.items():
+            setattr(self._counters, name, getattr(self._counters, name) + count)
+        hint = describe_timestamp_unit(int(timestamps[late].min()), now_ns) if len(late) else ""
+        return SendReport(**counts, refused=outcomes.nonzero()[0], hint=hint)
+
+    def advance_watermark(self, timestamps: IntArray | int, sources: IndexArray, wall_time: float) -> None:
+        for timestamp_ns in (int(np.min(timestamps)), int(np.max(timestamps))) if np.size(timestamps) else ():
+            lead_ns = timestamp_ns - int(wall_time * 1e9)
+            if hint := describe_timestamp_unit(timestamp_ns, int(wall_time * 1e9)):
+                raise InvalidInputError(f"the watermark's {hint}")
+            if lead_ns > self._lead_ns + self._window_ns or timestamp_ns < 0:
+                raise InvalidInputError(
+                    f"timestamp_ns {timestamp_ns} is {lead_ns / 1e9:.1f} s from the fleet's time; a watermark may "
+                    f"lead it by max_lead_ms plus one window ({(self._lead_ns + self._window_ns) / 1e9:g} s)"
+                )
+        np.minimum.at(self._log.arrays.first_observed, sources, timestamps)
+        self._log.seal_until(sources, timestamps)
+
+    def declare_gap(self, until_ns: IntArray | int, sources: IndexArray, wall_time: float) -> None:
+        """Readings of `sources` before `until_ns` may be missing, so no earlier window or held value is reliable."""
+        if self._log.has_sealed_windows:  # those were whole
+            self._collected = self.collect_sealed(wall_time)
+        np.maximum.at(self._gap_ends, sources, until_ns)
+        if len(holding := sources[self._hold_ns[sources] > 0]):
+            floors = np.minimum(self._log.find_newest_times(holding) + 1, self._gap_ends[holding])
+            np.maximum.at(self._hold_floors, holding, floors)
+
+    def invalidate_windows(self, until_ns: IntArray) -> None:
+        """No uncollected window that starts before `until_ns`, by source, is whole."""
+        np.maximum.at(self._gap_ends, np.arange(len(until_ns)), until_ns)
+
+    def advance_clock(self, wall_time: float) -> None:
+        self._log.advance_clock(int(wall_time * 1e9))
+
+    def seal_hold_sources(self, until_time: float) -> None:
+        self._log.seal_until(self._hold_sources, int(until_time * 1e9))
+
+    def discard_expired(self, wall_time: float) -> None:
+        """Close the windows that are past their deadline. `collect_sealed` then drops them."""
+        earliest = self.layout.find_first_open_window(wall_time) * self._window_ns
+        self._log.seal_until((self._log.arrays.oldest_times < earliest).nonzero()[0], earliest)
+
+    def collect_sealed(self, wall_time: float) -> list[SealedWindow]:
+        """Remove and return the newly sealed source-windows that are not past their deadline."""
+        self._log.has_sealed_windows, arrays = False, self._log.arrays
+        earliest = self.layout.find_first_open_window(wall_time) * self._window_ns
+        if self.has_hold_sources:
+            np.maximum(self._hold_starts, earliest, out=self._hold_starts)
+        collected, self._collected = self._collected, []
+        sources = (np.minimum(arrays.oldest_times, self._hold_starts) < arrays.sealed_until).nonzero()[0]
+        while len(sources):
+            next_times = np.minimum(arrays.oldest_times[sources], self._hold_starts[sources])
+            is_pending = next_times < arrays.sealed_until[sources]
+            if len(sources := sources[is_pending]):
+                windows = next_times[is_pending] // self._window_ns
+                sealed = self._remove_window(int(windows.min()), sources[windows == windows.min()], earliest)
+                collected += [sealed] if len(sealed.rows) else []
+        return collected
+
+    def _remove_window(self, window: int, sources: IntArray, earliest: int) -> SealedWindow:
+        start_ns, end_ns, hold_ns = window * self._window_ns, (window + 1) * self._window_ns, self._hold_ns[sources]
+        reduced = self._log.remove_window(sources, start_ns, np.maximum(self._hold_floors[sources], end_ns - hold_ns))
+        observed_times = self._log.arrays.first_observed[sources]
+        self._hold_starts[sources] = NEVER
+        if self.has_hold_sources:
+            self._hold_starts[sources[(hold_ns > 0) & (self._log.find_newest_times(sources) + hold_ns > end_ns)]] = (
+                end_ns
+            )
+            # Silence is information for these sources, so the producer has observed them since it knew of them.
+            observed_times = np.where(hold_ns, np.minimum(observed_times, self._known_times[sources]), observed_times)
+        totals = reduced.counts.sum(axis=1)
+        is_whole = (np.maximum(observed_times, self._gap_ends[sources]) <= start_ns) & (start_ns >= earliest)
+        rows = self._create_rows(sources, reduced, totals)
+        is_sent = np.where(totals, start_ns >= earliest, is_whole & (rows["flags"] & (HELD | INCOMPLETE) == HELD))
+        self._counters.unsealed += int(totals[~is_whole].sum())
+        self._counters.incomplete_source_windows += int(
+            np.count_nonzero(rows["flags"][is_sent & is_whole] & INCOMPLETE)
+        )
+        # A row without readings tells the leaf why the source is missing, and conflicts with no other producer's copy.
+        if len(empty := (~is_whole | (reduced.counts.max(axis=1) > MAX_WINDOW_READINGS)).nonzero()[0]):
+            rows["flags"][empty], rows["fingerprint"][empty], rows["counts"][empty] = INCOMPLETE, 0, 0
+        starts = compute_offsets(reduced.raw_counts)[:-1]
+        return SealedWindow(window, rows if is_sent.all() else rows[is_sent], reduced.readings, starts[is_sent])
+
+    def _create_rows(self, sources: IntArray, reduced: ReducedWindow, totals: IntArray) -> SourceRows:
+        rows = create_rows(sources, reduced.counts, reduced.moments, self.layout.is_angle)
+        flags = compute_flags(reduced.counts, reduced.moments, self._rate_counts[sources])
+        rows["flags"], rows["fingerprint"] = flags | HAS_RAW * (reduced.raw_counts == totals), reduced.fingerprints
+        return rows
+
+    def _check_buffer_limit(self, added_count: int) -> None:
+        """`_buffered_count` is an upper bound, which this replaces with the exact count."""
+        headers = self._log.arrays.headers
+        self._buffered_count = int((headers[:, kernels.END] - headers[:, kernels.HEAD]).sum())
+        if self._buffered_count + added_count > MAX_BUFFERED_READINGS:
+            raise RidethroughError(
+                f"{self._buffered_count} unsealed readings plus {added_count} exceed the limit of "
+                f"{MAX_BUFFERED_READINGS}"
+            )
+
+    def _mark_removed(self, outcomes: OutcomeArray, sources: IndexArray, timestamps: IntArray) -> None:
+        """A removed source may return, and then has a gap where its readings were refused."""
+        rows = ((outcomes == kernels.UNKNOWN) & (sources >= 0) & (sources < len(self._is_removed))).nonzero()[0]
+        rows = rows[self._is_removed[sources[rows]]]
+        outcomes[rows] = kernels.REMOVED
+        np.maximum.at(self._gap_ends, sources[rows], timestamps[rows] + 1)
+        np.maximum.at(self._hold_floors, sources[rows], timestamps[rows] + 1)
+
+    def _hold_late_values(self, series: IntArray, timestamps: IntArray, values: FloatArray, earliest: int) -> None:
+        """A change that is reported once, too late for its window, must still replace the held value."""
+        sources = series // len(self.layout.metrics)
+        is_held = (self._hold_ns[sources] > 0) & (timestamps >= earliest - self._hold_ns[sources])
+        self._log.update_last_values(series[is_held], timestamps[is_held], values[is_held])
+        np.minimum.at(self._hold_starts, sources[is_held], self._log.arrays.sealed_until[sources[is_held]])

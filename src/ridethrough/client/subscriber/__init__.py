@@ -1,0 +1,1 @@
+"""Follows a pipeline's outputs and delivers one result per window."""

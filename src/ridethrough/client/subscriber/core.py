@@ -1,0 +1,127 @@
+"""The subscriber's state machine: follows one pipeline's outputs across workers. Performs no I/O.
+
+The subscriptions share the epochs, the catalog and the links. Each has its own queue, so none delays another. The work
+for a partial does not depend on the number of subscriptions.
+"""
+
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from ridethrough.client.follower import EpochFollower
+from ridethrough.client.subscriber.output_links import OutputLinks
+from ridethrough.client.subscriber.subscription import Subscription
+from ridethrough.model.data.result import PipelineView
+from ridethrough.transport.backlog import Backlog
+from ridethrough.transport.delivery.peer import Destination
+from ridethrough.transport.messages import LINK_REPORT_INTERVAL, DeliveryMessage, Message, Partials
+from ridethrough.transport.node import Instant, Link, Network
+
+
+class SubscriberCore:
+    def __init__(self, placer_addresses: Sequence[str], pipeline: str, network: Network) -> None:
+        self.pipeline = pipeline
+        self.follower = EpochFollower(placer_addresses, pipeline, network)
+        self.subscriptions: dict[Subscription, None] = {}
+        self._links = OutputLinks(pipeline, self.follower, network, self.handle_message)
+        self._endpoint = self._links.endpoint
+        self._backlog: Backlog[tuple[Destination | None, Partials]] = Backlog()
+        self._subscriptions_by_operator: dict[int, list[Subscription]] | None = None  # None while it is out of date
+        self._changed: dict[Subscription, None] = {}  # those that have accepted a partial since the last `advance`
+        self._release_times: dict[Subscription, float] = {}  # in Unix seconds, of those with a window to release
+        self._next_release_time = math.inf
+        self._link_update_time = math.inf
+        self._renewed_outputs: set[str] = set()  # of the subscriptions added since the links were updated
+
+    def add_subscription(self, output: str, min_coverage: float = 1.0) -> Subscription:
+        """Like `remove_subscription`, this takes effect on the links in the next call of `advance`."""
+        subscription = Subscription(output, min_coverage)
+        if self.follower.view is not None:
+            subscription.adopt_view(self.follower.view, -math.inf)
+        self.subscriptions[subscription] = None
+        self._renewed_outputs.add(output)
+        self._invalidate_publishers()
+        return subscription
+
+    def remove_subscription(self, subscription: Subscription) -> None:
+        del self.subscriptions[subscription]
+        self._changed.pop(subscription, None)
+        self._release_times.pop(subscription, None)
+        self._invalidate_publishers()
+
+    def handle_message(self, link: Link, message: Message, now: Instant) -> None:
+        if isinstance(message, Partials):
+            self._accept_partials(self._endpoint.get_sender(link), message, now)
+        elif isinstance(message, DeliveryMessage):
+            self._endpoint.handle_message(link, message, now)
+        else:
+            previous_view = self.follower.view
+            self.follower.handle_message(link, message, now)
+            if self.follower.view is not None and self.follower.view is not previous_view:
+                self._adopt_view(self.follower.view, now)
+
+    def handle_close(self, link: Link, now: Instant) -> None:
+        self.follower.handle_close(link, now)
+        self._endpoint.handle_close(link, now.monotonic)
+
+    def advance(self, now: Instant) -> float:
+        self._release_results(now.wall)
+        if now.monotonic >= self._link_update_time:
+            self._update_links(now.monotonic)
+        if report := self._endpoint.collect_report(now.monotonic):
+            self.follower.placer_links.broadcast(replace(report, client_kind="subscriber"))
+        return min(
+            now.monotonic + min(max(self._next_release_time - now.wall, 1e-4), LINK_REPORT_INTERVAL),
+            self._link_update_time,
+            self.follower.advance(now),
+            self._links.advance(now.monotonic),
+        )
+
+    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
+        self._endpoint.set_epoch(view.record.epoch, now.monotonic)
+        for subscription in self.subscriptions:
+            subscription.adopt_view(view, now.monotonic)
+        self._invalidate_publishers()
+        for sender, partials in self._backlog.take_messages():
+            self._accept_partials(sender, partials, now)
+
+    def _invalidate_publishers(self) -> None:
+        self._link_update_time, self._subscriptions_by_operator = -math.inf, None
+
+    def _release_results(self, wall_time: float) -> None:
+        if wall_time >= self._next_release_time:
+            self._changed |= dict.fromkeys(self._release_times)
+            self._next_release_time = math.inf
+        changed, self._changed = self._changed, {}
+        for subscription in changed:
+            self._release_times.pop(subscription, None)
+            if (release_time := subscription.release_results(wall_time)) < math.inf:
+                self._release_times[subscription] = release_time
+                self._next_release_time = min(self._next_release_time, release_time)
+
+    def _update_links(self, now: float) -> None:
+        self._link_update_time = min((item.expire_publishers(now) for item in self.subscriptions), default=math.inf)
+        publishers: dict[str, set[str]] = {}
+        for subscription in self.subscriptions:
+            publishers.setdefault(subscription.output, set()).update(subscription.list_publisher_addresses())
+        spares = {subscription.output: subscription.spare_addresses for subscription in self.subscriptions}
+        self._links.set_addresses(publishers, spares, self._renewed_outputs, now)
+        self._renewed_outputs = set()
+
+    def _find_subscriptions(self, operator: int) -> list[Subscription]:
+        if self._subscriptions_by_operator is None:
+            self._subscriptions_by_operator = {}
+            for subscription in self.subscriptions:
+                for index in subscription.list_operators():
+                    self._subscriptions_by_operator.setdefault(index, []).append(subscription)
+        return self._subscriptions_by_operator.get(operator, [])
+
+    def _accept_partials(self, sender: Destination | None, message: Partials, now: Instant) -> None:
+        if self.follower.view is None or message.epoch > self.follower.view.record.epoch.number:
+            self._backlog.add_message((sender, message), now.monotonic)
+            return
+        for partial in message.partials:
+            for subscription in self._find_subscriptions(partial.operator):
+                if subscription.accept_partial(sender, message, partial):
+                    self._changed[subscription] = None

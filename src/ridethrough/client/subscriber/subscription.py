@@ -1,0 +1,94 @@
+"""One consumer's subscription to an output: fences the partials and queues the results. Performs no I/O."""
+
+import dataclasses
+import math
+from collections import deque
+from collections.abc import Callable
+
+from ridethrough.client.subscriber.delivery import ResultSelector
+from ridethrough.model.data.result import PipelineView, Result
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.transport.delivery.peer import Destination
+from ridethrough.transport.messages import Partial, Partials
+
+MAX_QUEUED_RESULTS = 1000
+
+
+@dataclasses.dataclass(slots=True)
+class _Publisher:
+    """The only worker from which the output is accepted in one epoch."""
+
+    view: PipelineView
+    operator: int
+    incarnation: int
+    address: str
+    expiry: float = math.inf  # monotonic; set when the epoch is superseded
+
+
+class Subscription:
+    def __init__(self, output: str, min_coverage: float) -> None:
+        self.output = output
+        self.results: deque[Result] = deque()  # the consumer removes them from the left
+        self.error: InvalidInputError | None = None  # while the pipeline lacks the output
+        self.spare_addresses: set[str] = set()
+        self.on_change: Callable[[], None] = lambda: None  # called after a result is queued or `error` is set
+        self._min_coverage = min_coverage
+        self._selector = ResultSelector(output, min_coverage)
+        self._window_ms = 0
+        self._publishers: dict[bytes, _Publisher] = {}  # by epoch digest
+
+    def adopt_view(self, view: PipelineView, now: float) -> None:
+        layout, epoch = view.layout, view.record.epoch
+        if layout.window_ms != self._window_ms:  # the first view, or undeployed and deployed again
+            self._selector, self._publishers = ResultSelector(self.output, self._min_coverage), {}
+        self._window_ms, self.error, self.spare_addresses = layout.window_ms, None, set()
+        for publisher in self._publishers.values():
+            publisher.expiry = min(publisher.expiry, now + (layout.window_ms + layout.deadline_ms) / 1000)
+        if (operator := layout.outputs.get(self.output)) is None:
+            outputs = ", ".join(layout.outputs)
+            self.error = InvalidInputError(
+                f"pipeline {view.deployment.name!r} has no output {self.output!r} (outputs: {outputs})"
+            )
+            self.on_change()
+        elif (slot := epoch.operator_slots.item(view.deployment.operator_offset + operator)) != UNASSIGNED:
+            publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
+            self._publishers[view.record.digest] = publisher
+            fallback_slots = epoch.operator_slots if epoch.fallback_slots is None else epoch.fallback_slots
+            fallback_slot = fallback_slots.item(view.deployment.operator_offset + operator)
+            if fallback_slot not in (slot, UNASSIGNED):
+                self.spare_addresses = {epoch.get_address(fallback_slot)}
+
+    def expire_publishers(self, now: float) -> float:
+        """Remove the publishers of the epochs that have drained, and return the next expiry."""
+        self._publishers = {key: value for key, value in self._publishers.items() if value.expiry > now}
+        return min((publisher.expiry for publisher in self._publishers.values()), default=math.inf)
+
+    def list_publisher_addresses(self) -> set[str]:
+        return {publisher.address for publisher in self._publishers.values()}
+
+    def list_operators(self) -> set[int]:
+        """Return the output's operator index in each epoch that has not drained."""
+        return {publisher.operator for publisher in self._publishers.values()}
+
+    def accept_partial(self, sender: Destination | None, message: Partials, partial: Partial) -> bool:
+        """Return whether `partial` is of this output and from the worker that its epoch names."""
+        publisher = self._publishers.get(message.epoch_digest)
+        if publisher is None or publisher.operator != partial.operator:
+            return False
+        if publisher.incarnation != message.incarnation or sender not in (publisher.address, publisher.incarnation):
+            return False
+        self._selector.add_candidate(publisher.view, message.window, partial)
+        return True
+
+    def release_results(self, wall_time: float) -> float:
+        """Queue the results that are due, and return the Unix time at which to call again."""
+        results, release_time = self._selector.collect_results(wall_time)
+        self.results.extend(results)
+        while len(self.results) > MAX_QUEUED_RESULTS:
+            dropped = self.results.popleft()
+            skipped_count = dropped.skipped_windows + 1 + self.results[0].skipped_windows
+            self.results[0] = dataclasses.replace(self.results[0], skipped_windows=skipped_count)
+        if results:
+            self.on_change()
+        return release_time

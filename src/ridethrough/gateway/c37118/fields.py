@@ -1,0 +1,108 @@
+"""Compiles a device's configuration and its channel mapping to a table of offsets and scales."""
+
+from collections import Counter
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ridethrough.gateway.c37118.frames import Configuration, Station
+from ridethrough.gateway.config import PmuChannel, PmuConfig
+from ridethrough.gateway.formats.readings import UNKNOWN, Schema
+from ridethrough.model.documents.messages import quote_value
+
+DATA_ERROR_BITS = 0xC000
+SYNC_LOST_BIT = 0x2000
+SORTED_BY_ARRIVAL_BIT = 0x1000
+
+SCALAR, POLAR_MAGNITUDE, RECTANGULAR_MAGNITUDE, RECTANGULAR_ANGLE = range(4)
+
+# One row describes how to compute one reading from a data frame. A station without readings has one row, whose source
+# is UNKNOWN, so that its STAT is checked too.
+FIELD_DTYPE = np.dtype(
+    [
+        ("source", "i4"),
+        ("metric", "i4"),
+        ("status_offset", "i4"),
+        ("refused_bits", "u2"),
+        ("conversion", "u1"),
+        ("size", "u1"),
+        ("offset", "i8"),
+        ("scale", "f8"),
+        ("bias", "f8"),
+    ]
+)
+
+
+class FieldTable(NamedTuple):
+    rows: NDArray[Any]  # of FIELD_DTYPE
+    problems: list[str]  # stations and channels that yield no readings
+
+
+def find_refused_channels(config: PmuConfig, schema: Schema) -> dict[str, str]:
+    """Return, by metric, why the pipeline cannot take a channel."""
+    refusals = {}
+    for name, channel in config.channels.items():
+        if name not in schema.metrics:
+            refusals[name] = f"the pipeline has no metric {quote_value(name)}"
+        elif channel.quantity == "angle" and name not in schema.angle_metrics:
+            refusals[name] = (
+                f"metric {quote_value(name)} has an angle channel, whose mean would be wrong near ±π; "
+                "add the metric to the pipeline's angle_metrics"
+            )
+    return refusals
+
+
+def build_field_table(configuration: Configuration, config: PmuConfig, schema: Schema) -> FieldTable:
+    rows: list[tuple[float, ...]] = []
+    refusals = find_refused_channels(config, schema)
+    problems = list(refusals.values())
+    source_names = [
+        config.sources.get(str(station.id_code), config.sources.get(station.name, station.name))
+        for station in configuration.stations
+    ]
+    name_counts = Counter(source_names)
+    for station, source_name in zip(configuration.stations, source_names, strict=True):
+        rows.append((UNKNOWN, 0, station.status_offset, 0, 0, 0, 0, 0.0, 0.0))
+        label = f"station {station.id_code} {quote_value(station.name)}"
+        if source_name not in schema.sources:
+            problems.append(f"{label}: the pipeline has no source {quote_value(source_name)}")
+            continue
+        if name_counts[source_name] > 1:
+            problems.append(f"{label}: another station also maps to source {quote_value(source_name)}")
+            continue
+        for metric_name in config.channels.keys() - refusals:
+            channel = config.channels[metric_name]
+            names = station.analog_names if channel.quantity == "analog" else station.phasor_names
+            if channel.name is not None and (count := names.count(channel.name)) != 1:
+                problems.append(f"{label} has {count} {channel.quantity} channels named {quote_value(channel.name)}")
+                continue
+            index = 0 if channel.name is None else names.index(channel.name)
+            *location, scale, bias = _describe_field(station, channel, index)
+            # An angle is meaningless without synchronization: 26 microseconds are already a 1% error.
+            refused_bits = DATA_ERROR_BITS | SORTED_BY_ARRIVAL_BIT | (channel.quantity == "angle") * SYNC_LOST_BIT
+            indices = schema.sources[source_name], schema.metrics[metric_name]
+            factors = scale * channel.scale, bias * channel.scale
+            if rows[-1][0] == UNKNOWN:
+                rows.pop()
+            rows.append((*indices, station.status_offset, refused_bits, *location, *factors))
+    return FieldTable(np.array(rows, dtype=FIELD_DTYPE), problems)
+
+
+def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[int, int, int, float, float]:
+    """Return the conversion, size, offset, scale and bias that give `channel` in SI units."""
+    if channel.quantity == "analog":
+        return SCALAR, station.analog_field_size, station.get_analog_offset(index), *station.analog_scales[index]
+    size = station.frequency_field_size
+    if channel.quantity == "frequency":
+        scale, bias = (1e-3, station.nominal_frequency) if size == 2 else (1.0, 0.0)
+        return SCALAR, size, station.frequency_offset, scale, bias
+    if channel.quantity == "rocof":
+        return SCALAR, size, station.frequency_offset + size, 0.01 if size == 2 else 1.0, 0.0
+    size, offset = station.phasor_field_size, station.get_phasor_offset(index)
+    if channel.quantity == "magnitude":
+        conversion = POLAR_MAGNITUDE if station.is_polar else RECTANGULAR_MAGNITUDE
+        return conversion, size, offset, station.phasor_scales[index], 0.0
+    if station.is_polar:
+        return SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, -station.angle_offsets[index]
+    return RECTANGULAR_ANGLE, size, offset, 1.0, -station.angle_offsets[index]

@@ -1,0 +1,85 @@
+"""Tells a gateway that another has displaced from a device when to take that device over.
+
+Gateways do not know each other. The results show whether some gateway delivers a device's sources.
+"""
+
+import asyncio
+import random
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+
+import numpy as np
+
+from ridethrough.gateway.formats.readings import resolve_names
+from ridethrough.gateway.ingest import PipelineInput
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.retry import run_with_retries
+from ridethrough.model.arrays import IndexArray
+from ridethrough.model.data.result import Result, convert_bitmap
+
+_CONNECTION_CHECK_INTERVAL_S = 0.5
+
+
+class StandbyMonitor:
+    def __init__(
+        self,
+        pipeline: PipelineInput,
+        subscribe: Callable[[str, str], AsyncIterator[Result]],
+        is_connected: Callable[[], bool],
+        metrics: GatewayMetrics,
+    ) -> None:
+        self.is_connected = is_connected  # to the cluster
+        self._pipeline = pipeline
+        self._subscribe = subscribe
+        self._metrics = metrics
+        self._covered_until_ms = np.zeros(0, np.int64)  # by source
+        self._tasks: dict[str, asyncio.Task[None]] = {}  # by output
+        self._waiter_count = 0
+
+    async def wait_until_uncovered(self, sources: IndexArray) -> None:
+        """Return when a window that the other gateway could have delivered is due, and has none of `sources`."""
+        self._waiter_count += 1
+        try:
+            start_ms = self._compute_start_ms()
+            while True:
+                self._update_subscriptions()
+                layout, known = self._pipeline.layout, sources[sources < len(self._covered_until_ms)]
+                due_ms = (
+                    int(self._covered_until_ms[known].max(initial=start_ms)) + layout.window_ms + layout.deadline_ms
+                )
+                if (delay_s := due_ms / 1000 - self._pipeline.read_time_ns() / 1e9) > 0:
+                    await asyncio.sleep(delay_s + 0.001)
+                elif self.is_connected():
+                    return
+                else:  # it could neither see the results nor deliver the readings
+                    await asyncio.sleep(_CONNECTION_CHECK_INTERVAL_S)
+                    start_ms = self._compute_start_ms()
+        finally:
+            self._waiter_count -= 1
+            self._update_subscriptions()
+
+    def _compute_start_ms(self) -> int:
+        """Return the start of the first window that a gateway which has just connected can deliver."""
+        ready_ms = self._pipeline.read_time_ns() // 10**6 + random.randint(1000, 1500)
+        return -(-ready_ms // self._pipeline.layout.window_ms) * self._pipeline.layout.window_ms
+
+    def _update_subscriptions(self) -> None:
+        """Follow the outputs that feed no operator while any device waits. Every source is upstream of one."""
+        layout = self._pipeline.layout
+        outputs = {name for name, operator in layout.outputs.items() if layout.first_consumers[operator] < 0}
+        for output in self._tasks.keys() - (outputs if self._waiter_count else ()):
+            self._tasks.pop(output).cancel()
+        for output in outputs - self._tasks.keys() if self._waiter_count else ():
+            service = run_with_retries("subscriber", partial(self._follow_output, output), self._metrics)
+            self._tasks[output] = asyncio.create_task(service)
+
+    async def _follow_output(self, output: str) -> None:
+        names: tuple[str, ...] = ()
+        async for result in self._subscribe(self._pipeline.name, output):
+            schema = self._pipeline.get_schema()
+            if result.source_names is not names or len(self._covered_until_ms) < len(self._pipeline.source_values):
+                names, indices = result.source_names, resolve_names(schema.sources, result.source_names)[0]
+                padding = len(self._pipeline.source_values) - len(self._covered_until_ms)
+                self._covered_until_ms = np.pad(self._covered_until_ms, (0, padding))
+            covered = indices[convert_bitmap(result.covered)]
+            np.maximum.at(self._covered_until_ms, covered[covered >= 0], result.window_end_ms)

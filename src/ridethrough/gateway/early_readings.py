@@ -1,0 +1,72 @@
+"""Remembers across restarts which sources have an acknowledged reading in a window that has not begun.
+
+A gateway covers the windows that begin after its start. Its predecessor may have acknowledged a reading of such a
+window from a sender whose clock is ahead, and that reading is gone. The record need not survive a reboot, which takes
+longer than `max_lead_ms`.
+"""
+
+import contextlib
+import hashlib
+import os
+import stat
+import tempfile
+import zlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from ridethrough.client.producer.core import MAX_CLOCK_STEP
+from ridethrough.model.arrays import IntArray
+
+_SLOT_COUNT = 2**16  # sources that share a slot lose each other's windows after a restart, and nothing else
+
+
+def compute_slots(pipeline: str, source_names: Sequence[str]) -> IntArray:
+    digests = (zlib.crc32(f"{pipeline}/{name}".encode()) for name in source_names)
+    return np.fromiter(digests, np.int64, len(source_names)) % _SLOT_COUNT
+
+
+def find_default_path(listen_address: str) -> Path:
+    """Return a path in systemd's `StateDirectory`, or else in a private temporary directory."""
+    directory = os.environ.get("STATE_DIRECTORY", "").partition(":")[0]
+    name = f"early-readings-{hashlib.sha256(listen_address.encode()).hexdigest()[:16]}"
+    return Path(directory or Path(tempfile.gettempdir(), f"ridethrough-gateway-{os.getuid()}"), name)
+
+
+class EarlyReadingRecord:
+    """A file that is mapped into memory, and created at the first request. Its last entry is the latest fleet time."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._timestamps: IntArray | None = None
+
+    def read_timestamps(self, slots: IntArray, now_ns: int) -> IntArray:
+        """Return the latest recorded timestamp of each of `slots`, or 0. A step back of fleet time makes all early."""
+        if self._timestamps is None and not os.path.exists(self._path):
+            return np.zeros(len(slots), np.int64)
+        latest_ns = self._find_latest_time(now_ns)
+        return np.maximum(self._map_file()[slots], latest_ns if latest_ns > now_ns else 0)
+
+    def record_time(self, now_ns: int) -> None:
+        with contextlib.suppress(OSError):
+            self._map_file()[-1] = self._find_latest_time(now_ns)
+
+    def record_timestamps(self, slots: IntArray, timestamps: IntArray) -> None:
+        """Raise OSError if the file cannot be written."""
+        np.maximum.at(self._map_file(), slots, timestamps)
+
+    def _find_latest_time(self, now_ns: int) -> int:
+        recorded_ns = self._map_file().item(-1)
+        return recorded_ns if 0 < recorded_ns - now_ns <= MAX_CLOCK_STEP * 1e9 else now_ns
+
+    def _map_file(self) -> IntArray:
+        if self._timestamps is None:
+            self._path.parent.mkdir(mode=0o700, exist_ok=True)
+            status = self._path.parent.stat()
+            if status.st_uid != os.getuid() or status.st_mode & stat.S_IWOTH:
+                raise PermissionError(f"another user can write to {self._path.parent}")
+            with open(self._path, "a+b") as file:
+                os.posix_fallocate(file.fileno(), 0, 8 * (_SLOT_COUNT + 1))  # or a full disk would raise SIGBUS
+                self._timestamps = np.asarray(np.memmap(file, np.int64, "r+", shape=_SLOT_COUNT + 1))
+        return self._timestamps

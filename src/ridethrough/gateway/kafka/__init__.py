@@ -1,0 +1,1 @@
+"""Kafka input and output. Needs the `kafka` extra."""

@@ -1,0 +1,78 @@
+"""Creates librdkafka clients whose timeouts suit deadlines of about a second."""
+
+import logging
+from typing import Any
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
+
+from ridethrough.gateway.config import MEBIBYTE, KafkaConfig
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.model.config import split_address
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.transport.tls import is_loopback
+
+logger = logging.getLogger(__name__)
+
+PROTOCOL = "kafka"
+REQUEST_TIMEOUT_S = 2.0
+
+
+def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: GatewayMetrics) -> dict[str, Any]:
+    """Return the librdkafka properties that consumers and producers share."""
+
+    def handle_error(error: KafkaError) -> None:
+        metrics.errors.labels(PROTOCOL).inc()
+        logger.warning("Kafka client error", extra={"error": error.str()})
+
+    is_plaintext = allow_plaintext or all(is_loopback(split_address(broker)[0]) for broker in config.brokers)
+    return {
+        "bootstrap.servers": ",".join(config.brokers),
+        "client.id": "ridethrough-gateway",
+        "security.protocol": "plaintext" if is_plaintext else "ssl",
+        "reconnect.backoff.max.ms": 1000,
+        # With the defaults of these three, a client waits a minute for a paused broker that has been replaced.
+        "socket.timeout.ms": 3000,
+        "socket.connection.setup.timeout.ms": 3000,
+        "topic.metadata.refresh.interval.ms": 2000,
+        "metadata.max.age.ms": 900_000,  # it would otherwise follow the refresh interval
+        **config.properties,
+        "error_cb": handle_error,
+        "logger": logger,
+    }
+
+
+def create_consumer(properties: dict[str, Any]) -> Consumer:
+    defaults = {
+        "group.id": "ridethrough-gateway",  # the library needs one, although the group is never joined
+        "fetch.wait.max.ms": 20,
+        "fetch.queue.backoff.ms": 10,  # the default pause of 1 s after a burst would exceed a deadline
+        "max.partition.fetch.bytes": 8 * MEBIBYTE,  # each response ends with a partial batch, which is fetched again
+        "fetch.error.backoff.ms": 50,
+    }
+    required = {"enable.auto.commit": False, "auto.offset.reset": "error"}  # a silent reset would hide a gap
+    try:
+        return Consumer({**defaults, **properties, **required})
+    except KafkaException as error:
+        raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
+
+
+def create_producer(properties: dict[str, Any]) -> Producer:
+    defaults = {
+        "enable.idempotence": True,
+        "request.timeout.ms": 3000,
+        # A result that names 40,000 missing sources is near 1 MB. A broker applies its limit after compression.
+        "compression.type": "zstd",
+        "message.max.bytes": 64 * MEBIBYTE,
+    }
+    try:
+        return Producer({**defaults, **properties})
+    except KafkaException as error:
+        raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
+
+
+def list_partitions(consumer: Consumer, topic: str) -> dict[int, bool]:
+    """Return whether each partition has a leader. Blocks, and raises KafkaException."""
+    metadata = consumer.list_topics(topic, REQUEST_TIMEOUT_S).topics[topic]
+    if metadata.error is not None:
+        raise KafkaException(metadata.error)
+    return {index: entry.leader >= 0 for index, entry in metadata.partitions.items()}

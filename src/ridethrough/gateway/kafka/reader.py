@@ -1,0 +1,154 @@
+"""Decodes the messages of one Kafka topic, and passes their readings to a pipeline's producer."""
+
+import asyncio
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+from confluent_kafka import Message
+
+from ridethrough.gateway.config import MEBIBYTE, KafkaInput, Shard
+from ridethrough.gateway.formats.json_lines import CHUNK_BYTES
+from ridethrough.gateway.formats.readings import Readings
+from ridethrough.gateway.ingest import FORMAT_COSTS, PipelineInput, load_decoder
+from ridethrough.gateway.kafka.clients import PROTOCOL
+from ridethrough.gateway.kafka.partitions import PartitionSet
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.streams import InputStream
+from ridethrough.model.arrays import IndexArray
+from ridethrough.model.errors import InvalidInputError
+
+logger = logging.getLogger(__name__)
+
+_MAX_BATCH_BYTES = 2 * MEBIBYTE
+_MIN_SKIPPED_MS = 1000  # a shorter expired backlog is read, because a new position costs several round trips
+
+_Body = tuple[bytes, Message]
+
+
+async def read_topic(
+    config: KafkaInput, shard: Shard, pipeline: PipelineInput, properties: dict[str, Any], metrics: GatewayMetrics
+) -> None:
+    """Feed `pipeline` from the partitions of `shard` until cancelled."""
+    partitions = PartitionSet(config, shard, pipeline, properties, metrics)
+    reader = _MessageReader(config, pipeline, partitions, metrics)
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(partitions.discover_partitions())
+            while True:
+                for batch in _split_messages(await partitions.poll_messages()):
+                    await reader.submit_messages(batch)
+                    await asyncio.sleep(0)
+    finally:
+        await partitions.close()
+
+
+def _split_messages(messages: list[Message]) -> Iterator[list[Message]]:
+    """Divide a backlog, so that its first readings do not become late while its last ones are decoded."""
+    start = byte_count = 0
+    for index, message in enumerate(messages, start=1):
+        byte_count += len(message)
+        if byte_count > _MAX_BATCH_BYTES or index == len(messages):
+            yield messages[start:index]
+            start, byte_count = index, 0
+
+
+def _group_json_bodies(bodies: list[_Body]) -> Iterator[list[_Body]]:
+    """Group small bodies to be decoded together.
+
+    A reading has no nested object and a string has no newline. So bodies that end with a brace are valid when joined
+    only if each is valid alone.
+    """
+    group: list[_Body] = []
+    byte_count = 0
+    for entry in bodies:
+        if len(entry[0]) >= CHUNK_BYTES // 4 or not entry[0].endswith((b"}\n", b"}", b"}\r\n")):
+            yield [entry]
+            continue
+        if byte_count + len(entry[0]) >= CHUNK_BYTES:
+            yield group
+            group, byte_count = [], 0
+        group.append(entry)
+        byte_count += len(entry[0]) + 1
+    if group:
+        yield group
+
+
+class _MessageReader:
+    def __init__(
+        self, config: KafkaInput, pipeline: PipelineInput, partitions: PartitionSet, metrics: GatewayMetrics
+    ) -> None:
+        self._config = config
+        self._pipeline = pipeline
+        self._partitions = partitions
+        self._metrics = metrics
+        self._decode = load_decoder(config.format)
+        self._log_time = 0.0
+
+    async def submit_messages(self, messages: list[Message]) -> None:
+        groups: dict[tuple[InputStream, int | None], list[_Body]] = defaultdict(list)  # by watermark header
+        watermarks: list[tuple[int, IndexArray, InputStream]] = []
+        for message in messages:
+            if (error := message.error()) is not None:
+                self._partitions.handle_error(message.partition(), error)
+            elif (stream := self._partitions.assigned.get(message.partition() or 0)) and (body := message.value()):
+                try:
+                    headers = dict(message.headers() or ())
+                    if headers.get("type") == b"watermark":
+                        watermarks.append((*self._pipeline.decode_watermark(body)[:2], stream))
+                    else:
+                        groups[stream, self._parse_watermark_header(headers.get("watermark_ns"))].append(
+                            (body, message)
+                        )
+                except InvalidInputError as invalid:
+                    self._report_invalid_message(message, invalid)
+        parts = []
+        for (stream, watermark_ns), bodies in groups.items():
+            decoded = []
+            for group in _group_json_bodies(bodies) if self._config.format == "json" else ([body] for body in bodies):
+                decoded += await self._decode_bodies(group)
+            parts += [(stream, readings) for readings in decoded]
+            if watermark_ns is not None:
+                watermarks += [(watermark_ns, readings.sources, stream) for readings in decoded]
+            if decoded:
+                reading_count = sum(len(readings.sources) for readings in decoded)
+                stream.record_messages(len(bodies), reading_count, FORMAT_COSTS[self._config.format])
+                self._check_message_time(bodies[-1][1], decoded[-1])
+        if parts:
+            self._pipeline.submit_readings(parts, PROTOCOL)
+        for watermark in watermarks:
+            self._pipeline.advance_watermark(*watermark)
+
+    async def _decode_bodies(self, bodies: list[_Body]) -> list[Readings]:
+        """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
+        schema, decoded = self._pipeline.get_schema(), []
+        if len(bodies) > 1:
+            with suppress(InvalidInputError):
+                return [await self._decode(b"\n".join([body for body, _ in bodies]), schema)]
+        for body, message in bodies:
+            try:
+                decoded.append(await self._decode(body, schema))
+            except InvalidInputError as error:
+                self._report_invalid_message(message, error)
+        return decoded
+
+    def _check_message_time(self, message: Message, readings: Readings) -> None:
+        """`readings` end with those of `message`. Seek past an expired backlog."""
+        if len(readings.timestamps) and (reading_ns := int(readings.timestamps[-1])) <= self._pipeline.read_time_ns():
+            self._partitions.record_clock_lag(message.partition() or 0, reading_ns - message.timestamp()[1] * 10**6)
+        is_old = 0 < message.timestamp()[1] < self._pipeline.compute_replay_start_ms() - _MIN_SKIPPED_MS
+        if is_old and readings.timestamps.max(initial=0) < self._pipeline.get_schema().expiry_ms * 10**6:
+            self._partitions.release_partition(message.partition() or 0)
+
+    def _parse_watermark_header(self, value: str | bytes | None) -> int | None:
+        return self._pipeline.parse_watermark(value.decode(errors="replace")) if isinstance(value, bytes) else None
+
+    def _report_invalid_message(self, message: Message, error: InvalidInputError) -> None:
+        self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
+        if time.monotonic() - self._log_time >= 1:
+            self._log_time = time.monotonic()
+            location = {"topic": self._config.topic, "partition": message.partition(), "offset": message.offset()}
+            logger.warning("dropped an invalid Kafka message", extra={**location, "error": error})

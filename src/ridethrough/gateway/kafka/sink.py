@@ -1,0 +1,167 @@
+"""Writes results to one Kafka topic, each window once, across restarts of the gateway and of its producer."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Collection
+from contextlib import closing, suppress
+from functools import partial
+from typing import Any
+
+import msgspec
+from confluent_kafka import KafkaError, KafkaException, Message, Producer, TopicPartition
+
+from ridethrough.gateway.config import MEBIBYTE
+from ridethrough.gateway.kafka.clients import (
+    PROTOCOL,
+    REQUEST_TIMEOUT_S,
+    create_consumer,
+    create_producer,
+    list_partitions,
+)
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.results import OutputKey
+from ridethrough.gateway.sinks.archive import EncodedResult
+from ridethrough.model.errors import RidethroughError
+from ridethrough.model.layout import MAX_LEAD_MS
+
+logger = logging.getLogger(__name__)
+
+MAX_PENDING_BYTES = 256 * MEBIBYTE
+_POLL_INTERVAL_S = 0.1
+_FLUSH_TIMEOUT_S = 3.0
+_READ_TIMEOUT_S = 10.0
+_PERMANENT_ERRORS = (KafkaError.MSG_SIZE_TOO_LARGE, KafkaError.INVALID_RECORD, KafkaError.INVALID_TIMESTAMP)
+
+
+class _WindowKey(msgspec.Struct, frozen=True):
+    pipeline: str
+    output: str
+    window_start_ms: int
+
+
+class KafkaSink:
+    """Writes each result as JSON, keyed by `PIPELINE/OUTPUT` so that an output's results stay in order.
+
+    A result stays queued until the broker has acknowledged it. Before a new producer writes, the sink reads the end of
+    the topic, and omits the windows that are already there.
+    """
+
+    name = PROTOCOL
+
+    def __init__(
+        self, topic: str, outputs: Collection[OutputKey], properties: dict[str, Any], metrics: GatewayMetrics
+    ) -> None:
+        self._topic = topic
+        self._outputs = outputs
+        self._properties = properties
+        self._metrics = metrics
+        self._idle_producer: Producer | None = create_producer(properties)  # reports an invalid property at the start
+        self._producer: Producer | None = None
+        self._pending: dict[_WindowKey, EncodedResult] = {}
+        self._pending_bytes = 0
+        self._written: set[_WindowKey] = set()  # before the current producer started
+        self._failure: object = None
+        self._wakeup = asyncio.Event()
+        self._is_stopping = False
+
+    def accepts_output(self, key: OutputKey) -> bool:
+        return key in self._outputs
+
+    def enqueue_result(self, result: EncodedResult) -> None:
+        if (key := _WindowKey(*result[:3])) in self._written or key in self._pending:
+            return
+        self._pending[key] = result
+        self._pending_bytes += len(result.data)
+        if self._pending_bytes > MAX_PENDING_BYTES:
+            self._remove_result(key, "the queue is full")
+        elif self._producer is not None and self._failure is None:
+            self._send_result(self._producer, key)
+        self._wakeup.set()
+
+    def request_stop(self) -> None:
+        self._is_stopping = True
+        self._wakeup.set()
+
+    async def write_results(self) -> None:
+        producer, self._idle_producer = self._idle_producer or create_producer(self._properties), None
+        try:
+            while not (self._pending or self._is_stopping):
+                self._wakeup.clear()
+                await self._wakeup.wait()
+            await self._omit_written_windows()
+            self._producer, self._failure = producer, None
+            for key in list(self._pending):
+                self._send_result(producer, key)
+            while not self._is_stopping and self._failure is None:
+                producer.poll(0)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            if self._failure is not None:
+                raise KafkaException(self._failure)
+            if lost_count := await asyncio.to_thread(producer.flush, _FLUSH_TIMEOUT_S):
+                logger.error("stopped before Kafka accepted all results", extra={"lost_count": lost_count})
+        except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
+            raise RidethroughError(f"cannot write Kafka topic {self._topic}: {error.__cause__ or error}") from None
+        finally:
+            self._producer = None
+            producer.purge(blocking=False)
+
+    async def _omit_written_windows(self) -> None:
+        if not self._pending:
+            return
+        since_ms = min(key.window_start_ms for key in self._pending) - MAX_LEAD_MS
+        try:
+            self._written = await asyncio.to_thread(self._read_windows, since_ms)
+        except KafkaException as error:
+            if error.args[0].code() not in (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.UNKNOWN_TOPIC_OR_PART):
+                raise
+            fields = {"topic": self._topic, "error": error.args[0].str()}
+            logger.warning("cannot read the output topic to omit the windows that it has", extra=fields)
+        for key in self._written & self._pending.keys():
+            self._remove_result(key)
+
+    def _read_windows(self, since_ms: int) -> set[_WindowKey]:
+        windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
+        overrides = {"enable.partition.eof": True, "isolation.level": "read_uncommitted"}
+        with closing(create_consumer(self._properties | overrides)) as consumer:
+            partitions = [index for index, has_leader in list_partitions(consumer, self._topic).items() if has_leader]
+            requests = [TopicPartition(self._topic, partition, since_ms) for partition in partitions]
+            offsets = [entry for entry in consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S) if entry.offset >= 0]
+            consumer.assign(offsets)
+            remaining = {entry.partition for entry in offsets}
+            while remaining:
+                if (message := consumer.poll(max(deadline - time.monotonic(), 0))) is None:
+                    raise KafkaException(KafkaError(KafkaError._TIMED_OUT))
+                if (error := message.error()) is None:
+                    deadline = time.monotonic() + _READ_TIMEOUT_S
+                    with suppress(ValueError):  # another application's message
+                        windows.add(msgspec.json.decode(message.value() or b"", type=_WindowKey))
+                elif error.code() == KafkaError._PARTITION_EOF:
+                    remaining.discard(message.partition() or 0)
+                elif error.code() != KafkaError.GROUP_AUTHORIZATION_FAILED:
+                    raise KafkaException(error)
+        return windows
+
+    def _send_result(self, producer: Producer, key: _WindowKey) -> None:
+        result, callback = self._pending[key], partial(self._record_delivery, key)
+        try:
+            message_key = f"{key.pipeline}/{key.output}"
+            producer.produce(
+                self._topic, result.data, message_key, timestamp=result.window_end_ms, on_delivery=callback
+            )
+        except BufferError as error:
+            self._remove_result(key, error)
+        except KafkaException as error:
+            callback(error.args[0], None)
+
+    def _record_delivery(self, key: _WindowKey, error: KafkaError | None, _: Message | None) -> None:
+        if error is not None and error.code() not in _PERMANENT_ERRORS:
+            self._failure = self._failure or error
+        elif key in self._pending:
+            self._remove_result(key, error)
+
+    def _remove_result(self, key: _WindowKey, error: object = None) -> None:
+        self._pending_bytes -= len(self._pending.pop(key).data)
+        self._metrics.sink_results.labels(PROTOCOL, "written" if error is None else "lost").inc()
+        if error is not None:
+            logger.error("Kafka did not accept a result", extra={"topic": self._topic, "error": error})

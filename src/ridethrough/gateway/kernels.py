@@ -1,0 +1,21 @@
+"""Loads the gateway's Numba kernels. Doing so at the first reading would stall every input."""
+
+import numpy as np
+
+from ridethrough.client.producer import api
+from ridethrough.gateway.c37118 import receiver
+from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
+from ridethrough.gateway.formats.line_parser import parse_lines
+from ridethrough.gateway.formats.readings import Schema, select_used_rows
+from ridethrough.gateway.native import BLOCK_SIZE
+from ridethrough.gateway.streams import InputStream, StreamTable
+
+
+def load_kernels() -> None:
+    schema, data = Schema(has_hold=np.ones(1, np.bool_)), np.frombuffer(b"\n" * BLOCK_SIZE, np.uint8)
+    if lines := split_lines(data):
+        parse_lines(data, lines, mark_skipped_lines(data, lines, schema, 1), schema)
+    select_used_rows(np.zeros(0, np.int32), schema.is_shed, np.zeros(0, np.int64))
+    StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), np.zeros(0, np.int32), 0)
+    receiver.load_kernels()
+    api.load_kernels()

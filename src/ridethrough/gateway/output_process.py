@@ -1,0 +1,133 @@
+"""Runs a gateway's subscriptions, sinks and result handlers in a sidecar, where they cannot slow or stop its inputs.
+
+The gateway forwards requests for results to that process over loopback. See journal/gateway-full-rate.md.
+"""
+
+import asyncio
+import logging
+from functools import partial
+
+import msgspec
+from aiohttp import web
+from prometheus_client import generate_latest
+
+from ridethrough.client.connection import Client
+from ridethrough.gateway.config import GatewayConfig
+from ridethrough.gateway.http.common import HttpError
+from ridethrough.gateway.http.proxy import EPOCH_HEADER, ERROR_COUNTS_HEADER, START_PATH, STOP_PATH
+from ridethrough.gateway.http.results import ARCHIVE_PATH, STREAM_PATH, ResultHandlers
+from ridethrough.gateway.ingest import require_extra
+from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink
+from ridethrough.gateway.retry import run_with_retries
+from ridethrough.gateway.sinks.archive_sink import ArchiveSink
+from ridethrough.model.errors import RidethroughError
+from ridethrough.transport.http import Handler
+
+logger = logging.getLogger(__name__)
+
+
+_REOPEN_DELAY_S = 10.0
+
+
+def create_output_application(config: GatewayConfig, shutdown: asyncio.Event) -> web.Application:
+    """If a sink cannot be opened, every request gets its error until the sidecar restarts."""
+    try:
+        return _OutputServer(config, Client(config)).create_application()
+    except RidethroughError as error:
+        logger.error("cannot open an output", extra={"error": error})
+        asyncio.get_running_loop().call_later(_REOPEN_DELAY_S, shutdown.set)
+        application = web.Application()
+        application.router.add_route("*", "/{path:.*}", partial(_raise_error, error))
+        return application
+
+
+async def _raise_error(error: RidethroughError, request: web.Request) -> web.Response:
+    raise error
+
+
+class _OutputServer:
+    def __init__(self, config: GatewayConfig, client: Client) -> None:
+        self._config = config
+        self._client = client
+        self._metrics = GatewayMetrics()
+        sinks = _create_kafka_sinks(config, self._metrics)
+        archive = None if config.archive is None else ArchiveSink(config.archive, self._metrics, self._read_fleet_time)
+        self._sinks: list[ResultSink] = [*sinks, archive] if archive else sinks
+        subscribe = partial(client.subscribe, min_coverage=config.min_coverage)
+        self._hub = ResultHub(subscribe, sinks, self._metrics, archive)
+        self._epoch_number = 0
+        self._epoch_changed = asyncio.Event()
+        self._stop = asyncio.Event()
+        self._watcher = asyncio.create_task(run_with_retries("epochs", self._follow_epochs, self._metrics))
+        self._writers = [
+            asyncio.create_task(run_with_retries(sink.name, sink.write_results, self._metrics, self._stop))
+            for sink in self._sinks
+        ]
+
+    async def _flush_sinks(self, _: object) -> web.Response:
+        """End the subscriptions, and write the queued results."""
+        self._stop.set()
+        self._watcher.cancel()
+        self._hub.update_outputs(set())
+        for sink in self._sinks:
+            sink.request_stop()
+        await asyncio.wait([self._watcher, *self._writers])
+        return web.Response()
+
+    async def _confirm_start(self, request: web.Request) -> web.Response:
+        return web.Response()
+
+    def _read_fleet_time(self) -> float | None:
+        return self._client.read_time() if self._client.clock.is_synchronized else None
+
+    async def _follow_epochs(self) -> None:
+        async for record in self._client.watch_epochs(probes_relays=True):
+            layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
+            self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
+            self._epoch_number = record.epoch.number
+            self._epoch_changed.set()
+            self._epoch_changed.clear()
+
+    def create_application(self) -> web.Application:
+        results = ResultHandlers(self._hub, self._config.archive, self._metrics, self._client.read_time)
+        application = web.Application()
+        application.on_shutdown.append(self._flush_sinks)
+        application.add_routes([web.post(START_PATH, self._confirm_start), web.post(STOP_PATH, self._flush_sinks)])
+        application.router.add_get("/metrics", self._get_metrics)
+        for path, handler in ((STREAM_PATH, results.stream_results), (ARCHIVE_PATH, results.query_archive)):
+            application.router.add_get(path, partial(self._handle_in_epoch, handler))
+        return application
+
+    async def _handle_in_epoch(self, handler: Handler, request: web.Request) -> web.StreamResponse:
+        """Wait for the parent's epoch, so that a pipeline whose readings it accepts has its outputs here."""
+        epoch_number = int(request.headers[EPOCH_HEADER])
+        try:
+            async with asyncio.timeout(OPEN_TIMEOUT_S):
+                while self._epoch_number < epoch_number:
+                    await self._epoch_changed.wait()
+        except TimeoutError:
+            raise HttpError(503, f"the gateway's output process has not yet received epoch {epoch_number}") from None
+        return await handler(request)
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        body = await asyncio.to_thread(generate_latest, self._metrics.output_registry)
+        error_counts = msgspec.json.encode(self._metrics.take_error_counts()).decode()
+        return web.Response(body=body, headers={ERROR_COUNTS_HEADER: error_counts})
+
+
+def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> list[ResultSink]:
+    if config.kafka is None:
+        return []
+    require_extra("confluent_kafka", "kafka")
+    from ridethrough.gateway.kafka.clients import build_properties, create_consumer
+    from ridethrough.gateway.kafka.sink import KafkaSink
+
+    properties = build_properties(config.kafka, config.allow_plaintext, metrics)
+    if config.kafka.inputs:
+        create_consumer(properties).close()  # reports an invalid property at the start
+    topic_outputs: dict[str, set[OutputKey]] = {}
+    for output in config.kafka.outputs:
+        topic_outputs.setdefault(output.topic, set()).add((output.pipeline, output.output))
+    return [KafkaSink(topic, outputs, properties, metrics) for topic, outputs in topic_outputs.items()]

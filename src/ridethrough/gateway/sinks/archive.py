@@ -1,0 +1,251 @@
+"""Stores results in SQLite, within limits of age and size, and finds them by time."""
+
+import sqlite3
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+import msgspec
+import zstandard
+
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.errors import InvalidInputError, RidethroughError
+
+if TYPE_CHECKING:  # it imports numpy, which would slow the start of `ridethrough archive`
+    from ridethrough.gateway.config import ArchiveConfig
+
+FORMAT_VERSION = 1  # SQLite's `user_version`
+FILE_NAME = "results.sqlite"
+MAX_TIME_MS = 2**62
+_PAGE_ROW_COUNT = 1000
+_PAGE_BYTES = 4 * 2**20
+_ROWS_PER_INSERT = 1000  # the writer's thread waits for the interpreter lock after each statement
+
+_CREATE_SCHEMA = f"""
+PRAGMA auto_vacuum = FULL;
+BEGIN;
+CREATE TABLE results (
+    pipeline TEXT NOT NULL,
+    output TEXT NOT NULL,
+    window_start_ms INTEGER NOT NULL,
+    window_end_ms INTEGER NOT NULL,
+    coverage REAL NOT NULL,
+    data BLOB NOT NULL,  -- JSON, compressed with Zstandard
+    UNIQUE (pipeline, output, window_end_ms)
+);
+CREATE INDEX results_by_time ON results (window_end_ms);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+# Optional: an archive that lacks this table gains it when a gateway opens it.
+_CREATE_DESCRIPTIONS = """
+CREATE TABLE IF NOT EXISTS descriptions (
+    pipeline TEXT NOT NULL,
+    output TEXT NOT NULL,
+    since_ms INTEGER NOT NULL,
+    data BLOB NOT NULL,  -- an OutputDescription as JSON, compressed with Zstandard
+    UNIQUE (pipeline, output, since_ms)
+)
+"""
+_INSERT_CHANGED_DESCRIPTIONS = """
+INSERT OR REPLACE INTO descriptions SELECT * FROM (VALUES {}) WHERE column4 IS NOT
+    (SELECT data FROM descriptions WHERE pipeline = column1 AND output = column2 ORDER BY since_ms DESC LIMIT 1)
+"""
+
+
+class OutputDescription(NamedTuple):
+    """What a result's JSON omits, because only a pipeline update changes it."""
+
+    sources: Sequence[str]
+    angle_metrics: Sequence[str]
+
+
+class EncodedResult(NamedTuple):
+    pipeline: str
+    output: str
+    window_start_ms: int
+    window_end_ms: int
+    coverage: float
+    data: bytes  # one line of JSON
+
+
+class ResultQuery(NamedTuple):
+    """Selects the windows that overlap the half-open interval from `since_ms` to `until_ms`."""
+
+    pipeline: str
+    output: str
+    since_ms: int = 0
+    until_ms: int = MAX_TIME_MS
+
+
+def parse_time(text: str, parameter: str) -> int:
+    """Convert Unix milliseconds, or an ISO 8601 time with a UTC offset, to Unix milliseconds."""
+    location = f"{parameter} is {quote_value(text)}"
+    # Other lengths are refused, because they are likely seconds, nanoseconds or a date.
+    if text == "0" or (text.isdecimal() and len(text) == 13):
+        return int(text)
+    try:
+        time = datetime.fromisoformat(text.strip().upper())
+    except ValueError:
+        raise InvalidInputError(
+            f"{location}; expected Unix milliseconds or an ISO 8601 time such as 2027-01-08T04:30:00Z"
+        ) from None
+    if time.tzinfo is None:
+        raise InvalidInputError(f"{location}, which has no UTC offset; append Z or an offset such as +01:00")
+    return (time - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1)
+
+
+def build_query(pipeline: str, output: str, since: str, until: str | None) -> ResultQuery:
+    since_ms = parse_time(since, "since")
+    until_ms = MAX_TIME_MS if until is None else parse_time(until, "until")
+    if until_ms <= since_ms:
+        raise InvalidInputError(f"until ({quote_value(until)}) must be later than since ({quote_value(since)})")
+    return ResultQuery(pipeline, output, since_ms, until_ms)
+
+
+@contextmanager
+def _translate_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, sqlite3.Error, zstandard.ZstdError) as error:
+        raise RidethroughError(f"archive {path}: {error}") from None
+
+
+def _check_version(connection: sqlite3.Connection, path: Path) -> None:
+    [version] = connection.execute("PRAGMA user_version").fetchone()
+    if version != FORMAT_VERSION:
+        raise RidethroughError(f"archive {path} has format version {version}; this release reads {FORMAT_VERSION}")
+
+
+class ArchiveWriter:
+    """Appends results durably. Its methods block, and must not run concurrently."""
+
+    def __init__(self, config: "ArchiveConfig") -> None:
+        self._config = config
+        self._path = Path(config.data_directory, FILE_NAME)
+        self._compressor = zstandard.ZstdCompressor(write_checksum=True)
+        with _translate_errors(self._path):
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self._path.touch(mode=0o600)
+            self._connection = sqlite3.connect(self._path, check_same_thread=False, cached_statements=16)
+            if self._connection.execute("SELECT 1 FROM sqlite_master").fetchone() is None:
+                self._connection.executescript(_CREATE_SCHEMA)
+            _check_version(self._connection, self._path)
+            self._connection.executescript(
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304;"
+            )
+            self._connection.execute(_CREATE_DESCRIPTIONS)
+
+    def append_results(
+        self,
+        results: Sequence[EncodedResult],
+        now_ms: int,
+        descriptions: Sequence[tuple[EncodedResult, OutputDescription]] = (),
+    ) -> int:
+        """Store `results`, delete the oldest windows past the limits, and return the archive's size in bytes.
+
+        Each of `descriptions` applies from the window of its result.
+        """
+        description_rows = [(*result[:3], msgspec.json.encode(description)) for result, description in descriptions]
+        expiry_ms = now_ms - int(self._config.retention_days * 86_400_000)
+        with _translate_errors(self._path), self._connection as connection:
+            self._insert_rows(_INSERT_CHANGED_DESCRIPTIONS, description_rows)
+            self._insert_rows("INSERT OR IGNORE INTO results VALUES {}", results)
+            connection.execute("DELETE FROM results WHERE window_end_ms < ?", (expiry_ms,))
+            while (byte_count := self._count_bytes()) > self._config.max_bytes:
+                oldest = "DELETE FROM results WHERE window_end_ms = (SELECT min(window_end_ms) FROM results)"
+                if not connection.execute(oldest).rowcount:
+                    break
+        return byte_count
+
+    def _insert_rows(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
+        """Insert `rows` with their last column compressed, in few calls that release the interpreter lock."""
+        for start in range(0, len(rows), _ROWS_PER_INSERT):
+            chunk = rows[start : start + _ROWS_PER_INSERT]
+            blobs = self._compressor.multi_compress_to_buffer([row[-1] for row in chunk])
+            parameters = [value for index, row in enumerate(chunk) for value in (*row[:-1], blobs[index].tobytes())]
+            placeholders = f"({','.join('?' * len(chunk[0]))})"
+            self._connection.execute(statement.format(",".join([placeholders] * len(chunk))), parameters)
+
+    def _count_bytes(self) -> int:
+        query = "SELECT * FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+        page_count, free_page_count, page_size = self._connection.execute(query).fetchone()
+        return int((page_count - free_page_count) * page_size)
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+@contextmanager
+def _open_for_reading(directory: Path | str) -> Iterator[sqlite3.Connection]:
+    path = Path(directory, FILE_NAME).absolute()
+    with _translate_errors(path):
+        if not path.is_file():
+            raise InvalidInputError(f"{directory} is not an archive directory: it has no {FILE_NAME}")
+        with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as connection:
+            _check_version(connection, path)
+            yield connection
+
+
+def list_outputs(directory: Path | str) -> list[tuple[str, str]]:
+    """Return the pipeline and output of every archived result stream, with one index seek for each."""
+    outputs = [("", "")]
+    statement = (
+        "SELECT pipeline, output FROM results WHERE (pipeline, output, window_end_ms) > (?, ?, ?) "
+        "ORDER BY pipeline, output LIMIT 1"
+    )
+    with _open_for_reading(directory) as connection:
+        while row := connection.execute(statement, (*outputs[-1], MAX_TIME_MS)).fetchone():
+            outputs.append(row)
+    return outputs[1:]
+
+
+def read_descriptions(directory: Path | str, query: ResultQuery) -> dict[int, OutputDescription]:
+    """Return the descriptions of the query's output, by the ascending time from which each applies."""
+    statement = "SELECT since_ms, data FROM descriptions WHERE pipeline = ? AND output = ? ORDER BY since_ms"
+    with _open_for_reading(directory) as connection:
+        if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'descriptions'").fetchone() is None:
+            return {}
+        return {
+            since_ms: OutputDescription(*msgspec.json.decode(zstandard.decompress(data)))
+            for since_ms, data in connection.execute(statement, (query.pipeline, query.output))
+        }
+
+
+def find_previous_window(directory: Path | str, query: ResultQuery) -> tuple[int, int] | None:
+    """Return the start and end of the last archived window before those of `query`."""
+    statement = (
+        "SELECT window_start_ms, window_end_ms FROM results WHERE pipeline = ? AND output = ? AND window_end_ms <= ? "
+        "ORDER BY window_end_ms DESC LIMIT 1"
+    )
+    with _open_for_reading(directory) as connection:
+        window: tuple[int, int] | None = connection.execute(statement, query[:3]).fetchone()
+    return window
+
+
+def read_pages(directory: Path | str, query: ResultQuery) -> Iterator[list[EncodedResult]]:
+    """Yield the matching results in window order.
+
+    No transaction stays open between pages, so a slow reader cannot make the write-ahead log grow.
+    """
+    statement = (
+        "SELECT window_start_ms, window_end_ms, coverage, data FROM results "
+        f"WHERE pipeline = ? AND output = ? AND window_end_ms > ? ORDER BY window_end_ms LIMIT {_PAGE_ROW_COUNT}"
+    )
+    decompressor = zstandard.ZstdDecompressor()
+    cursor_ms = query.since_ms
+    while cursor_ms < query.until_ms:
+        page, byte_count = [], 0
+        parameters = (query.pipeline, query.output, cursor_ms)
+        with _open_for_reading(directory) as connection, closing(connection.execute(statement, parameters)) as rows:
+            for start_ms, end_ms, coverage, compressed in rows:
+                if start_ms >= query.until_ms or byte_count >= _PAGE_BYTES:
+                    break
+                cursor_ms, data = end_ms, decompressor.decompress(compressed)
+                page.append(EncodedResult(query.pipeline, query.output, start_ms, end_ms, coverage, data))
+                byte_count += len(data)
+        if not page:
+            return
+        yield page

@@ -1,0 +1,1 @@
+"""What operators compute: summaries, results and state."""

@@ -1,0 +1,1 @@
+"""Loading, validation and writing of pipeline, inventory and scenario files."""

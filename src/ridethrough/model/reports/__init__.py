@@ -1,0 +1,1 @@
+"""What placers and workers report about the fleet."""

@@ -1,0 +1,175 @@
+"""Responses of the admin API."""
+
+from datetime import datetime
+from typing import Literal
+
+import msgspec
+
+from ridethrough.model.placers import PlacerSet
+from ridethrough.model.reports.operator_report import OperatorPhase, OperatorRole
+
+# Marks a repeated request whose first attempt may have taken effect: removing something absent is then no error.
+RETRY_HEADER = "Ridethrough-Retry"
+REQUEST_ID_HEADER = "Ridethrough-Request-Id"
+STALE_HEADER = "Ridethrough-Stale"  # marks an answer that may lack an acknowledged change
+WHAT_IF_TIMEOUT = 600.0  # seconds, for the placer and its clients
+MAX_ENTRIES_WITH_MOVES = 100  # in one response of the history
+
+ClusterState = Literal["up", "degraded", "drained", "probation", "down"]
+
+
+class Health(msgspec.Struct, frozen=True):
+    index: int
+    epoch: int  # 0 until the placer has loaded an epoch
+    leader: int | None
+    has_majority: bool
+    is_ready: bool  # has an epoch and a leader, and its store member votes; a rolling restart waits for this
+    is_store_leader: bool
+    placers: PlacerSet | None = None  # only for a request with a valid token
+
+
+class ResourceLoad(msgspec.Struct, frozen=True):
+    capacity: float  # live
+    load: float  # of all replicas, with measured demands
+    declared_load: float  # of the primaries
+
+
+class MeasuredDemand(msgspec.Struct, frozen=True):
+    """An operator's use of `cpu` or `memory_mib`."""
+
+    pipeline: str
+    operator: str
+    resource: str
+    declared: float
+    measured: float  # the latest report
+    counted: float | None = None  # by the epoch; None if the inventory does not declare the resource
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    state: ClusterState
+    capacity: int  # live
+    load: int
+    declared_capacity: int
+    workers_up: int
+    worker_count: int
+    domains: tuple[str, ...]
+    relays: tuple[int, ...]  # worker indices
+    resources: dict[str, ResourceLoad] = {}  # other than `units`
+
+
+class PipelineStatus(msgspec.Struct, frozen=True):
+    """The PLACEMENT format."""
+
+    assignments: dict[str, str]
+    shed: list[str]
+    expected_loss: float
+    lower_bound: float | None
+    solve_seconds: float
+    standbys: dict[str, str] = {}  # operator to cluster
+
+
+class PlacerStatus(msgspec.Struct, frozen=True):
+    index: int
+    reachable: bool  # from the placer that answered
+    is_store_leader: bool
+
+
+class CertificateExpiry(msgspec.Struct, frozen=True, order=True):
+    time: datetime
+    host: str
+
+
+class OperatorStatus(msgspec.Struct, frozen=True):
+    pipeline: str
+    operator: str
+    worker: str  # CLUSTER/INDEX
+    role: OperatorRole
+    phase: OperatorPhase
+    error: str
+    restart_count: int
+
+
+class EvacuationStatus(msgspec.Struct, frozen=True):
+    target: str
+    cause: str
+    start_ms: int
+
+
+class DetourStatus(msgspec.Struct, frozen=True):
+    """Data links that work only through a forwarder."""
+
+    sender: str  # a cluster, a domain, `producer:all` or `subscriber:all`
+    receiver: str  # a cluster or a domain
+    link_count: int
+
+
+class LivenessStatus(msgspec.Struct, frozen=True):
+    evacuations: tuple[EvacuationStatus, ...] = ()
+    withheld: tuple[str, ...] = ()  # why a needed repair or evacuation is not committed
+    refused_workers: dict[str, str] = {}  # `CLUSTER/INDEX` of a running worker, to why it may not join
+    clock_errors: dict[str, float] = {}  # a worker or this placer, to its host's clock minus fleet time in seconds
+    detours: tuple[DetourStatus, ...] = ()
+
+
+class Status(msgspec.Struct, frozen=True):
+    epoch: int
+    leader: int | None  # None without a placer majority
+    has_majority: bool  # without one, the last epoch keeps producing and nothing is repaired
+    placers: list[PlacerStatus]
+    pipelines: dict[str, PipelineStatus]
+    outputs: dict[str, dict[str, str | None]]  # pipeline to output to the `CLUSTER/INDEX` of its worker
+    clusters: dict[str, ClusterStatus]
+    drained: tuple[str, ...]
+    certificate_expiry: CertificateExpiry | None = None  # the first among the connected processes
+    unready_operators: list[OperatorStatus] = []  # failing, then starting; at most 200
+    is_stale: bool = False  # the placer could not confirm that it has every acknowledged change
+    liveness: LivenessStatus = LivenessStatus()
+    measured_demands: list[MeasuredDemand] = []
+
+
+class AdminChange(msgspec.Struct, frozen=True):
+    """Who requested a change."""
+
+    action: str  # as in an epoch's cause
+    token_name: str
+    address: str  # the client's IP address
+    request_id: str
+
+
+class HistoryEntry(msgspec.Struct, frozen=True):
+    epoch: int
+    digest: str
+    previous_digest: str
+    cause: str
+    detected_ms: int | None
+    committed_ms: int  # when the commit was submitted to the store
+    down_clusters: list[str]  # that have had a worker and now have none
+    moved_count: int  # operators that changed worker
+    shed_count: int
+    drained_clusters: list[str] = []  # that are wholly drained
+    added_clusters: list[str] = []  # that have a worker for the first time
+    changes: tuple[AdminChange, ...] = ()
+    moved_within_cluster_count: int = 0  # a part of `moved_count`
+    # `PIPELINE/OPERATOR` to its previous and new worker, which is None if it was shed. Only on request.
+    moved: dict[str, tuple[str, str | None]] | None = None
+
+
+class ChangeReport(msgspec.Struct, frozen=True):
+    """The effect of an admin request. Operators are named `PIPELINE/OPERATOR`."""
+
+    epoch: int  # the current epoch if nothing was committed
+    committed: bool  # False for a dry run, or if the request changes nothing
+    added: dict[str, str]  # operator to cluster
+    changed: list[str]  # operators whose definition differs, and other fields as `PIPELINE: FIELD`
+    removed: list[str]
+    moved: dict[str, tuple[str, str]]  # operator to its previous and new cluster
+    shed: list[str]
+    previous_expected_losses: dict[str, float]  # by pipeline
+    expected_losses: dict[str, float]
+    rebalanced: list[str] = []  # in a dry run: the operators that the following rebalance moves
+    is_repeat: bool = False  # the report is an earlier attempt's; once that has expired, only the first two fields
+    measured_demands: list[MeasuredDemand] = []
+
+
+class ErrorResponse(msgspec.Struct, frozen=True):
+    error: str

@@ -1,0 +1,1 @@
+"""The built-in `anomaly` kind. See journal/classifier.md."""

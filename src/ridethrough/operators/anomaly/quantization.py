@@ -1,0 +1,52 @@
+"""Learns the resolution of each series, so that one quantization step or a rounding error is no anomaly."""
+
+import numpy as np
+
+from ridethrough.model.arrays import BoolArray, FloatArray
+from ridethrough.operators.anomaly.series import STEP, Array, Selection, Series
+
+# A series' smallest change is its resolution. Until it has changed this often, a large one may be an event instead.
+CONFIRMING_CHANGE_COUNT = 2
+MAX_UNCONFIRMED_RESOLUTION = 0.01  # relative to the value
+MAX_REPEATED_RESOLUTION = 0.1  # the same, for a second change of the first one's size
+RESOLUTION_GROWTH = 2.0  # per larger change, because a value with fixed significant digits changes its resolution
+MAX_RESOLUTION_DROP = 10.0  # a change that is this much smaller shows that the earlier ones were events
+COARSE_VARIANCE_RATIO = 8.0  # of the squared resolution to the variance of a change
+QUANTIZATION_STEP_SCORE = 3.0
+# The least deviations, relative to the value and to the trend, which has single precision.
+MIN_VALUE_DEVIATION, MIN_TREND_DEVIATION = 1e-9, 1e-5
+_ROUNDING_ERROR = 1e-12  # relative, of a mean
+
+
+def learn_resolutions(series: Series, changes: Array, is_sample: BoolArray) -> None:
+    sizes = np.abs(changes)
+    has_changed = is_sample & (sizes > _ROUNDING_ERROR * np.abs(series.value))
+    np.copyto(series.min_change, sizes, where=series.change_count == 0)
+    np.copyto(series.min_change, np.minimum(RESOLUTION_GROWTH * series.min_change, sizes), where=has_changed)
+    series.change_count[:] += has_changed & (series.change_count < CONFIRMING_CHANGE_COUNT)
+
+
+def compute_min_deviations(
+    series: Series, changes: Array, residuals: Array, selection: Selection, shape: tuple[int, ...]
+) -> FloatArray:
+    """Return the deviation that rounding explains, in the `shape` residual by metric by input."""
+    rows = selection.rows
+    values, trends, sizes = (np.abs(item[rows], dtype=np.float64) for item in (series.value, series.trend, changes))
+    change_counts = series.change_count[rows]
+    min_changes = np.where(change_counts > 0, series.min_change[rows], np.inf)
+    resolutions = np.minimum(min_changes, np.where(sizes > _ROUNDING_ERROR * values, sizes, np.inf))
+    is_valid = (change_counts >= CONFIRMING_CHANGE_COUNT) & (MAX_RESOLUTION_DROP * resolutions > min_changes)
+    is_repeated = np.abs(sizes - min_changes) < 1e-3 * sizes
+    is_valid |= resolutions <= np.where(is_repeated, MAX_REPEATED_RESOLUTION, MAX_UNCONFIRMED_RESOLUTION) * values
+    resolutions[~is_valid | (2 * trends >= resolutions)] = 0  # in the second case, that change is the trend
+    resolutions[resolutions**2 < series.variances[STEP][rows]] = 0  # the variance explains it
+    # Series whose variation is below their resolution may take one step together.
+    is_coarse = resolutions**2 > COARSE_VARIANCE_RATIO * series.variances[STEP][rows]
+    steps = np.minimum(resolutions, np.abs(residuals[:, *rows]))
+    inputs = np.ravel_multi_index(selection.inputs, shape[1:])
+
+    def sum_series(terms: Array) -> FloatArray:
+        return np.reshape([np.bincount(inputs, row, shape[1] * shape[2]) for row in terms], (-1, *shape[1:]))
+
+    quantization = np.maximum(np.sqrt(sum_series(steps**2)), sum_series(steps * is_coarse)) / QUANTIZATION_STEP_SCORE
+    return np.maximum(quantization, sum_series((MIN_VALUE_DEVIATION * values + MIN_TREND_DEVIATION * trends)[None]))

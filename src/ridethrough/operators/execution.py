@@ -1,0 +1,182 @@
+"""Loads an operator kind and calls it. This is all that an operator's process runs."""
+
+import time
+import traceback
+from collections.abc import Callable
+from functools import cache, cached_property, lru_cache
+from typing import Any
+
+import msgspec
+
+from ridethrough.model.data.operator_state import OperatorOutput
+from ridethrough.model.encoding import compute_digest, decode_blob
+from ridethrough.model.layout import Layout, OperatorSpec
+from ridethrough.model.pipeline import ANOMALY_KIND, OPERATOR_ENTRY_POINT_GROUP
+from ridethrough.operators.anomaly.classifier import AnomalyClassifier
+from ridethrough.operators.inputs import decode_window
+from ridethrough.operators.interface import Classification, OperatorContext
+
+MAX_PAYLOAD_BYTES = 1 << 20
+MAX_ERROR_LENGTH = 500
+STATE_METHODS = ("commit_window", "encode_state", "restore_state")
+
+Kind = Callable[..., Any]  # a function of an `OperatorWindow`, or a class
+
+
+class Definition(msgspec.Struct, frozen=True, eq=False, dict=True):
+    """Everything that an instance of an operator is constructed from."""
+
+    name: str
+    kind: str
+    parameters: dict[str, Any]
+    input_names: tuple[str, ...]
+    schema_digest: bytes  # covers the fields below
+    source_count: int
+    source_name_blob: bytes
+    metrics: tuple[str, ...]
+    angle_metrics: tuple[str, ...]
+    window_ms: int
+    deadline_ms: int = 1000  # in no digest, because the instance does not see it
+
+    @cached_property
+    def digest(self) -> bytes:
+        """Starts with the schema digest."""
+        fields = (self.kind, self.parameters, self.input_names)
+        return self.schema_digest + compute_digest(msgspec.msgpack.encode(fields))
+
+
+def build_definition(layout: Layout, spec: OperatorSpec) -> Definition:
+    return Definition(
+        spec.name,
+        spec.kind,
+        spec.parameters,
+        tuple(spec.input_names.values()),
+        layout.schema_digest,
+        layout.source_count,
+        layout.source_name_blob,
+        layout.metrics,
+        layout.angle_metrics,
+        layout.window_ms,
+        layout.deadline_ms,
+    )
+
+
+class Request(msgspec.Struct, array_like=True):
+    """Steps that run in the order of these fields. `buffers` holds their arguments in the same order."""
+
+    restores_state: bool = False
+    commit_count: int = 0
+    encodes_state: bool = False
+    evaluates_window: bool = False
+    buffers: list[memoryview] = []
+
+
+class Reply(msgspec.Struct, array_like=True):
+    """The answer to a request, or to loading the operator."""
+
+    error: str = ""
+    traceback: str = ""
+    is_fatal: bool = False  # the instance is unusable: its process has exited, or its state may be inconsistent
+    is_loaded: bool = False  # it has the constructor's state; after a move, this also cancels the pending request
+    is_stateful: bool = False
+    output: OperatorOutput | None = None
+    commit_seconds: float = 0.0  # for each window
+    encoding_seconds: float = 0.0
+    evaluation_seconds: float = 0.0
+    queue_seconds: float = 0.0  # waiting for a core, which `evaluation_seconds` excludes
+    load_seconds: float = 0.0
+    call_seconds: float = 0.0  # of all steps, without the wait for a core
+    cpu_seconds: float = 0.0  # of this call; the launcher replaces it with the operator's total
+    buffers: list[memoryview] = []  # the encoded state, if it was requested
+
+
+@cache
+def load_kind(kind: str) -> Kind:
+    if kind == ANOMALY_KIND:
+        return AnomalyClassifier
+    from importlib.metadata import entry_points
+
+    for entry_point in entry_points(group=OPERATOR_ENTRY_POINT_GROUP, name=kind):
+        loaded: Kind = entry_point.load()
+        return loaded
+    raise LookupError(f"operator kind {kind!r} is not installed on this worker")
+
+
+@lru_cache(maxsize=4)
+def _decode_source_names(blob: bytes, schema_digest: bytes, source_count: int) -> tuple[str, ...]:
+    if not blob:  # a layout of store format 1, whose sources must not be confused with those of another schema
+        return tuple(f"{schema_digest[:4].hex()}:{index}" for index in range(source_count))
+    return decode_blob(blob, tuple[str, ...])
+
+
+def build_context(definition: Definition) -> OperatorContext:
+    names = _decode_source_names(definition.source_name_blob, definition.schema_digest, definition.source_count)
+    return OperatorContext(
+        definition.name,
+        definition.parameters,
+        names,
+        definition.metrics,
+        definition.window_ms,
+        definition.angle_metrics,
+        definition.input_names,
+    )
+
+
+def describe_exception(step: str, error: BaseException) -> Reply:
+    message = f"{step} raised {type(error).__name__}: {error}"[:MAX_ERROR_LENGTH]
+    trace = "".join(traceback.format_exception(error))[-16 * MAX_ERROR_LENGTH :]
+    return Reply(message.encode(errors="replace").decode(), trace.encode(errors="replace").decode(), is_fatal=True)
+
+
+def _convert_output(value: Any) -> OperatorOutput:
+    result = value if isinstance(value, Classification) else Classification([], payload=value)
+    encoded = msgspec.json.encode(result.payload, enc_hook=lambda array: array.tolist())
+    if len(encoded) > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"the payload has {len(encoded)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+    # The round trip rejects here what the wire format or the JSON form of a result could not represent later.
+    fields = (msgspec.json.decode(encoded), result.anomalies, bool(result.warming_up))
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(fields, enc_hook=float), type=OperatorOutput)
+
+
+class Executor:
+    """One instance of an operator."""
+
+    def __init__(self, kind: Kind, context: OperatorContext) -> None:
+        self._context = context
+        self.operator: Any = kind(context) if hasattr(kind, "evaluate_window") else None
+        self._evaluate_window: Kind = kind if self.operator is None else self.operator.evaluate_window
+        missing = [name for name in STATE_METHODS if not hasattr(self.operator, name)]
+        if 0 < len(missing) < len(STATE_METHODS):
+            raise TypeError(f"the class lacks {' and '.join(missing)}; state needs all of {', '.join(STATE_METHODS)}")
+        self.is_stateful = not missing
+
+    def evaluate_window(self, data: memoryview) -> OperatorOutput:
+        return _convert_output(self._evaluate_window(decode_window(data, self._context)))
+
+    def commit_window(self, data: memoryview) -> None:
+        self.operator.commit_window(decode_window(data, self._context))
+
+    def handle_request(self, request: Request) -> Reply:
+        reply, buffers, step = Reply(), iter(request.buffers), "restore_state"
+        try:
+            if request.restores_state:
+                self.operator.restore_state(bytes(next(buffers)))
+            step, start_time = "commit_window", time.perf_counter()
+            for _ in range(request.commit_count):
+                self.commit_window(next(buffers))
+            reply.commit_seconds = (time.perf_counter() - start_time) / max(request.commit_count, 1)
+            if request.encodes_state:
+                step, start_time = "encode_state", time.perf_counter()
+                reply.buffers = [memoryview(self.operator.encode_state()).cast("B")]
+                reply.encoding_seconds = time.perf_counter() - start_time
+        except Exception as error:
+            return describe_exception(step, error)
+        if request.evaluates_window:
+            start_time = time.perf_counter()
+            try:
+                reply.output = self.evaluate_window(next(buffers))
+            except Exception as error:
+                failure = describe_exception("evaluate_window", error)
+                reply.error, reply.traceback = failure.error, failure.traceback
+            reply.evaluation_seconds = time.perf_counter() - start_time
+        return reply

@@ -1,0 +1,1 @@
+"""The placer's admin API and metrics."""

@@ -1,0 +1,285 @@
+"""Commits admin requests: at most once, and never over a later change to the same object.
+
+Each object (a pipeline, a drain or the inventory) has a key `versions/OBJECT`, which lists the last requests that
+succeeded on it. A commit compares and replaces that key together with the head. A request that changes nothing replaces
+it too, so that a delayed older request cannot undo what it confirmed. As in `Controller`, the coroutines await only the
+store and the `Runtime`. See journal/admin-requests.md.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from msgspec.structs import asdict, replace
+
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.encoding import decode_blob, encode_blob
+from ridethrough.model.epoch import UNASSIGNED, CauseKind
+from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError, VersionConflictError
+from ridethrough.model.reports.status import AdminChange, ChangeReport
+from ridethrough.placer.api.reports import build_report, select_pipeline
+from ridethrough.placer.api.requests import AdminObject, ChangeRequest, Draft
+from ridethrough.placer.api.resources import list_measured_demands
+from ridethrough.placer.api.versions import ObjectVersion, RequestRecord, compute_version, format_version_key
+from ridethrough.placer.epochs.controller import Controller, Runtime
+from ridethrough.placer.epochs.evidence import RESTORE_NUMBER_GAP
+from ridethrough.placer.epochs.log import Transaction
+from ridethrough.placer.epochs.specification import Specification
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.fleet import translate_indices
+from ridethrough.placer.planning.measurements import Measurements
+from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.solver.planner import Solution
+from ridethrough.store.base import Store
+
+logger = logging.getLogger(__name__)
+
+MAX_COMMIT_ATTEMPTS = 16
+MAX_PREVIEW_REBALANCES = 5  # a large problem is rebalanced in several epochs
+
+
+@dataclass(eq=False)
+class Submission:
+    """One attempt at a request."""
+
+    request: ChangeRequest
+    audit: AdminChange
+    expected_version: str | None = None
+    is_retry: bool = False  # an earlier attempt may have taken effect, so removing something absent is no error
+    is_abandoned: Callable[[], bool] = lambda: False
+    yield_turn: Callable[[], AbstractAsyncContextManager[None]] = nullcontext  # see `Transaction`
+    outcome: ChangeReport | RidethroughError | None = None
+
+    def get_report(self) -> ChangeReport:
+        assert self.outcome is not None
+        if isinstance(self.outcome, RidethroughError):
+            raise self.outcome
+        return self.outcome
+
+    def create_record(self, previous: ObjectVersion, epoch: int) -> RequestRecord:
+        return RequestRecord(self.audit.request_id, self.request.content, previous.version, epoch)
+
+
+class ChangeApplier:
+    def __init__(self, controller: Controller, store: Store, runtime: Runtime) -> None:
+        self._controller = controller
+        self._store = store
+        self._runtime = runtime
+
+    async def read_version(self, target: AdminObject) -> tuple[str, State]:
+        (current,), state = await self._read_versions([target])
+        return current.version, state
+
+    async def _read_versions(self, targets: Sequence[AdminObject]) -> tuple[list[ObjectVersion], State]:
+        """The keys are read first, so an object is as in the returned state for as long as its key is unchanged."""
+        stored = {target: await self._store.get(format_version_key(target)) for target in targets}
+        state = await self._controller.load_current_state()
+        # A restore or an override continues at the next multiple of RESTORE_NUMBER_GAP.
+        number = max(state.epoch.number, self._controller.evidence.min_number)
+        rollback_number = await self._controller.log.read_rollback_number(state)
+        restore_number, draft = max(number - number % RESTORE_NUMBER_GAP, rollback_number), Draft(state)
+        return [
+            ObjectVersion(target, value, compute_version(value, draft.get_content(target), restore_number))
+            for target, value in stored.items()
+        ], state
+
+    async def preview_request(self, request: ChangeRequest, is_retry: bool = False) -> ChangeReport:
+        """Return the effect of `request` and of the rebalance that would follow it."""
+        base = await self._controller.load_current_state()
+        measurements = self._controller.reports.get_measurements()
+        return await self._runtime.compute(partial(self._compute_preview, base, request, is_retry, measurements))
+
+    async def apply_submissions(self, submissions: Sequence[Submission]) -> None:
+        """Set each `outcome`. The requests have one action and distinct objects, and share an epoch if all fit."""
+        failure = None
+        try:
+            await self._commit_submissions(submissions)
+        except RidethroughError as error:
+            failure = error
+        pending = [item for item in submissions if item.outcome is None]
+        if isinstance(failure, PlacementRefusedError | InvalidInputError) and len(pending) > 1:
+            await self.apply_submissions(pending[: len(pending) // 2])
+            await self.apply_submissions(pending[len(pending) // 2 :])
+        for item in pending:
+            item.outcome = item.outcome or failure
+
+    async def _commit_submissions(self, submissions: Sequence[Submission]) -> None:
+        compute = self._runtime.compute
+        solved: tuple[Specification, IntArray] | None = None
+        for _ in range(MAX_COMMIT_ATTEMPTS):
+            if not (pending := [item for item in submissions if item.outcome is None]):
+                return
+            current, base = await self._read_versions([item.request.target for item in pending])
+            versions = dict(zip(pending, current, strict=True))
+            specification, changing = await compute(partial(_edit_specification, base, versions))
+            conflicts = [item for item in pending if isinstance(item.outcome, VersionConflictError)]
+            if any(versions[item].is_confirmed_in(base.epoch.number) and not item.is_abandoned() for item in conflicts):
+                # A new epoch makes such a rollback detectable, so that the refusal stays true.
+                for item in conflicts:
+                    item.outcome = None
+                await self._controller.commit_repair(base, base.specification, MembershipChange(cause="conflict"))
+                continue
+            for item in pending:
+                if item.outcome is None and item not in changing:
+                    await self._confirm_unchanged(base, item, versions[item])
+                item.is_retry = True
+            if changing:
+                change = MembershipChange(cause=_describe_requests([item.request for item in changing]))
+                proposal = await compute(partial(Proposal, base, specification, change, self._controller.settings))
+                placement = await compute(
+                    partial(_find_placement, proposal, specification, changing[0].request, solved)
+                )
+                solved = (specification, placement.clusters) if isinstance(placement, Solution) else solved
+                await self._commit_changes(base, proposal, placement, {item: versions[item] for item in changing})
+        raise RidethroughError(f"other epochs superseded the change {MAX_COMMIT_ATTEMPTS} times; try again")
+
+    async def _commit_changes(
+        self, base: State, proposal: Proposal, placement: IntArray | Solution, versions: dict[Submission, ObjectVersion]
+    ) -> None:
+        async def prepare_puts(state: State) -> dict[str, bytes]:
+            report = reports[state.epoch.number] = await self._runtime.compute(partial(build_report, base, state, True))
+            data = await self._runtime.compute(partial(encode_blob, report))
+            key, puts = await self._controller.log.write_report(state, data), {}
+            for item, current in versions.items():
+                record = replace(item.create_record(current, report.epoch), report_key=key, shares_epoch=shares_epoch)
+                puts[format_version_key(current.target)] = current.encode_successor(record)
+            return puts
+
+        reports: dict[int, ChangeReport] = {}
+        shares_epoch = len(versions) > 1
+        transaction = Transaction(
+            guards={format_version_key(current.target): current.stored for current in versions.values()},
+            prepare_puts=prepare_puts,
+            changes=tuple(item.audit for item in versions),
+            is_cancelled=partial(_refuse_abandoned, list(versions)),
+            yield_turn=next(iter(versions)).yield_turn,
+        )
+        if state := await self._controller.commit_planned(base, proposal, placement, transaction):
+            for item in versions:
+                _log_change(item, state.epoch.number, True)
+            await self._controller.confirm_epoch(base, state.epoch.number)
+            report = reports[state.epoch.number]
+            for item in versions:
+                item.outcome = select_pipeline(report, item.request.target.name) if shares_epoch else report
+
+    async def _confirm_unchanged(self, base: State, submission: Submission, current: ObjectVersion) -> None:
+        """Acknowledge a repeated request, or one that `base` already satisfies unless its object changes meanwhile."""
+        if (record := current.find_record(submission.audit.request_id)) is None:
+            record = submission.create_record(current, base.epoch.number)
+            key, value = format_version_key(current.target), current.encode_successor(record)
+            if (
+                _refuse_abandoned([submission])
+                or await self._store.compare_and_swap(key, current.stored, value) != value
+            ):
+                return
+            _log_change(submission, record.epoch, False)
+        await self._controller.confirm_epoch(base, base.epoch.number)
+        if record.report_key is None and record.content == Draft(base).get_content(current.target):
+            submission.outcome = await self._runtime.compute(partial(build_report, base, base, False))
+        else:
+            submission.outcome = replace(await self._read_report(record, current.target), is_repeat=True)
+
+    async def _read_report(self, record: RequestRecord, target: AdminObject) -> ChangeReport:
+        """Once the store has deleted the request's epoch, only `epoch` and `committed` are known."""
+        if record.report_key is None or (data := await self._controller.log.read_report(record.report_key)) is None:
+            return ChangeReport(record.epoch, record.report_key is not None, {}, [], [], {}, [], {}, {})
+        report = await self._runtime.compute(partial(decode_blob, data, ChangeReport))
+        return select_pipeline(report, target.name) if record.shares_epoch else report
+
+    def _compute_preview(
+        self, base: State, request: ChangeRequest, is_retry: bool, measurements: Measurements
+    ) -> ChangeReport:
+        settings, draft = self._controller.settings, Draft(base)
+        request.apply(draft, is_retry)
+        specification = draft.build_specification()
+        if specification.version == base.specification.version:
+            demands = list_measured_demands(base, measurements)
+            return replace(build_report(base, base, False), measured_demands=demands)
+        proposal = Proposal(base, specification, MembershipChange(cause=request.cause), settings)
+        placement = _find_placement(proposal, specification, request, None)
+        first = state = proposal.build_state(placement, base.epoch.number + 1, 0)[0]
+        is_solved = isinstance(placement, Solution) and len(specification.pipelines) == 1
+        needs_rebalance = settings.repair and settings.solver == "auto" and specification.pipelines and not is_solved
+        for _ in range(MAX_PREVIEW_REBALANCES if needs_rebalance and first.epoch.schedulable.any() else 0):
+            proposal = Proposal(
+                state, specification, MembershipChange(cause=CauseKind.REBALANCE), settings, measurements
+            )
+            if (solution := proposal.rebalance_placement(np.zeros(1, dtype=np.uint8))) is None:
+                break
+            state = proposal.build_state(solution, state.epoch.number + 1, 0)[0]
+            if state.is_rebalanced:
+                break
+        rebalanced = list(build_report(first, state, False).moved)
+        return replace(
+            build_report(base, state, False),
+            epoch=base.epoch.number,
+            rebalanced=rebalanced,
+            measured_demands=list_measured_demands(state, measurements),
+        )
+
+
+def _edit_specification(
+    base: State, versions: dict[Submission, ObjectVersion]
+) -> tuple[Specification, list[Submission]]:
+    """Return the specification after the valid requests, and those that change it. The invalid ones get an outcome."""
+    draft, changing = Draft(base), []
+    for item, current in versions.items():
+        if record := current.find_record(item.audit.request_id):
+            if record.content != item.request.content:
+                message = f"request ID {item.audit.request_id} was used for another change; use a new one"
+                item.outcome = InvalidInputError(message)
+            continue
+        edited, expected = draft.copy(), current.version if item.expected_version is None else item.expected_version
+        try:
+            item.request.apply(edited, item.is_retry or expected != current.version)
+        except RidethroughError as error:
+            item.outcome = error
+            continue
+        if item.request.content == draft.get_content(current.target):
+            continue
+        if expected != current.version:
+            item.outcome = current.create_conflict(expected)
+        else:
+            draft = edited
+            changing.append(item)
+    return draft.build_specification() if changing else base.specification, changing
+
+
+def _describe_requests(requests: Sequence[ChangeRequest]) -> str:
+    return ", ".join([requests[0].cause, *(request.target.name for request in requests[1:])])
+
+
+def _find_placement(
+    proposal: Proposal,
+    specification: Specification,
+    request: ChangeRequest,
+    solved: tuple[Specification, IntArray] | None,
+) -> IntArray | Solution:
+    """`solved` is the solution of an attempt that another epoch superseded. A new solve could lose the race again."""
+    start = None if request.needs_solve else proposal.previous_clusters
+    if solved is not None and solved[0].inventory == specification.inventory:  # its cluster indices are still valid
+        start = translate_indices(specification.map_operators(solved[0]), solved[1])
+        if solved[0].version != specification.version:  # that epoch has placed other operators
+            start = np.where(proposal.previous_clusters == UNASSIGNED, start, proposal.previous_clusters)
+    placement = None if start is None else proposal.adapt_placement(start)
+    return proposal.solve_placement() if placement is None else placement
+
+
+def _refuse_abandoned(submissions: Sequence[Submission]) -> bool:
+    """Return whether any was refused. If a client gives up later, its next change fails this one's swap."""
+    abandoned = [item for item in submissions if item.is_abandoned()]
+    for item in abandoned:
+        item.outcome = RidethroughError(
+            "the request was not applied, because its connection closed or it waited while this placer was stalled; "
+            "send it again"
+        )
+    return bool(abandoned)
+
+
+def _log_change(submission: Submission, number: int, committed: bool) -> None:
+    fields = asdict(submission.audit) | {"epoch": number, "committed": committed}
+    logger.info("applied an admin request", extra=fields)

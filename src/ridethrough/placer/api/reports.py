@@ -1,0 +1,68 @@
+"""The report of a planned change's effect."""
+
+from msgspec.structs import replace
+
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.reports.status import ChangeReport
+from ridethrough.placer.epochs.specification import Specification, decode_stored_pipeline
+from ridethrough.placer.epochs.state import State
+
+
+def list_assignments(state: State) -> dict[str, dict[str, str | None]]:
+    """Return the cluster name of each operator by pipeline, or None if the operator is shed."""
+    cluster_names = dict(enumerate(state.epoch.cluster_names)) | {UNASSIGNED: None}
+    return {
+        deployment.name: dict(
+            zip(
+                state.specification.pipelines[deployment.name].graph.operator_indices,
+                map(cluster_names.__getitem__, state.clusters[deployment.operators].tolist()),
+                strict=True,
+            )
+        )
+        for deployment in state.epoch.deployments
+    }
+
+
+def _list_changed_definitions(before: Specification, after: Specification) -> list[str]:
+    changed = []
+    for name, version in after.pipelines.items():
+        if before.pipelines.get(name, version) is not version:
+            old, new = (decode_stored_pipeline(item.pipeline_blob) for item in (before.pipelines[name], version))
+            fields = (field for field in new.__struct_fields__ if field != "operators")
+            changed += [f"{name}: {field}" for field in fields if getattr(old, field) != getattr(new, field)]
+            operators = {operator.name: operator for operator in old.operators}
+            changed += [f"{name}/{item.name}" for item in new.operators if operators.get(item.name, item) != item]
+    return changed
+
+
+def build_report(base: State, state: State, committed: bool) -> ChangeReport:
+    before, after = (
+        {
+            f"{name}/{operator}": cluster
+            for name, row in list_assignments(item).items()
+            for operator, cluster in row.items()
+        }
+        for item in (base, state)
+    )
+    return ChangeReport(
+        epoch=state.epoch.number,
+        committed=committed,
+        added={name: cluster for name, cluster in after.items() if cluster and not before.get(name)},
+        changed=_list_changed_definitions(base.specification, state.specification),
+        removed=[name for name in before if name not in after],
+        moved={name: (old, new) for name, new in after.items() if new and (old := before.get(name)) and old != new},
+        shed=[name for name, cluster in after.items() if cluster is None],
+        previous_expected_losses=base.expected_losses,
+        expected_losses=state.expected_losses,
+    )
+
+
+def select_pipeline(report: ChangeReport, name: str) -> ChangeReport:
+    """Omit the definitions that other requests of the same epoch added, changed or removed."""
+    prefixes = (f"{name}/", f"{name}: ")
+    return replace(
+        report,
+        added={operator: cluster for operator, cluster in report.added.items() if operator.startswith(prefixes)},
+        changed=[item for item in report.changed if item.startswith(prefixes)],
+        removed=[item for item in report.removed if item.startswith(prefixes)],
+    )

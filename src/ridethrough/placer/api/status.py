@@ -1,0 +1,105 @@
+"""Builds the health and status responses."""
+
+import numpy as np
+
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.reports.status import ClusterState, ClusterStatus, Health, PipelineStatus, PlacerStatus, Status
+from ridethrough.placer.api.liveness import build_liveness_status
+from ridethrough.placer.api.operator_health import list_unready_operators
+from ridethrough.placer.api.reports import list_assignments
+from ridethrough.placer.api.resources import list_measured_demands, list_resource_loads, list_standbys
+from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.epochs.state import State
+
+
+def build_health(core: PlacerCore, now: float) -> Health:
+    state = core.controller.state
+    state = state if core.has_caught_up else None
+    has_majority = core.election.has_majority and core.is_view_current(now)
+    leader = core.election.leader if has_majority else None
+    is_ready = state is not None and leader is not None and core.evidence.report.has_quorum
+    return Health(
+        core.config.index, state.epoch.number if state else 0, leader, has_majority, is_ready, core.is_store_leader
+    )
+
+
+def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
+    """Scores the placement, so call it outside the event loop."""
+    epoch = state.epoch
+    return {
+        name: PipelineStatus(
+            assignments={operator: cluster for operator, cluster in clusters.items() if cluster is not None},
+            shed=[operator for operator, cluster in clusters.items() if cluster is None],
+            expected_loss=state.expected_losses[name],
+            lower_bound=epoch.lower_bound if len(epoch.deployments) == 1 else None,
+            solve_seconds=epoch.solve_seconds,
+            standbys=list_standbys(state, name),
+        )
+        for name, clusters in list_assignments(state).items()
+    }
+
+
+def build_cluster_statuses(core: PlacerCore, state: State) -> dict[str, ClusterStatus]:
+    epoch = state.epoch
+    offsets = epoch.slot_offsets.tolist()
+    up_counts = np.add.reduceat((epoch.incarnations > 0).astype(np.int64), offsets[:-1]).tolist()
+    schedulable_counts = np.add.reduceat(epoch.schedulable.astype(np.int64), offsets[:-1]).tolist()
+    relay_bounds, relay_slots = epoch.relay_slots.searchsorted(offsets).tolist(), epoch.relay_slots.tolist()
+    returning = {identity.cluster for identity in core.reconciler.membership.list_candidates()}
+    statuses, resource_loads = {}, list_resource_loads(state)
+    for index, cluster in enumerate(state.specification.inventory.clusters):
+        worker_count = offsets[index + 1] - offsets[index]
+        cluster_state: ClusterState = "up" if schedulable_counts[index] == worker_count else "degraded"
+        if not up_counts[index]:
+            cluster_state = "probation" if cluster.name in returning else "down"
+        elif not schedulable_counts[index]:
+            cluster_state = "drained"
+        statuses[cluster.name] = ClusterStatus(
+            state=cluster_state,
+            capacity=epoch.capacities.item(index),
+            load=state.cluster_loads.item(index),
+            declared_capacity=cluster.units,
+            workers_up=up_counts[index],
+            worker_count=worker_count,
+            domains=cluster.domains,
+            resources=resource_loads[index],
+            relays=tuple(map(epoch.get_machine_index, relay_slots[relay_bounds[index] : relay_bounds[index + 1]])),
+        )
+    return statuses
+
+
+def build_placer_statuses(core: PlacerCore) -> list[PlacerStatus]:
+    store_leaders = {index: peer.heartbeat.is_store_leader for index, peer in core.election.peers.items()}
+    store_leaders[core.config.index] = core.is_store_leader
+    return [
+        PlacerStatus(index, index in store_leaders, store_leaders.get(index, False))
+        for index in core.members.current.indices
+    ]
+
+
+def build_status(core: PlacerCore, state: State, pipelines: dict[str, PipelineStatus], now: float) -> Status:
+    epoch, health = state.epoch, build_health(core, now)
+
+    def name_worker(operator: int) -> str | None:
+        slot = epoch.operator_slots.item(operator)
+        return None if slot == UNASSIGNED else epoch.format_worker_name(slot)
+
+    return Status(
+        epoch=epoch.number,
+        leader=health.leader,
+        has_majority=health.has_majority,
+        placers=build_placer_statuses(core),
+        pipelines=pipelines,
+        outputs={
+            deployment.name: {
+                name: name_worker(deployment.operator_offset + operator)
+                for name, operator in state.record.layouts[deployment.layout_digest].outputs.items()
+            }
+            for deployment in epoch.deployments
+        },
+        liveness=build_liveness_status(core, now),
+        clusters=build_cluster_statuses(core, state),
+        drained=epoch.drained_targets,
+        measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
+        unready_operators=list_unready_operators(core.operator_reports, epoch),
+    )

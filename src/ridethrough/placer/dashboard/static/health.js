@@ -1,0 +1,88 @@
+// The tables of operators that are not ready, of machine resources, and of conditions in the fleet.
+
+import { createBadge, createElement, createNotedText, createTable, renderChildren, renderTable } from "./dom.js";
+import { formatCount, formatDateTime, formatNumber, groupBy, sumBy } from "./format.js";
+
+export function renderOperators({ overview, betterViews }) {
+  const createPhase = ({ phase }) => createBadge(phase === "failing" ? "critical" : "warning", phase);
+  function createDescription({ pipeline, operator, role, worker, restart_count, error }) {
+    const restarts = restart_count ? `, ${formatCount(restart_count, "restart")}` : "";
+    const name = createNotedText(`${pipeline}/${operator}`, `${role} on ${worker}${restarts}`);
+    return createElement("div", "", name, error ? createElement("p", "", createElement("code", "", error)) : "");
+  }
+  const columns = [
+    ["Phase", "", createPhase],
+    ["Operator and error", "text", createDescription],
+  ];
+  const sumField = (field) => sumBy(overview.pipelines, (pipeline) => pipeline[field]);
+  const note = `${formatCount(sumField("standby_count"), "standby")}, ${formatNumber(sumField("warm_standby_count"))} warm`;
+  const isKnown = overview.is_membership_current && !betterViews.length;
+  const emptyText = isKnown ? "No operator is starting or failing." : "Unknown: workers may not reach this placer.";
+  renderTable("operators", overview.unready_operators, columns, emptyText, overview.is_membership_current ? note : "");
+}
+
+export function renderResources(session) {
+  const { measured_demands, is_membership_current, epoch } = session.overview;
+  const loads = session.listClusters().flatMap((cluster) => Object.entries(cluster.resources));
+  const totals = groupBy(loads, ([name]) => [name]);
+  const formatTotal = ([, items], field) => formatNumber(sumBy(items, ([, item]) => item[field]));
+  const totalColumns = [
+    ["Whole fleet", "text", ([name]) => name],
+    ["Declared", "number", (row) => formatTotal(row, "declared_load")],
+    ["Reserved", "number", (row) => formatTotal(row, "load")],
+    ["Live capacity", "number", (row) => formatTotal(row, "capacity")],
+  ];
+  function createMeasured({ declared, measured, counted }) {
+    const text = measured < 1 ? measured.toPrecision(2) : formatNumber(measured);
+    return counted !== null && measured > declared ? createBadge("warning", text) : text;
+  }
+  const demandColumns = [
+    ["Operator", "text", (row) => createNotedText(`${row.pipeline}/${row.operator}`, row.resource)],
+    ["Declared", "number", (row) => (row.declared ? formatNumber(row.declared) : "–")],
+    ["Measured", "number", createMeasured],
+  ];
+  const tables = [
+    ...(totals.length ? [createTable(totals, totalColumns)] : []),
+    ...(measured_demands.length ? [createTable(measured_demands, demandColumns)] : []),
+  ];
+  renderChildren("resources-note", [is_membership_current ? "Largest excess first" : `Unknown. As of epoch ${epoch}:`]);
+  renderChildren("resources", tables.length ? tables : [createElement("p", "empty", "No operator's use is measured.")]);
+}
+
+/** Returns `[severity, label, subject, note]` for each. */
+export function listConditions({ liveness, drained }) {
+  return [
+    ...liveness.withheld.map((reason) => ["critical", "Waiting", reason, ""]),
+    ...liveness.evacuations.map(({ target, cause, start_ms }) => [
+      "warning",
+      "Evacuated",
+      target,
+      `${cause}, since ${formatDateTime(start_ms)}`,
+    ]),
+    ...liveness.detours.map(({ sender, receiver, link_count }) => [
+      "warning",
+      "Detoured",
+      `${sender} to ${receiver}`,
+      formatCount(link_count, "link"),
+    ]),
+    ...Object.entries(liveness.refused_workers).map((entry) => ["warning", "Not admitted", ...entry]),
+    ...Object.entries(liveness.clock_errors).map(([host, error]) => [
+      "warning",
+      "Wrong clock",
+      host,
+      `${formatNumber(error)} s from fleet time`,
+    ]),
+    ...drained.map((target) => ["neutral", "Drained", target, ""]),
+  ];
+}
+
+export function renderConditions({ overview }) {
+  const columns = [
+    ["Condition", "", ([severity, label]) => createBadge(severity, label)],
+    ["Where", "text", ([, , subject, note]) => createNotedText(subject, note)],
+  ];
+  const emptyText = overview.has_majority
+    ? "No evacuation, detour, drain or wrong clock."
+    : "Unknown without a placer majority.";
+  renderTable("conditions", listConditions(overview), columns, emptyText);
+}

@@ -1,0 +1,1 @@
+"""Verification, commit, storage and distribution of epochs."""

@@ -1,0 +1,307 @@
+"""Loads and commits epochs. Its coroutines await only the store and the `Runtime`, so a simulator can drive them.
+
+Any number of them may run at once, on any placers: each builds on the epoch that it read, and the compare-and-swap
+rejects all but one. Nothing is acknowledged or distributed before its commit.
+"""
+
+import logging
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from dataclasses import replace
+from functools import partial
+from typing import Any, Protocol, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord, decode_epoch, decode_record
+from ridethrough.model.errors import RidethroughError
+from ridethrough.model.inventory import Inventory
+from ridethrough.model.placers import PlacerSet
+from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.epochs.evidence import RESTORE_NUMBER_GAP, StoreEvidence, skip_numbers
+from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
+from ridethrough.placer.epochs.moves import StoredHistoryEntry
+from ridethrough.placer.epochs.planned import prepare_replicas
+from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.liveness.evacuation import is_worthwhile
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.measurements import ReportTable
+from ridethrough.placer.planning.preparation import PREPARED_REPAIR_COUNT, prepare_repair
+from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.solver.planner import Solution
+from ridethrough.store.backup import restore_entries
+from ridethrough.store.base import Store
+from ridethrough.transport.clock import FleetClock
+from ridethrough.transport.node import Instant
+
+logger = logging.getLogger(__name__)
+
+BLOB_POLL_INTERVAL = 0.005
+MAX_PREPARATION_BACKOFF = 0.5
+
+ResultT = TypeVar("ResultT")
+
+CONFIRMATION_TIMEOUT, CONFIRMATION_POLL_INTERVAL = 5.0, 0.01
+
+
+class Runtime(Protocol):
+    clock: FleetClock
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` concurrently, starting after the caller returns."""
+
+    def compute(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
+        """Run CPU-bound work outside the event loop."""
+
+    def sleep(self, seconds: float) -> Awaitable[None]: ...
+
+    def read_clock(self) -> Instant: ...
+
+
+class Controller:
+    def __init__(
+        self,
+        store: Store,
+        runtime: Runtime,
+        settings: PlacerSettings,
+        on_state: Callable[[State], None],
+        evidence: StoreEvidence,
+        configured_placers: PlacerSet,
+    ) -> None:
+        self.log = EpochLog(store)
+        self.evidence = evidence
+        self._store, self._configured_placers = store, configured_placers
+        self.state: State | None = None
+        self.highest_seen_epoch = 0  # on any placer or worker; the next epoch's number is above it
+        # After a start, only the workers can reveal that the store was restored to an earlier epoch.
+        self.has_heard_workers = False
+        self.last_commit_seconds: float | None = None  # from detection to commit, for this placer's latest repair
+        self._runtime = runtime
+        self.settings = settings
+        self.reports = ReportTable()
+        self._on_state = on_state
+        self._blob_reads: dict[bytes, list[Blob]] = {}  # in progress; each list receives the result
+
+    def get_state(self) -> State:
+        if self.state is None:
+            raise RidethroughError(self.describe_wait())
+        return self.state
+
+    def describe_wait(self) -> str | None:
+        return self.evidence.describe_wait(self.state.epoch if self.state else None, self.highest_seen_epoch)
+
+    async def load_record(self, record: EpochRecord) -> None:
+        """Adopt a committed epoch that another node sent."""
+        self._adopt_state(State(record, await self._load_specification(record.epoch, record.layout_blobs)))
+
+    async def load_head(self) -> None:
+        head = await self.log.read_head()
+        if head is not None and (self.state is None or head.number > self.state.epoch.number):
+            self._adopt_state(await self._read_state(head))
+
+    async def restore_backup(self, backup: bytes) -> None:
+        """Commit a backup's pipelines and inventory to an empty store, under a number above the workers'."""
+        if self.has_heard_workers and (head := await restore_entries(self._store, backup)):
+            base = await self._read_state(decode_head(head))
+            change = MembershipChange(cause=CauseKind.RESTORE, placers=self._configured_placers)
+            proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self.settings))
+            placement = await self._runtime.compute(proposal.repair_placement)
+            number = skip_numbers(max(base.epoch.number, self.highest_seen_epoch), RESTORE_NUMBER_GAP)
+            await self._commit_state(
+                None, lambda _: proposal.build_state(placement, number, self._runtime.read_clock().wall)
+            )
+
+    async def confirm_epoch(self, base: State, number: int) -> None:
+        """Return once no recovery can lose epoch `number`, which follows or is `base`. It may then be acknowledged."""
+        generation = self.evidence.report.generation
+        deadline = self._runtime.read_clock().monotonic + CONFIRMATION_TIMEOUT
+        while reason := self.evidence.describe_missing_copies(base.epoch, self.get_state().epoch, number):
+            if self._runtime.read_clock().monotonic > deadline:
+                raise RidethroughError(f"epoch {number} is committed, but not yet safe from a lost disk: {reason}")
+            await self._runtime.sleep(CONFIRMATION_POLL_INTERVAL)
+        if generation:  # if it is still live, any later one collects its evidence after those copies were made
+            await self.log.read_head()
+        if self.evidence.report.generation != generation or not self.evidence.is_verified:
+            raise RidethroughError(f"the store restarted while epoch {number} was being confirmed; try again")
+
+    async def _read_state(self, head: Head) -> State:
+        data = await self.log.read_epoch(head)
+        specification = await self._load_specification(decode_epoch(data), {})
+        return State(decode_record(data, specification.blobs, self.state.record if self.state else None), specification)
+
+    async def create_first_epoch(self, inventory: Inventory) -> None:
+        specification = await self._runtime.compute(partial(Specification, encode_document(inventory), {}, ()))
+        await self.commit_repair(None, specification, MembershipChange(cause=CauseKind.START))
+
+    async def apply_membership(self, change: MembershipChange) -> None:
+        base = self.get_state()
+        await self.commit_repair(base, base.specification, change)
+
+    async def evacuate_workers(self, change: MembershipChange) -> bool:
+        """Return False, and commit nothing, if `change` would shed more value than it saves."""
+        base = self.get_state()
+        proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self.settings))
+        clusters = await self._runtime.compute(proposal.repair_placement)
+        if not await self._runtime.compute(partial(is_worthwhile, base, change, clusters)):
+            return False
+        await self.commit_placement(base, proposal, clusters)
+        return True
+
+    async def prepare_repairs(self, state: State) -> None:
+        """Pause after each repair for twice its duration, which grows when the placer is short of CPU time."""
+        for rank in range(PREPARED_REPAIR_COUNT):
+            if self.state is not state or rank >= len(state.domain_clusters):
+                return
+            start_time = self._runtime.read_clock().monotonic
+            await self._runtime.compute(partial(prepare_repair, state, self.settings, rank))
+            elapsed_seconds = self._runtime.read_clock().monotonic - start_time
+            await self._runtime.sleep(min(2 * elapsed_seconds, MAX_PREPARATION_BACKOFF))
+
+    async def rebalance_operators(self, stop: NDArray[np.uint8]) -> None:
+        base = self.get_state()
+        proposal = await self._create_background_proposal(base, CauseKind.REBALANCE)
+        solution = await self._runtime.compute(partial(proposal.rebalance_placement, stop))
+        if solution is not None and not stop[0]:
+            await self.commit_planned(base, proposal, solution)
+
+    async def adjust_replicas(self, checks_standbys: bool) -> None:
+        """Follow the measured demands, and with `checks_standbys`, replace missing and exposed standbys."""
+        base = self.get_state()
+        proposal = await self._create_background_proposal(base, CauseKind.ADJUSTMENT)
+        clusters = await self._runtime.compute(partial(proposal.adjust_placement, checks_standbys))
+        if clusters is not None:
+            await self.commit_planned(base, proposal, clusters)
+
+    async def commit_planned(
+        self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
+    ) -> State | None:
+        """Commit `placement` once its new replicas are ready. Return None if another epoch intervenes."""
+        if transaction.changes:
+            self._require_copies(base)
+        if base.specification.operator_keys:
+            prepared = await prepare_replicas(self, self._runtime, base, proposal, placement, transaction)
+            if prepared is None:
+                return None
+            base, placement = prepared
+        return await self.commit_placement(base, proposal, placement, transaction)
+
+    def _create_background_proposal(self, base: State, cause: CauseKind) -> Awaitable[Proposal]:
+        specification, change = base.specification.replace_staged((), {}), MembershipChange(cause=cause)
+        measurements = self.reports.get_measurements()
+        return self._runtime.compute(partial(Proposal, base, specification, change, self.settings, measurements))
+
+    async def load_current_state(self) -> State:
+        """Return a state with every change that was acknowledged before the call."""
+        has_heard_workers, seen_number = self.has_heard_workers, self.highest_seen_epoch
+        await self.load_head()
+        if self.get_state().epoch.number < seen_number:
+            raise RidethroughError(
+                self.describe_wait() or f"the store is behind epoch {seen_number}, which is being recovered; try again"
+            )
+        if not has_heard_workers:
+            raise RidethroughError(
+                self.describe_wait() or "this placer has just started and is waiting for the workers' epochs; try again"
+            )
+        return self.get_state()
+
+    async def commit_repair(self, base: State | None, specification: Specification, change: MembershipChange) -> None:
+        if change.placers is None:
+            placers = base.epoch.placers if base else PlacerSet()
+            change = replace(change, placers=placers.merge_configured(self._configured_placers))
+
+        def build_repair(number: int) -> tuple[State, StoredHistoryEntry]:
+            proposal = Proposal(base, specification, change, self.settings)
+            placement = proposal.repair_placement()
+            return proposal.build_state(placement, number, self._runtime.read_clock().wall)
+
+        # A prepared repair blocks the event loop for milliseconds. In a thread, it would wait far longer for that loop.
+        await self._commit_state(base, build_repair, is_inline=change.is_prepared)
+
+    async def commit_placement(
+        self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
+    ) -> State | None:
+        wall_time = self._runtime.read_clock().wall
+        build_state = partial(proposal.build_state, placement, wall_time=wall_time)
+        return await self._commit_state(base, build_state, transaction=transaction)
+
+    async def _commit_state(
+        self,
+        base: State | None,
+        build_state: Callable[[int], tuple[State, StoredHistoryEntry]],
+        is_inline: bool = False,
+        transaction: Transaction = NO_TRANSACTION,
+    ) -> State | None:
+        """Return the committed state, or None if another epoch superseded `base`."""
+        if self.state is not base:
+            return None
+        number = max(base.epoch.number if base else 0, self.highest_seen_epoch, self.evidence.min_number) + 1
+        state, entry = build_state(number) if is_inline else await self._runtime.compute(partial(build_state, number))
+        evidence, generation = self.evidence, self.evidence.report.generation
+
+        def check_swap() -> bool:
+            is_current = evidence.report.generation == generation and number > evidence.min_number
+            if base is not None and not (is_current and evidence.permits_commits):
+                raise RidethroughError("the store is being recovered; try again")
+            if base and state.epoch.cause_kind is CauseKind.REQUEST:
+                self._require_copies(base)
+            return transaction.is_cancelled()
+
+        if not await self.log.commit_epoch(base, state, entry, transaction._replace(is_cancelled=check_swap)):
+            await self.load_head()
+            return None
+        commit_seconds = None
+        if entry.detected_ms is not None:
+            commit_seconds = self.last_commit_seconds = self._runtime.read_clock().wall - entry.detected_ms / 1000
+        self._adopt_state(state)
+        fields = {"epoch": number, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}
+        logger.info("committed an epoch", extra=fields | {"commit_seconds": commit_seconds})
+        return state
+
+    def _require_copies(self, base: State) -> None:
+        if reason := self.evidence.describe_missing_copies(base.epoch, base.epoch, 0):
+            raise RidethroughError(f"the change was not applied, because a lost disk could undo it: {reason}")
+
+    def _adopt_state(self, state: State) -> None:
+        if self.state is None or state.epoch.number > self.state.epoch.number:
+            self.state = state
+            self.reports.remove_obsolete(
+                set(state.epoch.incarnations.tolist()), set(state.specification.operator_keys.values())
+            )
+            self._on_state(state)
+
+    async def _read_blob(self, digest: bytes) -> Blob:
+        """Share the read with a concurrent load: an admin request may arrive while a pushed epoch is loading."""
+        while (results := self._blob_reads.get(digest)) is not None:
+            await self._runtime.sleep(BLOB_POLL_INTERVAL)
+            if results:
+                return results[0]
+        results = self._blob_reads[digest] = []
+        try:
+            results.append(await self.log.read_blob(digest))
+        finally:
+            del self._blob_reads[digest]
+        return results[0]
+
+    async def _load_specification(self, epoch: Epoch, layout_blobs: Mapping[bytes, bytes]) -> Specification:
+        current = self.state.specification if self.state else None
+        held_blobs = {**layout_blobs, **(current.blobs if current else {})}
+
+        async def load_blob(digest: bytes) -> Blob:
+            return Blob(held_blobs[digest]) if digest in held_blobs else await self._read_blob(digest)
+
+        staged = epoch.staged_deployments
+        staged_blobs = {digest: (await load_blob(digest)).data for item in staged for digest in item.digests}
+        if current and current.version == (epoch.inventory_digest, epoch.deployments, epoch.drained_targets):
+            return current.replace_staged(staged, staged_blobs)
+        pipelines = {}
+        for deployment in epoch.deployments:
+            version = current.pipelines.get(deployment.name) if current else None
+            if current is None or version is None or tuple(blob.digest for blob in version.blobs) != deployment.digests:
+                blobs = [await load_blob(digest) for digest in deployment.digests]
+                version = await self._runtime.compute(partial(decode_pipeline, *blobs))
+            pipelines[deployment.name] = version
+        inventory_blob = await load_blob(epoch.inventory_digest)
+        build_specification = partial(Specification, inventory_blob, pipelines, epoch.drained_targets)
+        return (await self._runtime.compute(build_specification)).replace_staged(staged, staged_blobs)

@@ -1,0 +1,139 @@
+"""A placer's current epoch, and what it derives from it in advance of a failure."""
+
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
+from ridethrough.model.encoding import decode_blob
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
+from ridethrough.model.layout import Layout
+from ridethrough.placer.epochs.specification import Specification
+from ridethrough.placer.planning.fleet import list_machine_indices
+from ridethrough.solver.objective import compute_pipeline_losses
+from ridethrough.solver.planner import STEP_MOVE_LIMIT
+
+MAX_OPERATORS_FOR_ONE_REBALANCE = 4 * STEP_MOVE_LIMIT  # two steps then come within about 1% of further ones
+MAX_SETTLED_IMPORTANCE = 0.01  # a share of all value
+
+
+@dataclass(frozen=True, eq=False)
+class State:
+    """An epoch with the specification that it names."""
+
+    record: EpochRecord
+    specification: Specification
+    prepared_repairs: dict[bytes, IntArray] = field(default_factory=dict)  # by the bytes of `Epoch.schedulable`
+    # The incarnations that each of them removes, unless a larger domain contains them and may be failing too.
+    prepared_failures: set[frozenset[int]] = field(default_factory=set)
+
+    @property
+    def epoch(self) -> Epoch:
+        return self.record.epoch
+
+    @property
+    def is_rebalanced(self) -> bool:
+        """Whether this epoch ends a rebalance. A larger problem continues until no step is worth its moves."""
+        is_last_step = self.epoch.cause_kind is CauseKind.REBALANCE and self.epoch.planned_clusters is None
+        return is_last_step and int(np.sum(~self.is_settled)) <= MAX_OPERATORS_FOR_ONE_REBALANCE
+
+    @property
+    def is_preparing(self) -> bool:
+        return self.epoch.learner_slots is not None or bool(self.epoch.staged_deployments)
+
+    @property
+    def retains_preparation(self) -> bool:
+        """Whether a planned change, on any placer, or a rebalance's next step may be waiting for these replicas."""
+        cause = self.epoch.cause_kind
+        return cause is CauseKind.PREPARATION or (cause is CauseKind.REBALANCE and self.is_preparing)
+
+    @cached_property
+    def is_settled(self) -> BoolArray:
+        """The minor operators whose failure a warm standby covers. A better cluster is not worth a state copy."""
+        is_minor = self.specification.problem.flows.importances < MAX_SETTLED_IMPORTANCE
+        is_warm = False if self.epoch.warm_standbys is None else self.epoch.warm_standbys
+        return is_minor & is_warm & ~self.specification.is_aggregate
+
+    @cached_property
+    def clusters(self) -> IntArray:
+        return self.epoch.find_clusters(self.epoch.operator_slots)
+
+    @cached_property
+    def live_counts(self) -> IntArray:
+        """The schedulable workers of each cluster."""
+        return np.add.reduceat(self.epoch.schedulable.astype(np.int64), self.epoch.slot_offsets[:-1])
+
+    @cached_property
+    def shed_count(self) -> int:
+        return int((self.epoch.operator_slots == UNASSIGNED).sum())
+
+    @cached_property
+    def cluster_loads(self) -> IntArray:
+        return self.record.compute_cluster_loads()
+
+    @cached_property
+    def expected_losses(self) -> dict[str, float]:
+        """By pipeline. The first access scores every path, so make it outside the event loop."""
+        losses = compute_pipeline_losses(self.specification.problem, self.clusters)
+        return dict(zip(self.specification.pipelines, losses, strict=True))
+
+    @cached_property
+    def domain_clusters(self) -> dict[str, list[int]]:
+        domains: dict[str, list[int]] = {}
+        for index, cluster in enumerate(self.specification.inventory.clusters):
+            for name in cluster.domains:
+                domains.setdefault(name, []).append(index)
+        return domains
+
+    @cached_property
+    def domains(self) -> list[list[int]]:
+        """The clusters of each failure domain, the most loaded first."""
+        return sorted(self.domain_clusters.values(), key=lambda clusters: -self.cluster_loads[clusters].sum())
+
+    @cached_property
+    def main_domain(self) -> list[int]:
+        """The clusters of the most loaded domain that holds the main output, if there is one."""
+        operator = self.specification.main_output
+        cluster = UNASSIGNED if operator is None else self.clusters.item(operator)
+        return next((clusters for clusters in self.domains if cluster in clusters), [])
+
+    @cached_property
+    def machine_slots(self) -> dict[str, dict[int, int]]:
+        """The slots by cluster name and machine index."""
+        epoch, indices = self.epoch, list_machine_indices(self.epoch).tolist()
+        ranges = map(range, epoch.slot_offsets.tolist(), epoch.slot_offsets[1:].tolist())
+        return {
+            name: {indices[slot]: slot for slot in slots}
+            for name, slots in zip(epoch.cluster_names, ranges, strict=True)
+        }
+
+    def shares_domain_with_main_output(self, cluster_name: str | None) -> bool:
+        operator, clusters = self.specification.main_output, self.specification.inventory.clusters
+        if operator is None or (slot := self.epoch.operator_slots.item(operator)) == UNASSIGNED:
+            return False
+        host = clusters[self.epoch.find_cluster(slot)]
+        domains = next((cluster.domains for cluster in clusters if cluster.name == cluster_name), ())
+        return host.name == cluster_name or not set(domains).isdisjoint(host.domains)
+
+    def list_members(self, clusters: list[int]) -> frozenset[int]:
+        members = [self.epoch.incarnations[self.epoch.get_cluster_slots(cluster)] for cluster in clusters]
+        return frozenset(np.concatenate(members).tolist()) - {0}
+
+    def select_repair_start(self, capacities: IntArray) -> IndexArray:
+        """Return the slots from which the repair for `capacities` starts: the fallback once its domain is lost."""
+        is_lost = self.epoch.fallback_slots is not None and not capacities[self.main_domain].any()
+        return self.epoch.apply_fallback() if is_lost else self.epoch.operator_slots
+
+
+def load_layouts(specification: Specification, base: State | None) -> dict[bytes, Layout]:
+    """Return the layouts of `specification` by digest. Only those that `base` lacks are decoded."""
+    decoded = base.record.layouts if base else {}
+    digests = (deployment.layout_digest for deployment in (*specification.deployments, *specification.staged))
+    return {digest: decoded.get(digest) or decode_blob(specification.blobs[digest], Layout) for digest in digests}
+
+
+def compute_ranks(specification: Specification, layouts: dict[bytes, Layout]) -> IntArray:
+    """Return `Layout.subtree_ranks` for the operators of all pipelines."""
+    ranks = [layouts[item.layout_digest].subtree_ranks + item.operator_offset for item in specification.deployments]
+    return np.concatenate([NO_INDICES, *ranks])

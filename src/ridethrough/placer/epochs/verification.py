@@ -1,0 +1,52 @@
+"""Checks a decoded epoch against the specification before its commit. Shares no code with the solver."""
+
+import numpy as np
+
+from ridethrough.model.epoch import UNASSIGNED, EpochRecord
+from ridethrough.model.errors import RidethroughError
+from ridethrough.model.resources import list_machine_resources, tabulate_resources
+from ridethrough.placer.epochs.specification import Specification
+
+
+class InvalidEpochError(RidethroughError):
+    pass
+
+
+def verify_epoch(record: EpochRecord, specification: Specification) -> None:
+    epoch, clusters = record.epoch, specification.inventory.clusters
+
+    def require(condition: object, violation: str) -> None:
+        if not condition:
+            raise InvalidEpochError(f"proposed epoch {epoch.number} is invalid: {violation}")
+
+    live_incarnations = np.sort(epoch.incarnations[epoch.incarnations > 0])
+    require(np.diff(live_incarnations).all(), "one incarnation holds two slots")
+    require((epoch.incarnations[epoch.schedulable] > 0).all(), "a slot that is down is schedulable")
+    for slots in (epoch.operator_slots, epoch.standby_slots, epoch.learner_slots):
+        if slots is None:
+            continue
+        require(len(slots) == len(record.get_demands()), "the operator count differs from the pipelines'")
+        require(((slots >= UNASSIGNED) & (slots < len(epoch.incarnations))).all(), "a slot is out of range")
+        require(epoch.schedulable[slots[slots != UNASSIGNED]].all(), "an operator's worker is down or drained")
+        for allowed, operators in specification.restrictions.items():
+            for index in set(epoch.find_clusters(slots[operators]).tolist()) - {UNASSIGNED}:
+                cluster = clusters[index]
+                is_allowed = not allowed.isdisjoint((cluster.name, *cluster.domains))
+                require(is_allowed, f"an operator is not allowed on cluster {cluster.name}")
+
+    sizes = np.diff(epoch.slot_offsets).tolist()
+    names = list_machine_resources(cluster.capacity for cluster in clusters)
+    require(epoch.resource_names == names, "its resources differ from the inventory's")
+    if names:
+        require(
+            (record.get_machine_demands() >= specification.problem.machine_demands).all(), "a demand is understated"
+        )
+        shares, totals = epoch.get_machine_capacities(), tabulate_resources([item.capacity for item in clusters], names)
+        require((shares * np.array(sizes)[:, None] <= totals).all(), "a worker's capacity exceeds its even share")
+        for slot, column in np.argwhere(record.compute_machine_loads() > shares.repeat(sizes, axis=0)).tolist():
+            require(False, f"a worker of {clusters[epoch.find_cluster(slot)].name} exceeds its {names[column]}")
+    live_counts = np.add.reduceat(epoch.schedulable.astype(np.int64), epoch.slot_offsets[:-1]).tolist()
+    rows = zip(clusters, record.compute_cluster_loads().tolist(), epoch.capacities.tolist(), strict=True)
+    for (cluster, load, capacity), live_count, size in zip(rows, live_counts, sizes, strict=True):
+        if load > capacity or capacity * size > cluster.units * live_count:
+            require(False, f"cluster {cluster.name} has load {load} with {live_count} of {size} workers")

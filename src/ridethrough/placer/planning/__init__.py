@@ -1,0 +1,1 @@
+"""Computation of the next epoch."""

@@ -1,0 +1,400 @@
+"""Assigns the primaries and the other replicas of the next epoch to workers. Runs outside the event loop."""
+
+from dataclasses import replace
+from functools import cached_property, partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray, sum_by_index
+from ridethrough.model.epoch import UNASSIGNED, CauseKind
+from ridethrough.model.errors import PlacementRefusedError
+from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.epochs.specification import Specification
+from ridethrough.placer.epochs.state import State, compute_ranks, load_layouts
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.cold_operators import place_cold_operators, select_cold_operators
+from ridethrough.placer.planning.fleet import Fleet, translate_indices
+from ridethrough.placer.planning.handover import Handover
+from ridethrough.placer.planning.measurements import SURGE_FACTOR, Measurements, inherit_demands
+from ridethrough.placer.planning.replicas import LEARNER, PRIMARY, STANDBY, read_replicas
+from ridethrough.placer.planning.standbys import StandbyPlanner, count_shared_risks, reserve_capacity
+from ridethrough.solver import planner
+from ridethrough.solver.objective import compute_expected_loss
+from ridethrough.solver.packing.headroom import reserve_headroom
+from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
+from ridethrough.solver.problem import Problem
+from ridethrough.solver.repair.failover import repair_machines
+
+# Moving an operator that has its own process costs as much as moving this many aggregates, plus one per second of load.
+PROCESS_MOVE_WEIGHT = 3.0
+TARGET_TIME_FACTOR = 4  # on the time limit, if a pipeline has a `target_coverage`
+SUFFICIENT_GAIN = 0.02  # a share of the expected loss; packing may cost a rebalance all of its gain beyond this
+MAX_POSTPONED_MOVES = planner.STEP_MOVE_LIMIT // 20
+MAX_STANDBYS_IN_REPAIR = 32  # loading and copying more would delay the replay, so an adjustment adds them
+WARM_STANDBY_PREFERENCE = 2.0  # a cold standby replaces a warm one only if it avoids this many times the loss
+
+
+class Allocator:
+    """Indices are those of `specification` and `fleet`. Each placement method returns the slots of the primaries."""
+
+    def __init__(
+        self,
+        base: State | None,
+        specification: Specification,
+        fleet: Fleet,
+        change: MembershipChange,
+        settings: PlacerSettings,
+        measurements: Measurements,
+    ) -> None:
+        self._specification, self._fleet, self._change = specification, fleet, change
+        self._base, self._settings, self._measurements = base, settings, measurements
+        self.layouts = load_layouts(specification, base)
+        unassigned, previous = np.full(len(specification.units), UNASSIGNED), base.epoch if base else None
+        self._mapping = specification.map_operators(base.specification) if base else unassigned
+        self._is_same_kind = self._mapping != UNASSIGNED
+        if base is not None and base.specification.kinds is not specification.kinds:
+            self._is_same_kind = np.append(base.specification.kinds, "")[self._mapping] == specification.kinds
+        self.replicas = read_replicas(previous, fleet, self._mapping, self._is_same_kind)
+        self._slots = self.replicas.slots[PRIMARY]
+        self.demands = inherit_demands(base, specification, self._mapping, self._is_same_kind)
+        self.problem = specification.build_problem(self.demands.primary, np.diff(fleet.slot_offsets))
+        if change.cause is CauseKind.ADJUSTMENT and self.problem.resource_names:
+            self._follow_measurements()
+        self._capacities = self.problem.compute_capacities(fleet.live_counts)
+
+        start_slots = self._slots
+        if base is not None and change.failed:
+            start_slots = self.translate_slots(base.select_repair_start(fleet.live_counts))
+        # An operator stays with its first replica that can still run. Any other worker would restart its state.
+        holders = unassigned
+        for slots in self.replicas.slots[::-1]:
+            holders = np.where(self._find_runnable(slots), slots, holders)
+        if self.problem.resources is not None and (change.failed or change.cause is CauseKind.ADJUSTMENT):
+            holders = np.where(specification.is_aggregate, holders, self._find_fitting_holders())
+        self._is_pinned = (holders != UNASSIGNED) & (~specification.is_aggregate | (holders != self._slots))
+        self._start_slots = np.where(self._is_pinned, holders, start_slots)
+
+        self.planned = self.find_clusters(self._slots)
+        if previous is not None and previous.planned_clusters is not None:
+            first_slots = translate_indices(previous.planned_clusters, previous.slot_offsets[:-1])
+            self.planned = self.find_clusters(self.translate_slots(first_slots))
+        # An operator that a planned change left shed has no cluster to return to, so the next join must place it.
+        self.keeps_plan = bool(change.failed or (change.joined and (self.planned != UNASSIGNED).all()))
+        # A planned change may leave shed what was shed, but may shed nothing else.
+        previous_slots = translate_indices(self._mapping, previous.operator_slots) if previous else unassigned
+        self._required = (self._mapping == UNASSIGNED) | (previous_slots != UNASSIGNED)
+
+    def rebase(self, base: State) -> None:
+        self.replicas = read_replicas(base.epoch, self._fleet, self._mapping, self._is_same_kind)
+
+    def translate_slots(self, previous_slots: IndexArray) -> IntArray:
+        return translate_indices(translate_indices(self._mapping, previous_slots), self._fleet.slot_mapping)
+
+    def find_clusters(self, slots: IntArray) -> IntArray:
+        return translate_indices(slots, self._fleet.slot_clusters)
+
+    def repair_slots(self) -> IntArray:
+        start = self.find_clusters(self._start_slots)
+        if self._settings.repair or not self.keeps_plan:
+            return self._repair_clusters(np.where(start == UNASSIGNED, self.planned, start))
+        is_planned_up = self.problem.find_runnable(self.planned, self._capacities)
+        clusters = np.where(self._is_pinned & ~is_planned_up, start, self.planned)
+        return self.assign_slots(_limit_loads(clusters, self.problem.demands, self._capacities))
+
+    def adapt_slots(self, clusters: IntArray) -> IntArray | None:
+        """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
+        is_displaced = self._is_pinned & ~self.problem.find_runnable(clusters, self._capacities)
+        is_displaced |= (
+            self._is_pinned & (self._start_slots != self._slots) & (clusters == self.find_clusters(self._slots))
+        )
+        slots = self._repair_clusters(np.where(is_displaced, self.find_clusters(self._start_slots), clusters))
+        return None if (self._required & (slots == UNASSIGNED)).any() else slots
+
+    def cancel_moves(self, slots: IntArray, operators: list[int]) -> IntArray | None:
+        """Adapt `slots` so that each of `operators` stays with one of its replicas."""
+        slots = slots.copy()
+        slots[operators] = self._start_slots[operators]
+        return self.adapt_slots(self.find_clusters(slots))
+
+    def solve_slots(self) -> tuple[planner.Solution, IntArray]:
+        previous = self.find_clusters(self._slots)
+        plan_placement = partial(
+            planner.plan,
+            capacities=self._capacities,
+            solver=self._settings.solver,
+            time_limit=self._compute_time_limit(),
+            thread_count=self._settings.solver_thread_count,
+            previous=previous if (previous != UNASSIGNED).any() else None,
+            required=self._required,
+        )
+        try:
+            solution = plan_placement(self._configure_search(self._fixed_clusters))
+        except PlacementRefusedError:
+            if (self._fixed_clusters == UNASSIGNED).all():
+                raise
+            solution = plan_placement(self._configure_search(np.full_like(previous, UNASSIGNED)))
+        slots = self.assign_slots(self._reserve_headroom(solution.clusters, previous))
+        if solution.machines is not None and ((slots == UNASSIGNED) & (solution.machines != UNASSIGNED)).any():
+            slots = self._find_machine_slots(solution.machines)
+        return replace(solution, clusters=self.find_clusters(slots)), slots
+
+    def rebalance_slots(
+        self, previous: IntArray, seed: int, stop: NDArray[np.uint8]
+    ) -> tuple[planner.Solution, IntArray] | None:
+        """Return one step from the clusters `previous`."""
+        solution = planner.rebalance(
+            self._configure_search(self._fixed_clusters),
+            previous,
+            self._capacities,
+            time_limit=self._compute_time_limit(),
+            seed=seed,
+            thread_count=self._settings.solver_thread_count,
+            stop=stop,
+        )
+        if solution is None:
+            return None
+        slots = self.assign_slots(self._reserve_headroom(solution.clusters, previous))
+        clusters = self.find_clusters(slots)
+        if self.problem.resources is not None and not self._preserves_gain(previous, solution, clusters):
+            return None
+        return replace(solution, clusters=clusters), slots
+
+    def postpone_moves(self, slots: IntArray, next_slots: IntArray) -> tuple[IntArray, IntArray] | None:
+        """Return `slots` without the moves of operators with replicas, and the learners that `next_slots` needs."""
+        is_held = self._is_pinned & (self._start_slots == self._slots)
+        if np.count_nonzero(is_held & (slots != self._slots)) > MAX_POSTPONED_MOVES:
+            return None
+        adapted = self.cancel_moves(np.where(is_held, self._slots, slots), [])
+        if adapted is None or (adapted != self._slots)[is_held].any():
+            return None
+        needs_learner = is_held & (next_slots != self._slots) & (next_slots != self.replicas.slots[STANDBY])
+        return adapted, np.where(needs_learner, next_slots, UNASSIGNED)
+
+    def assign_slots(self, clusters: IntArray) -> IntArray:
+        """Give each operator a worker of its cluster. One that fits no machine there may get another, or none."""
+        preferred, is_pinned = self._find_preferred_slots(clusters)
+        if self.problem.resources is None:
+            ranks = compute_ranks(self._specification, self.layouts)
+            return self._fleet.assign_slots(clusters, self._specification.units, preferred, ranks, is_pinned)
+        packing = Packing(self.problem, self._capacities, clusters, self._find_slot_machines(preferred), is_pinned)
+        packing.insert_all(clusters != UNASSIGNED, EJECTION_WORK_LIMIT)
+        return self._find_machine_slots(packing.machines)
+
+    def assign_replicas(
+        self, slots: IntArray, learners: IntArray | None = None, handover: Handover | None = None
+    ) -> tuple[IntArray, BoolArray]:
+        """Return the slots of each role, and the warm standbys.
+
+        A repair or a join moves no replica, and a repair adds standbys only if few are missing. An adjustment follows.
+        """
+        demands, change, is_aggregate = self.demands, self._change, self._specification.is_aggregate
+        adds_standbys = learners is None
+        keeps_replicas = bool(change.joined or change.failed) or not adds_standbys
+        if learners is None:
+            is_request = not isinstance(change.cause, CauseKind)  # another one may be waiting for these learners
+            learners = np.where(keeps_replicas or is_request, self.replicas.slots[LEARNER], UNASSIGNED)
+        free_capacity = StandbyPlanner(self.problem, self._fleet, demands, slots, is_aggregate, bool(change.failed))
+        standbys = preferred = self._select_kept_standbys(slots, keeps_replicas, excluded_slots=slots)
+        if handover is not None:
+            standbys = np.where(
+                self._find_runnable(handover.added_standby_slots), handover.added_standby_slots, standbys
+            )
+        standbys = free_capacity.reserve_slots(standbys, demands.cold)
+        if change.failed:  # a worker that the repair has vacated may be too full even for the state
+            others = self._select_kept_standbys(slots, keeps_replicas, excluded_slots=preferred)
+            others = free_capacity.reserve_slots(np.where(standbys == UNASSIGNED, others, UNASSIGNED), demands.cold)
+            standbys = np.where(standbys == UNASSIGNED, others, standbys)
+        is_usable = self._find_runnable(learners) & (learners != standbys)
+        learners = free_capacity.reserve_slots(np.where(is_usable, learners, UNASSIGNED), demands.learner)
+        if change.failed:
+            adds_standbys = int(np.sum(~is_aggregate & (standbys == UNASSIGNED))) <= MAX_STANDBYS_IN_REPAIR
+        was_warm = np.where(standbys == self.replicas.slots[STANDBY], self.replicas.is_warm, standbys != UNASSIGNED)
+        priorities = np.where(was_warm, WARM_STANDBY_PREFERENCE, float(adds_standbys))
+        if handover is not None:
+            priorities[handover.is_promoted] = 1e9
+        if adds_standbys and not is_aggregate.all():
+            priorities *= self._measurements.compute_start_seconds(self._specification)
+            chosen = self._choose_standbys(free_capacity, slots, standbys, priorities)
+            standbys = free_capacity.replace_standbys(standbys, chosen)
+        is_warm = free_capacity.warm_standbys(np.where(priorities > 0, standbys, UNASSIGNED), priorities)
+        if self._settings.standby_budget:
+            budgeted = free_capacity.reserve_slots(self._choose_aggregate_standbys(slots), demands.primary)
+            standbys = np.where(is_aggregate, budgeted, standbys)
+        return np.array([slots, standbys, np.where(learners == standbys, UNASSIGNED, learners)]), is_warm
+
+    def _follow_measurements(self) -> None:
+        problem, capacities = self.problem, self.problem.machine_capacities
+        limits = np.array([capacities[mask].max(0, initial=0) for mask in problem.allowed_masks])
+        limits = limits[problem.allowed_classes]
+        demands = self._measurements.adjust_demands(self._specification, self.demands, limits)
+        if demands.is_significant(self.demands, self.replicas, capacities[self._fleet.slot_clusters]):
+            # An overloaded machine measures its operators at different times, and each further round waits for loading.
+            if (demands.primary > SURGE_FACTOR * self.demands.primary).any():
+                demands = self._measurements.adjust_demands(self._specification, demands, limits, surge_count=1)
+            self.demands = demands
+            self.problem = self._specification.build_problem(demands.primary, problem.machine_counts)
+
+    def _find_fitting_holders(self) -> IntArray:
+        """Return the worker of each operator's first replica that can hold its demands as the primary."""
+        free = self.problem.machine_capacities[self._fleet.slot_clusters]
+        holders: IntArray = np.full_like(self._slots, UNASSIGNED)
+        for slots in self.replicas.slots:
+            is_candidate = (holders == UNASSIGNED) & self._find_runnable(slots) & ~self._specification.is_aggregate
+            candidates = np.where(is_candidate, slots, UNASSIGNED)
+            holders = np.maximum(
+                holders, reserve_capacity(candidates, self.demands.primary, free, self.problem.densities)
+            )
+        return holders
+
+    def _select_kept_standbys(self, slots: IntArray, keeps_learners: bool, excluded_slots: IntArray) -> IntArray:
+        """Return the worker that holds each operator's state and shares the fewest domains with its slot in `slots`.
+
+        Domains with failed workers count first: the rest of one may be dead too, and a moved primary has no state yet.
+        """
+        kept, least_counts = np.full_like(slots, UNASSIGNED), np.full(len(slots), np.inf)
+        penalties = (1 + self.problem.cluster_risks.shape[1]) * self._count_failing_risks()
+        for role in (STANDBY, PRIMARY) if keeps_learners else (STANDBY, PRIMARY, LEARNER):
+            holders = self.replicas.slots[role]
+            is_usable = self._find_runnable(holders) & (holders != slots) & ~self._specification.is_aggregate
+            is_usable &= holders != excluded_slots
+            counts = np.full(len(slots), np.inf)
+            counts[is_usable] = self._count_shared_risks(slots[is_usable], holders[is_usable])
+            counts += penalties[self.find_clusters(holders)]
+            kept, least_counts = np.where(counts < least_counts, holders, kept), np.minimum(counts, least_counts)
+        return kept
+
+    def _count_failing_risks(self) -> IntArray:
+        """Return, for each cluster, how many of its risks contain a worker that this change removes."""
+        risks, clusters = self.problem.cluster_risks, NO_INDICES
+        if self._base is not None and self._change.failed:
+            epoch = self._base.epoch
+            clusters = epoch.find_clusters(np.flatnonzero(np.isin(epoch.incarnations, list(self._change.failed))))
+        counts: IntArray = (np.isin(risks, risks[clusters]) & (risks != self.problem.padding_risk)).sum(axis=1)
+        return counts
+
+    def _choose_standbys(
+        self, free_capacity: StandbyPlanner, slots: IntArray, kept: IntArray, start_seconds: FloatArray
+    ) -> IntArray:
+        """Add the missing standbys, and move those that a better worker can take.
+
+        A standby moves through the operator's learner. Where the primary needs that, only a standby that would fail
+        with it is replaced.
+        """
+        needs_learner = (slots != self._slots) & (slots != self.replicas.slots[STANDBY]) & (slots != UNASSIGNED)
+        is_movable = np.zeros(len(slots), np.bool_)
+        if not (self._change.failed or self._change.joined):
+            is_movable = ~needs_learner | (self._count_shared_risks(slots, kept) > 0)
+        return free_capacity.choose_standbys(kept, self._specification.units, start_seconds, is_movable)
+
+    def _count_shared_risks(self, slots: IntArray, other_slots: IntArray) -> IntArray:
+        return count_shared_risks(self.problem, self.find_clusters(slots), self.find_clusters(other_slots))
+
+    def _choose_aggregate_standbys(self, slots: IntArray) -> IntArray:
+        """Return the slots of the standbys within `standby_budget`, each of which counts a whole demand."""
+        fleet, units, kept = self._fleet, self._specification.units, self.replicas.slots[STANDBY]
+        standbys = self.find_clusters(np.where(self._find_runnable(kept) & (kept != slots), kept, UNASSIGNED))
+        if not self._change.failed:
+            budget = self._settings.standby_budget
+            standbys = planner.choose_standbys(self.problem, self.find_clusters(slots), self._capacities, budget)
+        loads = sum_by_index(slots, units, len(fleet.schedulable))
+        free = fleet.capacities - np.add.reduceat(loads, fleet.slot_offsets[:-1])
+        standbys = _limit_loads(np.where(self._specification.is_aggregate, standbys, UNASSIGNED), units, free)
+        chosen = np.full_like(slots, UNASSIGNED)
+        for operator in np.flatnonzero(standbys != UNASSIGNED).tolist():
+            cluster, slot = standbys[operator], kept[operator]
+            candidates = fleet.list_schedulable_slots(cluster)
+            if slot not in candidates or loads[slot] > fleet.capacities[cluster] // len(candidates):
+                slot = candidates[loads[candidates].argmin()]
+            chosen[operator] = slot
+            loads[slot] += units[operator]
+        return chosen
+
+    def _repair_clusters(self, start: IntArray) -> IntArray:
+        """Return the slots of a repair of `start`. It moves a pinned operator only to avoid shedding."""
+        preferred, is_pinned = self._find_preferred_slots(start)
+        if self.problem.resources is not None:
+            machines = self._find_slot_machines(preferred)
+            return self._find_machine_slots(
+                repair_machines(self.problem, start, self._capacities, machines, is_pinned).machines
+            )
+        pinned_problem = self.problem.pin_operators(np.where(is_pinned, start, UNASSIGNED))
+        clusters = planner.repair(pinned_problem, start, self._capacities)
+        if pinned_problem is not self.problem and (clusters == UNASSIGNED).any():
+            clusters = planner.repair(self.problem, clusters, self._capacities)
+        return self.assign_slots(clusters)
+
+    def _find_preferred_slots(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
+        """Return the slot that each operator should keep in its cluster, and whether a replica pins it there."""
+        preferred, is_pinned = self._start_slots, np.zeros(len(clusters), np.bool_)
+        for slots in self.replicas.slots[::-1]:
+            is_held = self._is_pinned & self._find_runnable(slots) & (self.find_clusters(slots) == clusters)
+            preferred, is_pinned = np.where(is_held, slots, preferred), is_pinned | is_held
+        return preferred, is_pinned
+
+    def _find_runnable(self, slots: IntArray) -> BoolArray:
+        return self._fleet.schedulable[slots] & self.problem.find_runnable(self.find_clusters(slots), self._capacities)
+
+    def _find_slot_machines(self, slots: IntArray) -> IntArray:
+        schedulable = self._fleet.schedulable
+        return translate_indices(slots, np.where(schedulable, schedulable.cumsum() - 1, UNASSIGNED))
+
+    def _find_machine_slots(self, machines: IntArray) -> IntArray:
+        return translate_indices(machines, self._fleet.schedulable.nonzero()[0])
+
+    def _preserves_gain(self, previous: IntArray, solution: planner.Solution, packed: IntArray) -> bool:
+        """Return whether `packed` keeps enough of the gain of `solution`, whose search did not know the machines."""
+        if ((packed == UNASSIGNED) & (previous != UNASSIGNED)).any():
+            return False
+        if ((packed != previous) & (packed == self._fixed_clusters)).any():  # which lowers the LCS instead
+            return True
+        if self.problem.target_coverages.any():  # the expected loss may rise, so compare the value that moves
+            moved, undone = (
+                self.problem.flows.importances @ (solution.clusters != item) for item in (previous, packed)
+            )
+            return bool(2 * undone < moved)
+        before, after = (compute_expected_loss(self.problem, clusters) for clusters in (previous, packed))
+        return after < before - min(max(before - solution.expected_loss, 0) / 2, SUFFICIENT_GAIN * before)
+
+    def _compute_time_limit(self) -> float:
+        return self._settings.solve_time_limit_s * (TARGET_TIME_FACTOR if self.problem.target_coverages.any() else 1)
+
+    def _configure_search(self, pinned_clusters: IntArray) -> Problem:
+        weights = PROCESS_MOVE_WEIGHT + self._measurements.compute_start_seconds(self._specification)
+        weights[self._specification.is_aggregate] = 1.0
+        return self.problem.pin_operators(pinned_clusters).replace_move_weights(weights)
+
+    @cached_property
+    def _cold_operators(self) -> IntArray:
+        if not (self._settings.repair and self._settings.solver == "auto"):
+            return NO_INDICES
+        start_seconds = self._measurements.compute_start_seconds(self._specification)
+        return select_cold_operators(self.problem, self.demands, self._fleet.live_counts, start_seconds)
+
+    @cached_property
+    def _fixed_clusters(self) -> IntArray:
+        """The clusters that the search must keep: those of `State.is_settled`, and those of the cold operators."""
+        is_running = self._is_same_kind & self._find_runnable(self._slots) & ~self._specification.is_aggregate
+        running = np.where(is_running, self.find_clusters(self._slots), UNASSIGNED)
+        is_settled = np.append(self._base.is_settled if self._base else False, False)[self._mapping]
+        clusters = np.where(is_settled, running, UNASSIGNED)
+        if len(cold := self._cold_operators):
+            clusters = running.copy()  # the learner of any other move would take a warm standby's memory
+            machines = self._find_slot_machines(self._slots)
+            clusters[cold] = place_cold_operators(self.problem, self._capacities, cold, running, machines)
+        return clusters
+
+    def _reserve_headroom(self, clusters: IntArray, previous: IntArray) -> IntArray:
+        kept = np.where(self._fixed_clusters == UNASSIGNED, previous, self._fixed_clusters)
+        has_standby = ~self._specification.is_aggregate & self._settings.repair
+        return reserve_headroom(self.problem, clusters, kept, self._capacities, has_standby)
+
+
+def _limit_loads(clusters: IntArray, demands: IntArray, capacities: IntArray) -> IntArray:
+    """Unassign the last operators of each cluster that is over its capacity."""
+    clusters = clusters.copy()
+    loads = np.bincount(clusters + 1, demands, len(capacities) + 1)[1:]
+    for cluster in (loads > capacities).nonzero()[0]:
+        operators = (clusters == cluster).nonzero()[0]
+        clusters[operators[demands[operators].cumsum() > capacities[cluster]]] = UNASSIGNED
+    return clusters

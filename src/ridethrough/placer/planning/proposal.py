@@ -1,0 +1,256 @@
+"""Computes the next epoch from the current one. Runs outside the event loop."""
+
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
+from ridethrough.model.encoding import RUN_LENGTH_ENCODER
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord, Evacuation, decode_record
+from ridethrough.model.placers import PlacerSet
+from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.epochs.moves import StoredHistoryEntry
+from ridethrough.placer.epochs.specification import Specification
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.epochs.verification import verify_epoch
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.allocation import Allocator
+from ridethrough.placer.planning.fleet import build_fleet, find_target_slots
+from ridethrough.placer.planning.handover import Handover
+from ridethrough.placer.planning.history import build_history_entry, describe_cause
+from ridethrough.placer.planning.measurements import NO_MEASUREMENTS, Measurements
+from ridethrough.placer.planning.replicas import LEARNER, PRIMARY
+from ridethrough.solver import planner
+from ridethrough.solver.objective import compute_expected_loss
+
+MAX_OPERATORS_FOR_JOIN_FALLBACK = 5000  # a repair waits for a running join, and this many take about 30 ms to plan
+
+
+class Proposal:
+    """A change of membership or specification on top of `base`. Placements use the new specification's indices."""
+
+    def __init__(
+        self,
+        base: State | None,
+        specification: Specification,
+        change: MembershipChange,
+        settings: PlacerSettings,
+        measurements: Measurements = NO_MEASUREMENTS,
+    ) -> None:
+        self._base = base
+        self._specification = specification
+        self._change = change
+        self._settings = settings
+        self._fleet = build_fleet(
+            base.epoch if base else None,
+            specification.inventory,
+            specification.drained,
+            change,
+            settings.workers_per_cluster,
+        )
+        self._allocator = Allocator(base, specification, self._fleet, change, settings, measurements)
+        self._slots = self._allocator.replicas.slots[PRIMARY]
+        self.previous_clusters = self._allocator.find_clusters(self._slots)
+        self.is_background = isinstance(change.cause, CauseKind)
+        # By the bytes of a placement: the slots of its primaries, and the result of `Allocator.assign_replicas`.
+        self._primary_slots: dict[bytes, IntArray] = {}
+        self._replica_slots: dict[bytes, tuple[IntArray, BoolArray]] = {}
+        self._next_clusters: IntArray | None = None  # of a rebalance's second step
+
+    def repair_placement(self) -> IntArray:
+        base, slots = self._base, None
+        if base is not None and base.specification is self._specification and self._change.failed:
+            slots = base.prepared_repairs.get(self._fleet.schedulable.tobytes())
+        return self._record_slots(self._allocator.repair_slots() if slots is None else slots)
+
+    def prepare_repair(self) -> None:
+        """Store the repair in the base state, where an equal change finds it."""
+        assert self._base is not None
+        self._base.prepared_repairs[self._fleet.schedulable.tobytes()] = self._allocator.repair_slots()
+
+    def adapt_placement(self, clusters: IntArray) -> IntArray | None:
+        """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
+        slots = self._allocator.adapt_slots(clusters)
+        return None if slots is None else self._record_slots(slots)
+
+    def cancel_moves(self, slots: IntArray, operators: list[int]) -> IntArray | None:
+        adapted = self._allocator.cancel_moves(slots, operators)
+        return None if adapted is None else self._record_slots(adapted)
+
+    def solve_placement(self) -> planner.Solution:
+        solution, slots = self._allocator.solve_slots()
+        self._record_slots(slots)
+        return solution
+
+    def rebalance_placement(self, stop: NDArray[np.uint8]) -> planner.Solution | None:
+        """Return the next step, or None if it is not worth its moves.
+
+        Steps are planned in pairs. The first records the second in `Epoch.planned_clusters`. If it moves few operators
+        with replicas, it starts their learners instead, so that the pair needs no preparation epoch.
+        """
+        assert self._base is not None
+        epoch, allocator = self._base.epoch, self._allocator
+        if epoch.cause_kind is CauseKind.REBALANCE and epoch.planned_clusters is not None:
+            clusters = self.adapt_placement(allocator.planned)
+            return None if clusters is None else self._create_solution(clusters)
+        if (first := allocator.rebalance_slots(self.previous_clusters, epoch.number, stop)) is None:
+            return None
+        solution, slots = first
+        self._record_slots(slots)
+        if len(slots) <= planner.STEP_MOVE_LIMIT or not self._settings.repair:
+            return solution
+        if (second := allocator.rebalance_slots(solution.clusters, epoch.number + 1, stop)) is None:
+            return solution
+        self._next_clusters = second[0].clusters
+        if not self._specification.operator_keys or (postponed := allocator.postpone_moves(slots, second[1])) is None:
+            return solution
+        clusters = self._record_slots(postponed[0])
+        self._replica_slots[clusters.tobytes()] = allocator.assign_replicas(*postponed)
+        return self._create_solution(clusters)
+
+    def adjust_placement(self, checks_standbys: bool) -> IntArray | None:
+        """Return the placement for the measured demands, or None if neither they nor the replicas would change."""
+        assert self._base is not None
+        epoch = self._base.epoch
+        if any(
+            not np.array_equal(value, getattr(epoch, name)) for name, value in self._build_resource_fields().items()
+        ):
+            return self.repair_placement()
+        if not checks_standbys:
+            return None
+        self._record_slots(self._slots)
+        return self.previous_clusters if self.changes_replicas() else None
+
+    def changes_replicas(self) -> bool:
+        """Return whether the epoch of `previous_clusters` has other replicas or staged pipelines than the base."""
+        assert self._base is not None
+        epoch, replicas = self._base.epoch, self._allocator.replicas
+        slots, is_warm = self._assign_replicas(self.previous_clusters)
+        is_same = np.array_equal(slots, replicas.slots) and np.array_equal(is_warm, replicas.is_warm)
+        has_terms = epoch.terms is not None  # an epoch of the first release has none
+        return not (is_same and has_terms and epoch.staged_deployments == self._specification.staged)
+
+    def add_replicas(self, handover: Handover) -> BoolArray:
+        """Make `previous_clusters` a placement that only adds replicas. Return the learners that do not fit."""
+        replicas = self._allocator.assign_replicas(self._slots, handover.learner_slots, handover)
+        self._replica_slots[self.previous_clusters.tobytes()] = replicas
+        is_omitted: BoolArray = replicas[0][LEARNER] != handover.learner_slots
+        return is_omitted
+
+    def create_alternative(self, specification: Specification, change: MembershipChange) -> "Proposal":
+        return Proposal(self._base, specification, change, self._settings)
+
+    def rebase(self, preparation: State) -> None:
+        """Build on `preparation`, which has the workers and the operators of the present base."""
+        self._base = preparation
+        self._allocator.rebase(preparation)
+
+    def build_state(
+        self, placement: IntArray | planner.Solution, number: int, wall_time: float
+    ) -> tuple[State, StoredHistoryEntry]:
+        """Return the verified epoch that runs `placement`."""
+        solution = placement if isinstance(placement, planner.Solution) else None
+        clusters = placement.clusters if isinstance(placement, planner.Solution) else placement
+        fleet, specification, base = self._fleet, self._specification, self._base
+        planned = self._next_clusters
+        if not self._settings.repair or (self._change.failed and not fleet.incarnations.any()):
+            planned = self._allocator.planned if self._allocator.keeps_plan else clusters
+        slots, is_warm = self._assign_replicas(clusters)
+        epoch = Epoch(
+            number=number,
+            previous_digest=base.record.digest if base else b"",
+            cause=describe_cause(base, fleet, self._change),
+            cause_kind=self._change.cause if isinstance(self._change.cause, CauseKind) else CauseKind.REQUEST,
+            evacuations=self._list_evacuations(),
+            created_ms=int(wall_time * 1000),
+            detected_ms=self._change.detected_ms,
+            inventory_digest=specification.inventory_blob.digest,
+            deployments=specification.deployments,
+            staged_deployments=specification.staged,
+            drained_targets=specification.drained,
+            placers=self._change.placers or (base.epoch.placers if base else PlacerSet()),
+            cluster_names=fleet.cluster_names,
+            cluster_domains=specification.inventory.list_cluster_domains(),
+            capacities=fleet.capacities,
+            slot_offsets=fleet.slot_offsets.astype(np.int32),
+            machine_indices=fleet.machine_indices,
+            incarnations=fleet.incarnations,
+            addresses=fleet.addresses,
+            schedulable=fleet.schedulable,
+            relay_slots=fleet.relay_slots.astype(np.int32),
+            **self._allocator.replicas.build_epoch_fields(number, fleet, slots, is_warm, specification.is_aggregate),
+            planned_clusters=None if planned is None else planned.astype(np.int32),
+            **self._build_resource_fields(),
+            lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
+            solve_seconds=solution.solve_seconds if solution else 0.0,
+            fallback_slots=self._inherit_fallback(clusters),
+        )
+        draft = EpochRecord(epoch, b"", b"", self._allocator.layouts, specification.blobs)
+        if (fallback_slots := self._plan_fallback(State(draft, specification))) is not None:
+            epoch = replace(epoch, fallback_slots=fallback_slots)
+        record = decode_record(RUN_LENGTH_ENCODER.encode(epoch), {}, draft)
+        verify_epoch(record, specification)
+        state = State(record, specification)
+        return state, build_history_entry(base, state)
+
+    def _plan_fallback(self, state: State) -> IndexArray | None:
+        """Return `Epoch.fallback_slots`. A repair has no time for it."""
+        settings = self._settings
+        is_enabled = settings.fallback_links and settings.repair
+        is_urgent = self._change.failed or (self._change.joined and len(self._slots) > MAX_OPERATORS_FOR_JOIN_FALLBACK)
+        if not is_enabled or is_urgent or not state.main_domain:
+            return None
+        failure = Proposal(
+            state, state.specification, MembershipChange(state.list_members(state.main_domain)), settings
+        )
+        slots = failure._allocator.repair_slots()
+        return np.where(slots == state.epoch.operator_slots, UNASSIGNED, slots).astype(np.int32)
+
+    def _inherit_fallback(self, clusters: IntArray) -> IndexArray | None:
+        """Return the usable part of the previous fallback after a membership change, unless the main output moves."""
+        base, operator = self._base, self._specification.main_output
+        if base is None or base.epoch.fallback_slots is None or not (self._change.failed or self._change.joined):
+            return None
+        if operator is None or clusters[operator] not in base.main_domain:
+            return None
+        slots = self._allocator.translate_slots(base.epoch.fallback_slots)  # `workers_per_cluster` may have changed
+        return np.where(self._fleet.schedulable[slots], slots, UNASSIGNED).astype(np.int32)
+
+    def _create_solution(self, clusters: IntArray) -> planner.Solution:
+        return planner.Solution(clusters, compute_expected_loss(self._allocator.problem, clusters), None, 0.0)
+
+    def _record_slots(self, slots: IntArray) -> IntArray:
+        clusters = self._allocator.find_clusters(slots)
+        self._primary_slots[clusters.tobytes()] = slots
+        self._replica_slots.pop(clusters.tobytes(), None)
+        return clusters
+
+    def _assign_replicas(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
+        key, allocator = clusters.tobytes(), self._allocator
+        if key not in self._replica_slots:
+            slots = self._primary_slots[key] if key in self._primary_slots else allocator.assign_slots(clusters)
+            self._replica_slots[key] = allocator.assign_replicas(slots)
+        return self._replica_slots[key]
+
+    def _build_resource_fields(self) -> dict[str, Any]:
+        problem, demands = self._allocator.problem, self._allocator.demands
+        if not problem.resource_names:
+            return {}
+        return {
+            "resource_names": problem.resource_names,
+            "machine_capacities": problem.machine_capacities.ravel(),
+            "machine_demands": demands.primary.ravel(),
+            "warm_demands": demands.warm.ravel(),
+            "cold_demands": demands.cold.ravel(),
+        }
+
+    def _list_evacuations(self) -> tuple[Evacuation, ...]:
+        """An evacuation ends when a worker of its target joins, or when the target leaves the inventory."""
+        fleet, inventory = self._fleet, self._specification.inventory
+        return tuple(
+            item
+            for item in (*(self._base.epoch.evacuations if self._base else ()), *self._change.evacuations)
+            if (slots := find_target_slots(item.target, inventory, fleet)) and not fleet.incarnations[slots].any()
+        )

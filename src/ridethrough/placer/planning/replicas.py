@@ -1,0 +1,81 @@
+"""The replicas of every operator, and how their terms and starts continue from one epoch to the next."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
+from ridethrough.model.epoch import UNASSIGNED, Epoch, RunningReplicas
+from ridethrough.placer.planning.fleet import Fleet, translate_indices
+
+PRIMARY, STANDBY, LEARNER = range(3)
+
+
+@dataclass(frozen=True, eq=False)
+class Replicas:
+    """See `Replica`. `slots`, `incarnations` and `starts` have one row for each role."""
+
+    slots: IntArray
+    incarnations: IntArray  # 0 without a worker
+    starts: IntArray
+    terms: IntArray
+    is_warm: BoolArray
+    members: IntArray  # the incarnations of all workers, also of those without a replica
+
+    def build_epoch_fields(
+        self, number: int, fleet: Fleet, slots: IntArray, is_warm: BoolArray, is_aggregate: BoolArray
+    ) -> dict[str, Any]:
+        """Return the replica fields of the epoch `number`, which follows these replicas and has `slots`."""
+        fields: dict[str, Any] = {"operator_slots": slots[PRIMARY].astype(np.int32)}
+        for name, role in (("standby_slots", STANDBY), ("learner_slots", LEARNER)):
+            if (slots[role] != UNASSIGNED).any():
+                fields[name] = slots[role].astype(np.int32)
+        if self.members.any() and not fleet.incarnations.any():
+            rows = tuple(self.incarnations), tuple(self.starts)
+            fields["running_replicas"] = RunningReplicas(self.members, *rows, self.terms, self.is_warm)
+        if is_aggregate.all():
+            return fields
+        incarnations = np.append(fleet.incarnations, 0)[slots] * ~is_aggregate
+        inherited = (self.starts * (incarnations[:, None] == self.incarnations)).max(axis=1)
+        starts = np.where(inherited > 0, inherited, number) * (incarnations > 0)
+        is_same_term = (incarnations == self.incarnations)[:LEARNER].all(axis=0) & (self.terms > 0)
+        return fields | {
+            "warm_standbys": is_warm,
+            "terms": np.where(is_same_term, self.terms, number) * ~is_aggregate,
+            "primary_starts": starts[PRIMARY],
+            "standby_starts": starts[STANDBY],
+            "learner_starts": starts[LEARNER] if "learner_slots" in fields else None,
+        }
+
+
+def read_replicas(epoch: Epoch | None, fleet: Fleet, operator_mapping: IntArray, keeps_state: BoolArray) -> Replicas:
+    """Return the replicas of `epoch`, with the operator and slot indices of the next epoch."""
+
+    def translate_values(values: IndexArray | BoolArray | None, default: int) -> IntArray:
+        if values is None:
+            return np.full(len(operator_mapping), default)
+        return np.append(values, default).astype(np.int64)[operator_mapping]
+
+    running = epoch.running_replicas if epoch else None
+    starts: tuple[IntArray | None, ...]
+    if running is None:
+        tables = (epoch.operator_slots, epoch.standby_slots, epoch.learner_slots) if epoch else (None,) * 3
+        starts = (epoch.primary_starts, epoch.standby_starts, epoch.learner_starts) if epoch else (None,) * 3
+        members = epoch.incarnations if epoch else NO_INDICES
+        slots = np.array([translate_values(table, UNASSIGNED) for table in tables])
+        incarnations, slots = np.append(members, 0)[slots], translate_indices(slots, fleet.slot_mapping)
+    else:  # only the processes that return still have their replicas
+        members, starts = running.members, running.starts
+        incarnations = np.array([translate_values(row, 0) for row in running.incarnations])
+        live_slots = {incarnation: slot for slot, incarnation in enumerate(fleet.incarnations.tolist()) if incarnation}
+        slots = np.array([[live_slots.get(key, UNASSIGNED) for key in row] for row in incarnations.tolist()], np.int64)
+    source = running or epoch
+    return Replicas(
+        slots=slots,
+        incarnations=incarnations,
+        starts=np.array([translate_values(row, 0) for row in starts]) * keeps_state,
+        terms=translate_values(source.terms if source else None, 0) * keeps_state,
+        is_warm=translate_values(source.warm_standbys if source else None, 0) > 0,
+        members=members,
+    )

@@ -1,0 +1,113 @@
+"""Allocates the capacity that the primaries leave free to standbys and learners."""
+
+import numpy as np
+
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.placer.planning.fleet import Fleet, translate_indices
+from ridethrough.placer.planning.measurements import ReplicaDemands
+from ridethrough.solver.packing.standby_machines import StandbyDemands, StandbyMachines, choose_standby_machines
+from ridethrough.solver.problem import Problem
+from ridethrough.solver.search.goal import compute_failure_costs
+
+
+def reserve_capacity(slots: IntArray, demands: IntArray, free: IntArray, priorities: FloatArray) -> IntArray:
+    """Subtract `demands` from `free`. Return `slots` without those that do not fit; the lowest priority yields."""
+    slots = slots.copy()
+    free -= sum_by_index(slots, demands, len(free))
+    contenders = np.flatnonzero((slots != UNASSIGNED) & (free[slots] < 0).any(axis=1))
+    np.add.at(free, slots[contenders], demands[contenders])
+    for operator in contenders[np.argsort(-priorities[contenders], kind="stable")].tolist():
+        if (demands[operator] <= free[slots[operator]]).all():
+            free[slots[operator]] -= demands[operator]
+        else:
+            slots[operator] = UNASSIGNED
+    return slots
+
+
+def count_shared_risks(problem: Problem, clusters: IntArray, other_clusters: IntArray) -> IntArray:
+    """Return, for each pair, the number of clusters and domains whose failure takes down both."""
+    risks, other_risks = problem.cluster_risks[clusters][:, :, None], problem.cluster_risks[other_clusters][:, None]
+    counts: IntArray = ((risks == other_risks) & (risks != problem.padding_risk)).sum(axis=(1, 2))
+    return counts
+
+
+class StandbyPlanner:
+    """Each method that takes capacity leaves less for the later calls. `slots` are those of the primaries."""
+
+    def __init__(
+        self,
+        problem: Problem,
+        fleet: Fleet,
+        demands: ReplicaDemands,
+        slots: IntArray,
+        is_aggregate: BoolArray,
+        is_urgent: bool,
+    ) -> None:
+        self._problem, self._fleet, self._demands = problem, fleet, demands
+        self._slots, self._is_aggregate = slots, is_aggregate
+        self._capacities = problem.machine_capacities[fleet.slot_clusters]
+        self._free = self._capacities - sum_by_index(slots, demands.primary, len(self._capacities))
+        # How much the objective would fall if each operator survived the failure of its cluster.
+        clusters = translate_indices(slots, fleet.slot_clusters)
+        self._exposures = problem.flows.importances * problem.cluster_hazards[clusters]
+        if not (is_urgent or is_aggregate.all()):  # the shortfall's share takes milliseconds
+            self._exposures = compute_failure_costs(problem, clusters)
+
+    def reserve_slots(self, slots: IntArray, demands: IntArray, priorities: FloatArray | None = None) -> IntArray:
+        """Return `slots` without the replicas that are unusable or do not fit."""
+        is_usable = self._fleet.schedulable[slots] & (self._slots != UNASSIGNED) & (slots != self._slots)
+        priorities = self._exposures if priorities is None else priorities
+        return reserve_capacity(np.where(is_usable, slots, UNASSIGNED), demands, self._free, priorities)
+
+    def choose_standbys(
+        self, standby_slots: IntArray, units: IntArray, start_seconds: FloatArray, is_movable: BoolArray
+    ) -> IntArray:
+        """Return the reserved `standby_slots` after `choose_standby_machines`. Takes no capacity."""
+        fleet, demands, slots, slot_count = self._fleet, self._demands, self._slots, len(self._free)
+        # For a promotion, `units` counts like a machine resource, because a worker checks its even share of them.
+        shares = (fleet.capacities // np.maximum(fleet.live_counts, 1))[fleet.slot_clusters]
+        promoted = _prepend_column(units, demands.primary)
+        machines = StandbyMachines(
+            clusters=fleet.slot_clusters,
+            is_live=fleet.schedulable,
+            limits=_prepend_column(shares, self._capacities),
+            pinned_loads=sum_by_index(np.where(self._is_aggregate, UNASSIGNED, slots), promoted, slot_count),
+            loads=sum_by_index(slots, promoted, slot_count),
+            process_counts=np.bincount(slots[~self._is_aggregate] + 1, minlength=slot_count + 1)[1:],
+            free=_prepend_column(0 * shares, self._free + sum_by_index(standby_slots, demands.cold, slot_count)),
+        )
+        cold, warm = (_prepend_column(0 * units, table) for table in (demands.cold, demands.warm))
+        order = np.argsort(-self._rank_warming(slots, start_seconds), kind="stable")
+        order = order[(~self._is_aggregate & (slots != UNASSIGNED))[order]]
+        return choose_standby_machines(
+            self._problem,
+            machines,
+            StandbyDemands(promoted, cold, warm - cold),
+            slots,
+            standby_slots,
+            order,
+            is_movable,
+        )
+
+    def replace_standbys(self, previous_slots: IntArray, standby_slots: IntArray) -> IntArray:
+        self._free += sum_by_index(previous_slots, self._demands.cold, len(self._free))
+        return self.reserve_slots(standby_slots, self._demands.cold)
+
+    def warm_standbys(self, standby_slots: IntArray, start_seconds: FloatArray) -> BoolArray:
+        """Return which standbys are warm. `start_seconds` is the time that a cold one takes to produce a result."""
+        increments = self._demands.warm - self._demands.cold
+        slots = self.reserve_slots(standby_slots, increments, self._rank_warming(standby_slots, start_seconds))
+        is_warm: BoolArray = slots != UNASSIGNED
+        return is_warm
+
+    def _rank_warming(self, slots: IntArray, start_seconds: FloatArray) -> FloatArray:
+        """Return the expected LCS that each warm standby avoids, per share of its worker in `slots`."""
+        increments = self._demands.warm - self._demands.cold
+        shares = (increments / np.maximum(self._capacities[slots], 1)).max(axis=1, initial=1e-9)
+        ranks: FloatArray = self._exposures * start_seconds / shares
+        return ranks
+
+
+def _prepend_column(column: IntArray, matrix: IntArray) -> IntArray:
+    return np.ascontiguousarray(np.column_stack([column, matrix]), np.int64)

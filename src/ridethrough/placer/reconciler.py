@@ -1,0 +1,260 @@
+"""Decides which epoch the leader commits next, or why it withholds one. Performs no I/O and reads no clock.
+
+In order of urgency: a repair, the supersession of an epoch that the store lacks, an evacuation, a join, an adjustment
+of standbys and measured demands, a rebalance. Times are on the observer clock.
+"""
+
+import logging
+import math
+from dataclasses import replace
+from functools import lru_cache, partial
+from itertools import islice
+
+import numpy as np
+
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.epoch import CauseKind, Epoch, Symptom
+from ridethrough.model.reports.operator_report import REPORT_INTERVAL
+from ridethrough.placer.epochs.controller import Controller
+from ridethrough.placer.epochs.planned import PREPARATION_TIMEOUT
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.liveness.admission import EVACUATED, Admission
+from ridethrough.placer.liveness.data_paths import LateLinks, PathVerifier
+from ridethrough.placer.liveness.detector import FailureDetector
+from ridethrough.placer.liveness.evacuation import EvacuationPolicy, explain_lateness
+from ridethrough.placer.liveness.leadership import Leadership
+from ridethrough.placer.liveness.membership import MembershipChange, MembershipPolicy
+from ridethrough.placer.tasks import TaskRunner
+from ridethrough.transport.messages import Diagnosis, Votes
+from ridethrough.transport.node import Instant
+
+logger = logging.getLogger(__name__)
+
+FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch remove every worker
+REGISTRATION_TIMEOUT = 2.0  # a placer that a joining worker has not reached by then cannot admit it
+OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded workers have no CPU time for
+MAX_REBALANCE_DELAY = 60.0  # by an overload, a slow worker or a detoured link
+REFUSED_EVACUATION_INTERVAL = 2.0
+WITHHOLDING_REPORT_DELAY = 0.5
+STANDBY_CHECK_DELAY = 1.5  # after an epoch, so that copying states does not compete with its replay
+DEMAND_CHECK_INTERVAL = REPORT_INTERVAL
+ADJUSTMENT_RETRY_DELAY = 10.0
+MAX_LISTED_REFUSALS = 100
+
+
+@lru_cache(maxsize=1)
+def _intersect_sets(first: frozenset[int], second: frozenset[int]) -> frozenset[int]:
+    """Cached, because every tick repeats it while thousands of failures are undecided."""
+    return first & second
+
+
+class Withholding:
+    """Why an `action` that is needed has not been taken. A delay that is not brief is logged once for each reason."""
+
+    def __init__(self, action: str) -> None:
+        self.description: str | None = None
+        self._action = action
+        self._start_time = math.inf
+        self._logged_reasons: set[str] = set()
+
+    def set_reason(self, reason: str | None, now: float) -> None:
+        if reason is None:
+            self.description, self._start_time, self._logged_reasons = None, math.inf, set()
+            return
+        self._start_time = min(self._start_time, now)
+        if now >= self._start_time + WITHHOLDING_REPORT_DELAY:
+            self.description = f"{self._action} is withheld: {reason}"
+            if reason not in self._logged_reasons:
+                self._logged_reasons.add(reason)
+                logger.warning("%s", self.description)
+
+
+class Reconciler:
+    def __init__(
+        self, controller: Controller, detector: FailureDetector, leadership: Leadership, tasks: TaskRunner
+    ) -> None:
+        self.membership = MembershipPolicy()
+        self.verifier = PathVerifier(detector)
+        self.late_links = LateLinks()
+        self.admission = Admission(detector, self.verifier, self.membership.was_removed)
+        self._controller = controller
+        self._detector = detector
+        self._leadership = leadership
+        self._tasks = tasks
+        self._evacuation = EvacuationPolicy()
+        self._withheld_repair, self._withheld_evacuation = Withholding("a repair"), Withholding("an evacuation")
+        self._rebalance_stop = np.zeros(1, dtype=np.uint8)
+        self._rebalance_time = math.inf
+        self._overload_time = self._refusal_time = -math.inf
+        self._registered_time = 0.0
+        self._placement: tuple[IntArray, IntArray] | None = None  # the clusters and demands of the last state
+        self._standby_check_time = self._demand_check_time = math.inf
+
+    def create_diagnosis(self) -> Diagnosis:
+        withheld = (item.description for item in (self._withheld_repair, self._withheld_evacuation))
+        refusals = ((key.name, reason) for key, reason in self.admission.refusals.items() if reason != EVACUATED)
+        return Diagnosis(tuple(filter(None, withheld)), dict(islice(refusals, MAX_LISTED_REFUSALS)))
+
+    def record_epoch(self, epoch: Epoch, now: Instant) -> None:
+        """Pass a new epoch to the detector and the policies, before it is loaded."""
+        previous_members = self._detector.members
+        removed = previous_members.difference(epoch.incarnations.tolist())
+        for identity in filter(None, map(self._detector.get_identity, removed - self._detector.leaving_members)):
+            self.membership.record_removal(identity, now.monotonic)
+        self._detector.set_epoch(epoch, now)
+        self.verifier.discard_results(previous_members ^ self._detector.members)
+        self.membership.record_epoch(len(self._detector.members), now.monotonic)
+        self._evacuation.record_epoch(epoch, now.monotonic)
+
+    def record_state(self, state: State, now: float) -> None:
+        epoch, settings = state.epoch, self._controller.settings
+        placement = state.clusters, state.record.get_machine_demands()
+        self._rebalance_stop[0] = 1
+        needs_rebalance = settings.repair and settings.solver == "auto" and epoch.deployments
+        is_solved = epoch.solve_seconds > 0 and len(epoch.deployments) == 1
+        if epoch.cause_kind is CauseKind.REBALANCE:
+            is_solved = state.is_rebalanced
+        elif epoch.cause_kind is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
+            is_solved = self._placement is not None and all(map(np.array_equal, self._placement, placement))
+        self._placement = placement
+        is_pending = needs_rebalance and not is_solved and epoch.schedulable.any()
+        rebalance_time = now + settings.rebalance_delay_s if is_pending else math.inf
+        standby_delay = PREPARATION_TIMEOUT if state.retains_preparation else STANDBY_CHECK_DELAY
+        if epoch.cause_kind is CauseKind.ADJUSTMENT:  # frequent ones must not postpone a rebalance
+            rebalance_time = min(rebalance_time, self._rebalance_time)
+        elif epoch.cause_kind is CauseKind.PREPARATION:
+            rebalance_time = self._rebalance_time
+        has_replicas = bool(state.specification.operator_keys) and epoch.incarnations.any()
+        self._rebalance_time = rebalance_time
+        self._standby_check_time = now + standby_delay if has_replicas else math.inf
+        self._demand_check_time = now + DEMAND_CHECK_INTERVAL if has_replicas and epoch.resource_names else math.inf
+
+    def repair_failures(self, agreed: Votes, obstacle: str | None, now: Instant) -> None:
+        """Call this on every tick. `obstacle` is why this placer may commit no repair."""
+        self.membership.update_failures(self._select_removable(agreed, now.monotonic), now, self._detector.members)
+        reason = None
+        if agreed.failed or self._detector.get_votes().failed:
+            reason = self._start_commit(obstacle or self._select_repair(agreed, now), now)
+        self._withheld_repair.set_reason(reason, now.monotonic)
+
+    def improve_fleet(self, state: State, agreed: Votes, obstacle: str | None, now: Instant) -> None:
+        """Start the most urgent epoch that is no repair. `obstacle` is why this placer may commit none."""
+        members = self._detector.members
+        self.verifier.remove_expired(now.monotonic)
+        self.late_links.remove_expired(now.monotonic)
+        self.membership.update_joins(agreed.joined, self._detector.get_identity, state.shed_count > 0, now.monotonic)
+        if not self.membership.has_unknown_candidates:
+            self._registered_time = now.monotonic
+        elif now.monotonic > self._registered_time + REGISTRATION_TIMEOUT:
+            self._leadership.record_impairment(now.monotonic)
+        if obstacle is not None:
+            self.admission.refusals = {}
+            self.late_links = LateLinks()  # the reports may be of an outage that this placer has missed
+            self._withheld_evacuation.set_reason(None, now.monotonic)
+            return
+        candidates = [item for item in self.membership.list_candidates() if item.incarnation not in members]
+        self.admission.review_candidates(candidates, state, self._controller.settings.workers_per_cluster, agreed, now)
+        is_busy = not self._tasks.is_ready("commit", now) or self.membership.is_rate_limited(now.monotonic)
+        if is_busy or self._evacuate_slow_members(state, agreed, now) or not agreed.failed.isdisjoint(members):
+            return
+        admissible = [item for item in candidates if item not in self.admission.refusals]
+        if join := self.membership.select_joins(
+            admissible, self.admission.pending, state.shed_count > 0, now.monotonic, state.epoch.running_replicas
+        ):
+            self._start_commit(join, now)
+        elif self._leadership.resign_if_exposed(state.epoch.number):
+            return
+        elif self._is_adjustment_due(state, now.monotonic) and self._tasks.is_ready("rebalance", now):
+            self._tasks.start_task("rebalance", partial(self._adjust_replicas, state, now.monotonic), now)
+        elif state.epoch.cause_kind is CauseKind.PREPARATION and self._standby_check_time < math.inf:
+            return
+        elif self._is_rebalance_due(agreed, now.monotonic) and self._tasks.is_ready("rebalance", now):
+            self._rebalance_time, self._rebalance_stop = math.inf, np.zeros(1, dtype=np.uint8)
+            work = partial(self._controller.rebalance_operators, self._rebalance_stop)
+            self._tasks.start_task("rebalance", work, now)
+
+    def supersede_epoch(self, now: Instant) -> None:
+        self._start_commit(MembershipChange(cause=CauseKind.RESTORE), now)
+
+    def _select_removable(self, agreed: Votes, now: float) -> frozenset[int]:
+        """If every member is voted failed while relays still report, the placers are at fault: keep the connected."""
+        detector = self._detector
+        failed = _intersect_sets(agreed.failed, detector.members)
+        if len(failed) < len(detector.members) or agreed.joined or now > detector.report_time + FLEET_SILENCE_TIMEOUT:
+            return failed
+        return frozenset(incarnation for incarnation in failed if detector.get_link(incarnation) is None)
+
+    def _select_repair(self, agreed: Votes, now: Instant) -> MembershipChange | str:
+        state, members = self._controller.get_state(), self._detector.members
+        decided, late = agreed.failed, agreed.late & members
+        if decided and not late.isdisjoint(self._detector.suspects):  # their longer timeouts are not awaited
+            decided = decided.union(*explain_lateness(state, decided & members, late - decided).values())
+        is_settled = bool(decided) and self._detector.is_settled(decided)
+        is_prepared = agreed.failed in state.prepared_failures
+        change = self.membership.select_failures(len(members), is_settled, now.monotonic, is_prepared)
+        if not isinstance(change, MembershipChange):
+            return change
+        if self._detector.leaving_members.issuperset(change.failed):
+            return replace(change, cause=CauseKind.LEAVE)
+        if is_prepared or now.monotonic < self._refusal_time + REFUSED_EVACUATION_INTERVAL:
+            return change
+        return self._evacuation.extend_repair(state, change, late, members, now)
+
+    def _evacuate_slow_members(self, state: State, agreed: Votes, now: Instant) -> bool:
+        """Return whether a commit has started."""
+        detector, members = self._detector, self._detector.members
+        ends = self.late_links.list_ends(members, now.monotonic) - agreed.failed
+        unreachable = {
+            identity.incarnation
+            for identity in filter(None, map(detector.get_identity, sorted(ends)))
+            if self.verifier.check_unreachable(identity, now.monotonic)
+        }
+        culprits = self.late_links.find_culprits(members, unreachable)
+        symptoms = {key: Symptom.STALLED if detector.is_stalled(key) else Symptom.SLOW for key in agreed.slow & members}
+        for incarnation in (key for key, is_confirmed in culprits.items() if is_confirmed):
+            symptoms[incarnation] = Symptom.UNREACHABLE if incarnation in unreachable else Symptom.LATE_LINKS
+        reason = None
+        if symptoms and now.monotonic >= self._refusal_time + REFUSED_EVACUATION_INTERVAL:
+            late = (agreed.late & members).union(culprits)
+            reason = self._start_commit(self._evacuation.select_evacuation(state, symptoms, late, members, now), now)
+        if symptoms and now.monotonic < self._refusal_time + 2 * REFUSED_EVACUATION_INTERVAL:
+            reason = "it would shed more value than it saves"
+        self._withheld_evacuation.set_reason(reason, now.monotonic)
+        return self._tasks.is_running("commit")
+
+    def _is_adjustment_due(self, state: State, now: float) -> bool:
+        """An adjustment removes the learners and the staged pipelines, so a change of demands waits while they load."""
+        if now >= self._demand_check_time and state.is_preparing and self._controller.reports.is_preparing():
+            self._demand_check_time = now + DEMAND_CHECK_INTERVAL
+        return now >= min(self._standby_check_time, self._demand_check_time)
+
+    async def _adjust_replicas(self, state: State, start_time: float) -> None:
+        self._demand_check_time = start_time + DEMAND_CHECK_INTERVAL if state.epoch.resource_names else math.inf
+        checks_standbys = start_time >= self._standby_check_time
+        if checks_standbys:  # for the case that the adjustment fails
+            self._standby_check_time = start_time + ADJUSTMENT_RETRY_DELAY
+        await self._controller.adjust_replicas(checks_standbys)
+        if checks_standbys and self._controller.state is state:
+            self._standby_check_time = math.inf
+
+    def _is_rebalance_due(self, agreed: Votes, now: float) -> bool:
+        if self._detector.latency.is_overloaded or agreed.slow:  # the return of a slow worker would undo the rebalance
+            self._overload_time = now
+        # Each new link across a partial partition would need a timeout to find its detour.
+        overload_end_time = max(self._overload_time, self.late_links.detour_time) + OVERLOAD_QUIET_PERIOD
+        return now >= self._rebalance_time and now >= min(overload_end_time, self._rebalance_time + MAX_REBALANCE_DELAY)
+
+    def _start_commit(self, change: MembershipChange | str, now: Instant) -> str:
+        """Commit `change` unless it is a reason to withhold one. Return why it has not taken effect yet."""
+        if isinstance(change, str):
+            return change
+
+        async def commit_change() -> None:
+            if not change.evacuations:
+                await self._controller.apply_membership(change)
+            elif not await self._controller.evacuate_workers(change):
+                self._refusal_time = now.monotonic
+
+        self._rebalance_stop[0] = 1
+        self._tasks.start_task("commit", commit_change, now, on_failure=self._leadership.record_commit_failure)
+        return "the store has not confirmed its commit"

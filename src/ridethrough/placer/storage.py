@@ -1,0 +1,196 @@
+"""Opens a placer's store, and connects its state with the placer's core."""
+
+import asyncio
+import logging
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any, NoReturn, cast
+
+from msgspec.structs import replace
+
+from ridethrough.model.documents.loading import load_inventory, read_file
+from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.placers import PlacerSet, StoreReport
+from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.epochs.controller import Controller
+from ridethrough.placer.epochs.log import EpochLog
+from ridethrough.process.tasks import race_coroutines
+from ridethrough.store.base import HEAD_KEY, Store, StoreUnavailableError, decode_epoch_number
+from ridethrough.store.etcd.client import EtcdStore
+from ridethrough.store.etcd.supervisor import EtcdSupervisor
+from ridethrough.store.replica import BOOTSTRAP_FILE, STORE_FILE, has_first_format
+from ridethrough.store.sqlite import CorruptFileError, SqliteStore
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL = 0.05
+SLOW_POLL_INTERVAL = 1.0
+STORE_LEADERSHIP_DELAY = 2.0  # a placer leads for this long before it moves etcd's leadership to itself
+
+
+class _StoreProxy:
+    def __init__(self, target: Store) -> None:
+        self.target = target
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.target, name)
+
+
+class PlacerStorage:
+    """A single placer's replica is the store itself, until that placer gets a peer."""
+
+    def __init__(self, config: PlacerConfig) -> None:
+        self._config, self._directory = config, Path(config.data_directory)
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._inventory = load_inventory(config.inventory_file)
+        self._backup = None if config.restore_file is None else read_file(config.restore_file)
+        self._replica = SqliteStore(self._directory / STORE_FILE)
+        self._proxy = _StoreProxy(self._replica)
+        self.store = cast(Store, self._proxy)
+        self.supervisor: EtcdSupervisor | None = None
+        if (etcd := config.etcd) is not None and etcd.external:
+            password = read_file(etcd.password_file).decode().rstrip("\r\n") if etcd.password_file else ""
+            login = (etcd.user, password) if etcd.user else None
+            self._proxy.target = EtcdStore(etcd.endpoints, tls=etcd.tls, key_prefix=etcd.key_prefix, login=login)
+        elif etcd is not None:
+            self.supervisor = EtcdSupervisor(etcd, config.index, self._directory, self._replica)
+
+    @property
+    def _is_embedded(self) -> bool:
+        return self._proxy.target is self._replica
+
+    async def close(self) -> None:
+        await self.store.close()
+        await self._replica.close()
+
+    async def initialize_store(self, controller: Controller) -> None:
+        """Commit the first epoch of an empty store, unless it may be empty because disks are lost or absent."""
+        evidence = controller.evidence
+        is_first_single_placer = self._is_embedded and self._config.index == 0
+        if self.supervisor is None or is_first_single_placer or evidence.is_bootstrapped:
+            if self._backup is not None:
+                await controller.restore_backup(self._backup)
+            elif not evidence.highest_saved_epoch:
+                await controller.create_first_epoch(self._inventory)
+
+    async def attach_core(self, core: PlacerCore) -> None:
+        """Give `core` the state of the disk, before it sends a heartbeat."""
+        is_external = not self._is_embedded
+        record = None if is_external else await self._read_replica()
+        placers = (record.epoch.placers if record else PlacerSet()).merge_configured(core.members.configured)
+        is_bootstrapped = record is None and (self._directory / BOOTSTRAP_FILE).exists()
+        report = StoreReport("external" if is_external else "sqlite", not is_external, is_bootstrapped=is_bootstrapped)
+        core.evidence.set_report(replace(report, is_restoring=record is None and self._backup is not None))
+        has_peers = placers.indices != (self._config.index,)
+        if self.supervisor and (has_peers or (record is None and has_first_format(self._directory))):
+            await self._select_etcd(core, self.supervisor)
+            if record is not None:
+                core.publish_record(record)  # it names the placers
+        elif has_peers and not is_external:
+            raise InvalidInputError(
+                f"the store in {self._directory} belongs to placers {list(placers.indices)}, and this is placer "
+                f"{self._config.index} without an [etcd] table; use its previous file, or restore a backup"
+            )
+
+    async def run(self, core: PlacerCore) -> None:
+        services: list[Coroutine[Any, Any, None]] = [self._consume_bootstrap_mark(core)]
+        if self.supervisor:
+            services.append(self._run_etcd(core, self.supervisor))
+        elif not self._is_embedded:
+            services.append(self._poll_external_store(core))
+        await race_coroutines(*services)
+
+    async def _run_etcd(self, core: PlacerCore, supervisor: EtcdSupervisor) -> None:
+        while self._is_embedded:
+            if core.members.current.indices != (self._config.index,):
+                await self._select_etcd(core, supervisor)
+            elif core.evidence.report.peer_url:
+                await asyncio.sleep(POLL_INTERVAL)
+            else:
+                try:
+                    await supervisor.check_version()
+                    self._update_report(core, peer_url=supervisor.report.peer_url)  # permits a change of the placers
+                except RidethroughError:
+                    await asyncio.sleep(SLOW_POLL_INTERVAL)
+        await race_coroutines(
+            _exchange_reports(core, supervisor), _follow_leadership(core, supervisor), supervisor.run()
+        )
+
+    async def _select_etcd(self, core: PlacerCore, supervisor: EtcdSupervisor) -> None:
+        self._proxy.target = supervisor.store
+        saved_epoch, report = decode_epoch_number(await self._replica.get(HEAD_KEY)), core.evidence.report
+        supervisor.on_report = core.evidence.set_report
+        supervisor.update_report(
+            saved_epoch=saved_epoch,
+            is_bootstrapped=report.is_bootstrapped,
+            is_restoring=report.is_bootstrapped and report.is_restoring,
+        )
+
+    def _update_report(self, core: PlacerCore, **fields: Any) -> None:
+        if self.supervisor and not self._is_embedded:
+            self.supervisor.update_report(**fields)
+        else:
+            core.evidence.set_report(replace(core.evidence.report, **fields))
+
+    async def _read_replica(self) -> EpochRecord | None:
+        """Set a corrupt replica aside if other placers can supply its content, as for an empty disk."""
+        try:
+            await self._replica.check_integrity()
+            return await EpochLog(self._replica).read_verified_record()
+        except RidethroughError as error:
+            is_transient = isinstance(error, StoreUnavailableError) and not isinstance(error, CorruptFileError)
+            if is_transient or len(self._config.placers) == 1:
+                raise
+            logger.warning("the replica is corrupt, and is kept with the suffix .corrupt: %s", error)
+            await self._replica.rename_files(".corrupt")
+            return None
+
+    async def _consume_bootstrap_mark(self, core: PlacerCore) -> None:
+        """A placer that waits with an empty disk may be bootstrapped while it runs."""
+        while not core.has_caught_up:
+            is_empty = core.controller.state is None and not core.evidence.report.saved_epoch
+            if is_empty and (self._directory / BOOTSTRAP_FILE).exists():
+                self._update_report(core, is_bootstrapped=True, is_restoring=self._backup is not None)
+            await asyncio.sleep(POLL_INTERVAL)
+        (self._directory / BOOTSTRAP_FILE).unlink(missing_ok=True)
+        self._update_report(core, is_bootstrapped=False, is_restoring=False)
+        await asyncio.Event().wait()
+
+    async def _poll_external_store(self, core: PlacerCore) -> NoReturn:
+        previous_error = None
+        while True:
+            message = None
+            try:
+                await self.store.get(HEAD_KEY)
+                await self.store.compare_and_swap(HEAD_KEY, b"never", b"never")  # needs write access and free space
+            except StoreUnavailableError as error:
+                message = str(error)
+            if message and not previous_error:
+                logger.warning("external etcd is unusable: %s", message)
+            self._update_report(core, has_quorum=message is None)
+            previous_error = message
+            await asyncio.sleep(SLOW_POLL_INTERVAL)
+
+
+async def _exchange_reports(core: PlacerCore, supervisor: EtcdSupervisor) -> NoReturn:
+    published = None
+    while True:
+        if published != (core.feed.number, core.members.current):
+            published = (core.feed.number, core.members.current)
+            supervisor.set_placers(core.members.current, core.feed.number)
+        for index, peer in core.election.peers.items():
+            if peer.heartbeat.store and core.config.index in peer.heartbeat.heard_placers:
+                supervisor.record_report(index, peer.heartbeat.store)
+        core.is_store_leader = supervisor.status is not None and supervisor.status.is_leader
+        await asyncio.sleep(POLL_INTERVAL)
+
+
+async def _follow_leadership(core: PlacerCore, supervisor: EtcdSupervisor) -> NoReturn:
+    """Keep etcd's leader beside the leading placer: a commit saves a hop, and both avoid the root's domains."""
+    while True:
+        was_leader = core.election.is_leader
+        await asyncio.sleep(STORE_LEADERSHIP_DELAY)
+        if was_leader and core.election.is_leader:
+            await supervisor.acquire_leadership()

@@ -1,0 +1,1 @@
+"""Set-up and supervision of processes, tasks and sidecars."""

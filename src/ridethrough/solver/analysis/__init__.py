@@ -1,0 +1,1 @@
+"""Questions about a placement other than its expected loss."""

@@ -1,0 +1,158 @@
+"""The solver as a library, on the models of the files. docs/placement.md describes it."""
+
+import math
+import time
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.documents.placement import Placement, find_violations, index_placement
+from ridethrough.model.documents.validation import validate_deployment
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.graph import build_graph
+from ridethrough.model.inventory import Inventory
+from ridethrough.model.pipeline import Pipeline
+from ridethrough.solver import planner
+from ridethrough.solver.analysis.capacity import CapacityPlan, compute_capacity_plan
+from ridethrough.solver.analysis.marginal import MachineGain, estimate_machine_gains
+from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
+from ridethrough.solver.objective import compute_expected_loss, compute_live_value
+from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.what_if import StartupTimes, WhatIfRow, compute_what_if, count_placer_hosts, index_gateway_hosts
+
+
+class Evaluation(msgspec.Struct, frozen=True):
+    expected_loss: float
+    expected_loss_is_estimate: bool
+    target_coverage: float
+    shortfall_probability: ShortfallProbability
+    violations: list[str]
+    what_if: list[WhatIfRow]
+    machine_gains: list[MachineGain]
+
+
+def _build_problem(pipeline: Pipeline, inventory: Inventory) -> Problem:
+    validate_deployment(pipeline, inventory)
+    return Problem([build_graph(pipeline)], inventory)
+
+
+def compute_live_capacities(problem: Problem, failed: Sequence[str]) -> IntArray:
+    inventory, capacities = problem.inventory, problem.capacities.copy()
+    for name in failed:
+        members = inventory.find_clusters(name)
+        if not members and all(name != domain.name for domain in inventory.failure_domains):
+            raise InvalidInputError(f"--failed {quote_value(name)}: the inventory has no such cluster or domain")
+        capacities[members] = 0
+    return capacities
+
+
+def _describe_placement(problem: Problem, solution: planner.Solution, start_time: float) -> Placement:
+    solve_seconds, clusters = time.perf_counter() - start_time, problem.inventory.clusters
+    pairs = list(zip(problem.graphs[0].pipeline.operators, solution.clusters.tolist(), strict=True))
+    shed = tuple(operator.name for operator, cluster in pairs if cluster == SHED)
+    return Placement(
+        assignments={operator.name: clusters[cluster].name for operator, cluster in pairs if cluster != SHED},
+        shed=shed,
+        shed_share=max(0.0, 1 - compute_live_value(problem, solution.clusters != SHED)) if shed else 0.0,
+        expected_loss=solution.expected_loss,
+        lower_bound=solution.lower_bound,
+        solve_seconds=solve_seconds,
+        expected_loss_is_estimate=not problem.is_loss_exact,
+    )
+
+
+def plan_placement(
+    pipeline: Pipeline,
+    inventory: Inventory,
+    *,
+    solver: str = "auto",
+    time_limit: float = 1.0,
+    seed: int = 0,
+    thread_count: int | None = None,
+    failed: Sequence[str] = (),
+) -> Placement:
+    """Place every operator, or raise `PlacementRefusedError`. `failed` names clusters and domains that are down."""
+    if not (math.isfinite(time_limit) and time_limit >= 0):
+        raise InvalidInputError(f"time_limit is {time_limit}; expected a finite number of seconds that is at least 0")
+    planner.warm_up((solver,))
+    start_time = time.perf_counter()
+    problem = _build_problem(pipeline, inventory)
+    remaining = max(0.0, time_limit - (time.perf_counter() - start_time))
+    capacities = compute_live_capacities(problem, failed)
+    solution = planner.plan(
+        problem, capacities, solver=solver, time_limit=remaining, seed=seed, thread_count=thread_count
+    )
+    return _describe_placement(problem, solution, start_time)
+
+
+def repair_placement(
+    pipeline: Pipeline, inventory: Inventory, previous: Placement, failed: Sequence[str] = ()
+) -> Placement:
+    """Return the repair that a placer would commit with `failed` down. It sheds what does not fit."""
+    previous_clusters = np.array(index_placement(previous, pipeline, inventory))
+    planner.warm_up(())
+    start_time = time.perf_counter()
+    problem = _build_problem(pipeline, inventory)
+    clusters = planner.repair(problem, previous_clusters, compute_live_capacities(problem, failed))
+    solution = planner.Solution(clusters, compute_expected_loss(problem, clusters), None, 0.0)
+    return _describe_placement(problem, solution, start_time)
+
+
+def evaluate_placement(
+    pipeline: Pipeline,
+    inventory: Inventory,
+    placement: Placement,
+    *,
+    failures: int = 1,
+    placers: Sequence[str] = (),
+    gateways: Sequence[Sequence[str]] = (),
+    startup_seconds: Mapping[str, float] | None = None,
+) -> Evaluation:
+    """Score `placement`. With `failures=2`, pairs of domains fail too.
+
+    `placers` names each placer's cluster, and `gateways` the clusters of each shard's redundant gateways.
+    `startup_seconds` maps an operator kind to the time that it takes to load.
+    """
+    if failures not in (1, 2):
+        raise InvalidInputError(f"failures is {failures}; expected 1 or 2")
+    problem, indices = _build_problem(pipeline, inventory), index_placement(placement, pipeline, inventory)
+    for role, names in (("placer", placers), *(("gateway", shard) for shard in gateways)):
+        if isinstance(names, str):
+            raise InvalidInputError(f"{role}s has the string {quote_value(names)} where a list of clusters is expected")
+        if unknown := set(names).difference(cluster.name for cluster in inventory.clusters):
+            raise InvalidInputError(f"{role} {quote_value(min(unknown))}: the inventory has no such cluster")
+    kinds, startup_seconds = [operator.kind for operator in pipeline.operators], startup_seconds or {}
+    for kind, seconds in startup_seconds.items():
+        if kind not in kinds:
+            raise InvalidInputError(f"start-up time of {quote_value(kind)}: the pipeline has no operator of that kind")
+        if not (math.isfinite(seconds) and seconds >= 0):
+            raise InvalidInputError(f"start-up time of {quote_value(kind)} is {seconds}; expected at least 0 seconds")
+    clusters, target = np.array(indices), pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
+    hosts = count_placer_hosts(inventory, placers, len(placers)) if placers else None
+    gateway_hosts, capacities = index_gateway_hosts(inventory, gateways), problem.capacities
+    startup = StartupTimes(np.array([startup_seconds.get(kind, 0.0) for kind in kinds]), np.full_like(clusters, SHED))
+    return Evaluation(
+        expected_loss=compute_expected_loss(problem, clusters),
+        expected_loss_is_estimate=not problem.is_loss_exact,
+        target_coverage=target,
+        shortfall_probability=estimate_shortfall(problem, clusters, capacities, target, hosts, gateways=gateway_hosts),
+        violations=find_violations(pipeline, inventory, indices),
+        what_if=compute_what_if(
+            problem,
+            clusters,
+            capacities,
+            placers=hosts,
+            includes_pairs=failures == 2,
+            gateways=gateway_hosts,
+            startup=startup,
+        ),
+        machine_gains=estimate_machine_gains(problem, clusters),
+    )
+
+
+def plan_capacity(pipeline: Pipeline, inventory: Inventory, *, survive: int, kind: str) -> CapacityPlan:
+    """Return the least capacity to add so that any `survive` domains of `kind` can fail without shedding."""
+    return compute_capacity_plan(_build_problem(pipeline, inventory), survive, kind)

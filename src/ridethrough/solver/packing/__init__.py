@@ -1,0 +1,1 @@
+"""Fitting operators into capacity, and shedding those that do not fit."""

@@ -1,0 +1,1 @@
+"""Local search for placements with a low expected loss."""

@@ -1,0 +1,88 @@
+"""Changes etcd's Raft configuration through a live quorum.
+
+A placer joins under a new identity: it adds a learner, catches up, is promoted, and only then removes its previous
+identity. So the voters are never fewer than the placers. Every step starts from the member list and can be repeated.
+"""
+
+import re
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import msgspec
+
+from ridethrough.store.etcd.api import EtcdApi, Response
+
+
+def format_member_name(index: int) -> str:
+    return f"placer-{index}"
+
+
+def format_unused_url(identifier: int) -> str:
+    """A starting etcd queries every member in turn, and waits on a silent one. This URL refuses at once."""
+    return f"unix://absent-{identifier:x}:0"
+
+
+class RaftMember(msgspec.Struct, frozen=True):
+    id: int = msgspec.field(name="ID")
+    name: str = ""  # empty until the member has started
+    peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
+    client_urls: list[str] = msgspec.field(name="clientURLs", default_factory=list)
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+    @property
+    def placer_index(self) -> int:
+        match = re.fullmatch(r"placer-(\d+)", self.name)
+        return int(match[1]) if match else -1
+
+
+class Membership:
+    """Calls the member at `endpoint`. Each method raises `StoreUnavailableError` if it could not finish."""
+
+    def __init__(self, api: EtcdApi, endpoint: str, timeout: float) -> None:
+        self._api, self._endpoint, self._timeout = api, endpoint, timeout
+
+    async def confirm_quorum(self) -> None:
+        """Succeeds only on a voter of a live quorum."""
+        await self._call_method("kv/range", {"key": b"\0", "count_only": True})
+
+    async def list_members(self) -> list[RaftMember]:
+        await self.confirm_quorum()  # etcd 3.4 lists its local state
+        response = await self._call_method("cluster/member/list", {})
+        return msgspec.convert(response["members"], list[RaftMember], strict=False)
+
+    async def add_learner(self, index: int, peer_url: str, live_urls: Collection[str]) -> tuple[int, dict[str, str]]:
+        """Return the learner's ID and its cluster's peer URLs by name. Members outside `live_urls` are moved."""
+        cluster = {format_member_name(index): peer_url}
+        for member in await self.list_members():
+            if member.is_learner:
+                await self.remove_member(member)
+                continue
+            url = member.peer_urls[0] if member.peer_urls[0] in live_urls else format_unused_url(member.id)
+            await self.move_member(member, url)
+            cluster[f"{member.id:x}"] = url
+        response = await self._call_method("cluster/member/add", {"peerURLs": [peer_url], "isLearner": True})
+        return int(response["member"]["ID"]), cluster
+
+    async def promote_learner(self, index: int, member_id: int) -> None:
+        members = await self.list_members()
+        if not any(member.id == member_id and not member.is_learner for member in members):
+            await self._call_method("cluster/member/promote", {"ID": member_id})
+        for member in members:
+            if member.placer_index == index and member.id != member_id:
+                await self.remove_member(member)
+
+    async def move_member(self, member: RaftMember, peer_url: str) -> None:
+        if member.peer_urls != [peer_url]:
+            await self._call_method("cluster/member/update", {"ID": member.id, "peerURLs": [peer_url]})
+
+    async def remove_member(self, member: RaftMember) -> None:
+        await self._call_method("cluster/member/remove", {"ID": member.id})
+
+    async def transfer_leadership(self, leader_id: int, member_id: int) -> None:
+        for member in await self.list_members():
+            if member.id == leader_id and member.client_urls:
+                method, request = "maintenance/transfer-leadership", {"targetID": member_id}
+                await self._api.call_method(member.client_urls[0], method, request, timeout=self._timeout)
+
+    async def _call_method(self, method: str, request: Mapping[str, Any]) -> Response:
+        return await self._api.call_method(self._endpoint, method, request, timeout=self._timeout)

@@ -1,0 +1,100 @@
+"""Decides when a placer starts and stops its etcd member. Performs no I/O and reads no clock.
+
+etcd lets a member with an empty or old disk vote, and a rolled-back disk looks like an intact one. So no Raft identity
+ever runs twice: every start of etcd is on an empty directory. The member joins a live quorum as a learner, or else a
+majority of placers whose etcd is stopped found a new cluster, called a *generation*, and fill it from their replicas.
+
+A generation has a voter for every placer, and a placer runs one member at a time. So the founders of a generation leave
+no quorum to any earlier one, whatever their disks hold. Timing affects only availability. See
+journal/store-generations.md.
+"""
+
+import math
+from dataclasses import dataclass
+
+from ridethrough.model.placers import Founder, StoreReport
+
+_STABLE_SECONDS = 2.0  # longer than a report lasts, and than a lost quorum takes to show
+
+
+@dataclass(frozen=True)
+class ClusterView:
+    """The recent `reports` of the placers that are members, by index, including the local placer `index`."""
+
+    index: int
+    reports: dict[int, StoreReport]
+
+    @property
+    def local(self) -> StoreReport:
+        return self.reports[self.index]
+
+    def is_majority(self, placer_count: int) -> bool:
+        return 2 * placer_count > len(self.local.member_indices)
+
+    def list_live_peers(self) -> list[StoreReport]:
+        return [report for index, report in self.reports.items() if report.has_quorum and index != self.index]
+
+    def count_earlier_joiners(self) -> int:
+        """etcd admits one learner at a time."""
+        return sum(
+            report.state == "learner" or (report.state == "waiting" and index < self.index)
+            for index, report in self.reports.items()
+        )
+
+    def find_invitation(self) -> StoreReport | None:
+        """Return the report of a peer that is founding a generation with the local placer."""
+        return next((report for report in self.reports.values() if _is_founder(self.local, report)), None)
+
+    def select_founders(self) -> tuple[Founder, ...]:
+        """Return the waiting placers in the order in which etcd queries them, or none unless they are a majority."""
+        founders = [
+            Founder(index, report.nonce, report.peer_url)
+            for index, report in self.reports.items()
+            if report.state == "waiting" and report.member_indices == self.local.member_indices
+        ]
+        return tuple(sorted(founders, key=lambda item: item.peer_url)) if self.is_majority(len(founders)) else ()
+
+    def is_restore_pending(self) -> bool:
+        """Return whether a majority of other placers are about to restore a backup."""
+        restoring = [report for report in self.reports.values() if report.is_restoring]
+        is_pending = self.is_majority(len(restoring)) and not any(report.saved_epoch for report in restoring)
+        return is_pending and not self.local.is_restoring
+
+    def is_generation_lost(self) -> bool:
+        """For a running member without a quorum: whether the placers that it hears can have one only in another."""
+        if live_peers := self.list_live_peers():
+            return all(peer.generation != self.local.generation for peer in live_peers)
+        voter_count = sum(
+            _is_founder(report, self.local)
+            or (report.generation == self.local.generation and report.state in ("starting", "voter"))
+            for report in self.reports.values()
+        )
+        usable_count = sum(report.state != "stopped" for report in self.reports.values())
+        return self.is_majority(usable_count) and not self.is_majority(voter_count)
+
+
+class QuorumTimer:
+    """Times a running member's lack of a quorum."""
+
+    def __init__(self, view: ClusterView, now: float) -> None:
+        self.quorum_time = now  # when it last had one, or heard too few placers for one
+        self.viable_time = now  # when its generation last could have one
+        self._view, self._change_time = view, -math.inf
+
+    @property
+    def suspects_disks(self) -> bool:
+        """Whether no placer's failure or return explains it: etcd needs over 5 s to reconnect after a partition."""
+        return not self._view.list_live_peers() and self._change_time < self.quorum_time - _STABLE_SECONDS
+
+    def record_view(self, view: ClusterView, now: float) -> None:
+        if view.reports.keys() != self._view.reports.keys():
+            self._change_time = now
+        if view.local.has_quorum or not view.is_majority(len(view.reports)):
+            self.quorum_time = now
+        if view.local.has_quorum or not view.is_generation_lost():
+            self.viable_time = now
+        self._view = view
+
+
+def _is_founder(candidate: StoreReport, proposer: StoreReport) -> bool:
+    return any(founder.nonce == candidate.nonce for founder in proposer.founders)

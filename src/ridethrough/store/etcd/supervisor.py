@@ -1,0 +1,294 @@
+"""Runs a placer's etcd member by the rules of recovery.py, and keeps the placer's replica equal to the store."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+from typing import Any, NoReturn
+
+import msgspec
+
+from ridethrough.model.placers import Founder, PlacerSet, StoreReport, StoreState
+from ridethrough.process.tasks import race_coroutines
+from ridethrough.store.base import Store, StoreUnavailableError
+from ridethrough.store.etcd.api import EtcdApi, MemberStatus, fetch_status, retry_call
+from ridethrough.store.etcd.client import GENERATION_KEY, EtcdStore
+from ridethrough.store.etcd.config import EtcdConfig
+from ridethrough.store.etcd.membership import Membership, RaftMember, format_member_name, format_unused_url
+from ridethrough.store.etcd.process import EtcdProcess
+from ridethrough.store.etcd.recovery import ClusterView, QuorumTimer
+from ridethrough.store.replica import has_first_format, synchronize_replica
+
+_logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL = 0.05
+_MONITOR_INTERVAL = 0.5
+_IDLE_INTERVAL = 5.0  # for the checks that an event normally triggers
+_REPORT_LIFETIME = 1.0
+_RETRY_DELAY = 1.0  # after a failure of the local member, and for each placer that should have acted first
+_FOUNDER_DELAY = 0.2  # the other founders' etcd queries the proposer's, and waits 1 s if that is still starting
+_LOSS_CONFIRMATION_PERIOD = 0.3  # longer than the reports need to show a change
+# In election timeouts. A member restarts if it has no quorum for that long, although it hears a majority of placers.
+_CALL_TIMEOUT, _QUORUM_TIMEOUT = 10, 50
+_ELECTION_TIMEOUT_FACTOR = 4
+_MAX_ELECTION_TIMEOUT_MS = 5000
+_MIN_TRANSFER_INTERVAL, _MAX_TRANSFER_INTERVAL = 0.25, 60.0
+_FIRST_FORMAT_GENERATION = 1
+MAX_FIRST_FORMAT_VERSION = (3, 5)
+
+
+class EtcdSupervisor:
+    """The owner sends `report` to the other placers, passes theirs to `record_report`, and calls `set_placers`.
+
+    `on_report` is called before `store` first uses the report's generation.
+    """
+
+    def __init__(
+        self,
+        config: EtcdConfig,
+        index: int,
+        data_directory: Path,
+        replica: Store,
+    ) -> None:
+        member = config.local_member
+        self.store = EtcdStore([member.client_url], tls=config.tls)
+        self.store.generation = 0
+        self.report = StoreReport(
+            "stopped",
+            peer_url=member.peer_url,
+            client_url=member.client_url,
+            election_timeout_ms=config.election_timeout_ms,
+        )
+        self.status: MemberStatus | None = None  # of a voter, as of the last poll
+        self.detail = ""  # the last error, or what the member waits for
+        self._config, self._index, self._directory, self._replica = config, index, data_directory, replica
+        self.on_report: Callable[[StoreReport], None] = lambda _: None
+        self._api = EtcdApi(config.tls)
+        self._process = EtcdProcess(config, format_member_name(index), data_directory)
+        self._placers, self._epoch_number = PlacerSet(), 0
+        self.check_version = self._process.check_version
+        self._peer_reports: dict[int, tuple[StoreReport, float]] = {}
+        self._commit_event = asyncio.Event()
+        self._quorum_timeout_count = 0  # consecutive
+        self._transfer_interval, self._transfer_time = _MIN_TRANSFER_INTERVAL, -math.inf
+
+    def record_report(self, index: int, report: StoreReport) -> None:
+        self._peer_reports[index] = (report, time.monotonic())
+
+    def set_placers(self, placers: PlacerSet, epoch_number: int = 0) -> None:
+        """Call this for each new epoch, which is then saved at once."""
+        self._placers, self._epoch_number = placers, epoch_number
+        self.update_report(member_indices=placers.indices)
+        self._commit_event.set()
+
+    async def run(self) -> None:
+        """Start and restart the member until cancelled."""
+        try:
+            await self.check_version()
+            await race_coroutines(self._supervise_member(), self._maintain_replica())
+        finally:
+            await self._api.close()
+            await self.store.close()
+
+    async def acquire_leadership(self) -> None:
+        """Move Raft leadership to the local member. Each transfer drops writes, so repeated ones are spaced out."""
+        elapsed = time.monotonic() - self._transfer_time
+        if (status := self.status) and status.leader and not status.is_leader and elapsed >= self._transfer_interval:
+            interval = min(2 * self._transfer_interval, _MAX_TRANSFER_INTERVAL)
+            self._transfer_interval = interval if elapsed < interval + 4 else _MIN_TRANSFER_INTERVAL
+            self._transfer_time = time.monotonic()
+            with contextlib.suppress(StoreUnavailableError):
+                await self._open_membership(self.report).transfer_leadership(status.leader, status.header.member_id)
+                self.status = await fetch_status(self._api, self.report.client_url)
+
+    def update_report(self, **fields: Any) -> None:
+        self.report = msgspec.structs.replace(self.report, **fields)
+        self.on_report(self.report)
+        self.store.generation = self.report.generation
+
+    def _set_state(self, state: StoreState, detail: str = "", **fields: Any) -> None:
+        if (state, detail) != (self.report.state, self.detail):
+            _logger.info("etcd member %s: state=%s %s", format_member_name(self._index), state, detail)
+        self.detail = detail
+        self.update_report(state=state, **fields)
+
+    def _get_view(self) -> ClusterView:
+        oldest_time, indices = time.monotonic() - _REPORT_LIFETIME, self.report.member_indices
+        reports = {
+            index: report
+            for index, (report, arrival_time) in self._peer_reports.items()
+            if arrival_time > oldest_time and index in indices
+        }
+        return ClusterView(self._index, reports | {self._index: self.report})
+
+    def _open_membership(self, member: StoreReport) -> Membership:
+        return Membership(self._api, member.client_url, _CALL_TIMEOUT * member.election_timeout_ms / 1000)
+
+    async def _supervise_member(self) -> NoReturn:
+        while True:
+            delay = 0.0
+            try:
+                reason = await self._start_member()
+            except (StoreUnavailableError, OSError) as error:
+                reason, delay = str(error), _RETRY_DELAY
+            self.status = None
+            self._set_state("stopped", reason, has_quorum=False, founders=(), nonce=0)
+            await asyncio.sleep(delay)
+
+    async def _start_member(self) -> str:
+        """Wait until etcd may start, run it, and return why it was stopped."""
+        if self._index not in self._placers.indices:
+            await asyncio.sleep(_POLL_INTERVAL)
+            return "this placer is not a member"
+        is_first_format = not self.report.saved_epoch and await asyncio.to_thread(has_first_format, self._directory)
+        if is_first_format and not any(peer.saved_epoch for peer in self._get_view().list_live_peers()):
+            if self._process.version > MAX_FIRST_FORMAT_VERSION:
+                raise StoreUnavailableError("this store of release 0.1 must first be opened with etcd 3.4 or 3.5")
+            self._set_state("starting", "reading a store without replicas", generation=_FIRST_FORMAT_GENERATION)
+            return await self._run_member({})
+        await asyncio.to_thread(self._process.clear_data)
+        self._set_state("waiting", "for a live quorum or a majority of placers", nonce=1 + secrets.randbits(62))
+        idle_time = time.monotonic()
+        while self._index in self._placers.indices:
+            view = self._get_view()
+            if invitation := view.find_invitation():
+                await asyncio.sleep(_FOUNDER_DELAY)
+                return await self._found_generation(invitation, invitation.generation, invitation.founders)
+            live_peers, founders = view.list_live_peers(), view.select_founders()
+            turn = (time.monotonic() - idle_time) / _RETRY_DELAY
+            if live_peers:
+                self.update_report(generation=live_peers[0].generation)
+                if turn >= _CALL_TIMEOUT * view.count_earlier_joiners():
+                    return await self._join_generation(live_peers)
+            elif not founders:
+                idle_time = time.monotonic()
+            elif turn >= [founder.index for founder in founders].index(self._index):
+                timeout_ms = max(view.reports[founder.index].election_timeout_ms for founder in founders)
+                self.update_report(election_timeout_ms=timeout_ms)
+                return await self._found_generation(self.report, 2 + secrets.randbits(62), founders)
+            await asyncio.sleep(_POLL_INTERVAL)
+        return "this placer is not a member"
+
+    async def _found_generation(self, proposer: StoreReport, generation: int, founders: tuple[Founder, ...]) -> str:
+        timeout_ms = proposer.election_timeout_ms
+        self._set_state("starting", generation=generation, founders=founders, election_timeout_ms=timeout_ms)
+        urls = {index: format_unused_url(index) for index in proposer.member_indices}
+        urls |= {founder.index: founder.peer_url for founder in founders}
+        return await self._run_member({format_member_name(index): url for index, url in urls.items()})
+
+    async def _join_generation(self, live_peers: list[StoreReport]) -> str:
+        peer = random.choice(live_peers)
+        self._set_state("learner", generation=peer.generation, election_timeout_ms=peer.election_timeout_ms)
+        live_urls = {item.peer_url for item in live_peers}
+        member_id, cluster = await self._open_membership(peer).add_learner(self._index, self.report.peer_url, live_urls)
+        for item in live_peers:  # etcd exits if the member that it queries has not applied the addition
+            await self._open_membership(item).list_members()
+
+        async def promote_learner() -> None:
+            voter = random.choice(self._get_view().list_live_peers() or live_peers)
+            await self._open_membership(voter).promote_learner(self._index, member_id)
+
+        return await self._run_member(cluster, promote_learner)
+
+    async def _run_member(self, cluster: dict[str, str], promote: Callable[[], Awaitable[None]] | None = None) -> str:
+        token = None if promote else f"{self.report.generation:x}"
+        etcd = self._process.run_etcd(cluster, token, self.report.election_timeout_ms)
+        return await race_coroutines(self._watch_quorum(), self._maintain_member(promote), etcd)
+
+    async def _watch_quorum(self) -> str:
+        """Return once the member should stop, with the reason."""
+        timer = QuorumTimer(self._get_view(), time.monotonic())
+        # A removed member runs on, because its vote may be needed to remove it from etcd's configuration.
+        while self._index in self._placers.indices + (self._placers.removed_indices if self.report.has_quorum else ()):
+            await asyncio.sleep(4 * _POLL_INTERVAL if self.report.has_quorum else _POLL_INTERVAL)
+            view, now = self._get_view(), time.monotonic()
+            timeout_ms = self.report.election_timeout_ms
+            timer.record_view(view, now)
+            if now - timer.viable_time > _LOSS_CONFIRMATION_PERIOD:
+                return "its generation has lost the quorum"
+            if now - timer.quorum_time > (1 + self._quorum_timeout_count) * _QUORUM_TIMEOUT * timeout_ms / 1000:
+                # etcd sends no heartbeat while it syncs its log, so no leader lasts if the disks are too slow.
+                if timer.suspects_disks and timeout_ms * _ELECTION_TIMEOUT_FACTOR <= _MAX_ELECTION_TIMEOUT_MS:
+                    self.update_report(election_timeout_ms=timeout_ms * _ELECTION_TIMEOUT_FACTOR)
+                    _logger.warning("raising etcd's election_timeout_ms to %d", self.report.election_timeout_ms)
+                else:
+                    self._quorum_timeout_count += 1
+                return f"etcd had no quorum for {now - timer.quorum_time:.0f} s"
+        return "this placer is not a member"
+
+    async def _maintain_member(self, promote: Callable[[], Awaitable[None]] | None) -> str:
+        endpoint, membership = self.report.client_url, self._open_membership(self.report)
+        request = {"key": GENERATION_KEY, "value": b"%d" % self.report.generation}
+        timeout = _CALL_TIMEOUT * self.report.election_timeout_ms / 1000
+        await retry_call(partial(fetch_status, self._api, endpoint))
+        await retry_call(promote or partial(self._api.call_method, endpoint, "kv/put", request, timeout=timeout))
+        self._set_state("voter", has_quorum=True, founders=())
+        self._commit_event.set()
+        self._quorum_timeout_count = 0
+        members: list[RaftMember] = []
+        listing_time = -math.inf
+        while True:
+            view = self._get_view()
+            is_settled = self.report.voter_indices == self._placers.indices and all(
+                report.has_quorum and report.voter_indices == self._placers.indices for report in view.reports.values()
+            )
+            try:
+                if is_idle := is_settled and time.monotonic() < listing_time + _IDLE_INTERVAL:
+                    await membership.confirm_quorum()
+                else:
+                    members, listing_time = await membership.list_members(), time.monotonic()
+                status = self.status = await fetch_status(self._api, endpoint)
+                voters = sorted(member.placer_index for member in members if not member.is_learner)
+                self._set_state("voter", has_quorum=True, voter_indices=tuple(voters))
+            except StoreUnavailableError as error:
+                self.status = None
+                self._set_state("voter", str(error), has_quorum=False)
+                await asyncio.sleep(_POLL_INTERVAL)
+                continue
+            if any("NOSPACE" in error for error in status.errors):  # on every member; the next generation starts empty
+                return f"etcd has exceeded quota_bytes ({self._config.quota_bytes})"
+            if not is_idle:
+                await self._repair_members(membership, members, status)
+            await asyncio.sleep(_MONITOR_INTERVAL)
+
+    async def _repair_members(self, membership: Membership, members: list[RaftMember], status: MemberStatus) -> None:
+        try:
+            for member in members:
+                if member.id == status.header.member_id:  # a joining placer may have taken it for absent
+                    await membership.move_member(member, self.report.peer_url)
+                elif member.placer_index in self._placers.removed_indices:
+                    if member.id == status.leader:
+                        await self.acquire_leadership()
+                    else:
+                        await membership.remove_member(member)
+            await asyncio.to_thread(self._process.rotate_output)
+        except (StoreUnavailableError, OSError) as error:
+            _logger.info("etcd maintenance failed: %s", error)
+
+    async def _maintain_replica(self) -> NoReturn:
+        previous_error, is_current = "", False
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_IDLE_INTERVAL if is_current else _MONITOR_INTERVAL):
+                    await self._commit_event.wait()
+            expects_change, is_current = self._commit_event.is_set(), False
+            self._commit_event.clear()
+            view = self._get_view()
+            if view.is_restore_pending():
+                continue  # this replica must not take the backup's place
+            peers = [peer for peer in view.list_live_peers() if peer.generation == self.report.generation]
+            if peers or self.report.has_quorum:
+                self.store.endpoints = [self.report.client_url, *(peer.client_url for peer in peers)]
+                try:
+                    saved_epoch = await synchronize_replica(self._replica, self.store, expects_change)
+                    self.update_report(saved_epoch=saved_epoch)
+                    previous_error, is_current = "", not expects_change and 0 < saved_epoch == self._epoch_number
+                except StoreUnavailableError as error:
+                    if str(error) != previous_error:
+                        _logger.warning("the replica was not updated: %s", previous_error := str(error))

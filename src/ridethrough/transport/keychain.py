@@ -1,0 +1,153 @@
+"""One node's Ed25519 keys. Performs no I/O and reads no clock.
+
+Workers run users' code, so nothing that a worker receives may be usable at another node:
+
+- A token goes only to placers. The exception is the worker role's, which every worker already has.
+- Each node has a random key. A placer answers `Hello` with a `Grant`, which certifies that key for the token's digest.
+  A `Proof` is a signature by that key, for one receiver and one payload.
+- A placer's signing key is derived from its token, so it outlives any restart, restore or change of members. It signs
+  each epoch that it sends, and an epoch from any other node needs such a signature.
+"""
+
+import hashlib
+import hmac
+from collections.abc import Collection
+from functools import lru_cache
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from ridethrough.model.config import ClientConfig, Role, ServerConfig, hash_token
+from ridethrough.model.encoding import ENCODER
+from ridethrough.transport.messages import PROTOCOL_VERSION, Certificate, EpochUpdate, Grant, Hello, Proof
+from ridethrough.transport.node import ProtocolError
+
+_PLACER_AUDIENCE = "placers"  # they trust each other, and a client may know one under any name
+
+
+class Sender(NamedTuple):
+    roles: frozenset[Role]  # empty on a client, which has no token digests
+    incarnation: int  # 0 without a proof
+
+
+def _derive_signing_key(placer_token: str) -> Ed25519PrivateKey:
+    # The token is the message: HMAC replaces a long key with its SHA-256 digest, which every worker has.
+    return Ed25519PrivateKey.from_private_bytes(hmac.digest(b"placer signing key", placer_token.encode(), "sha256"))
+
+
+def derive_placer_key(placer_token: str) -> bytes:
+    """Return the public key that verifies the signatures of a placer with `placer_token`."""
+    return _derive_signing_key(placer_token).public_key().public_bytes_raw()
+
+
+def _derive_incarnation(public_key: bytes) -> int:
+    return (int.from_bytes(hashlib.sha256(public_key).digest()[:8]) >> 2) + 1
+
+
+@lru_cache(maxsize=256)  # an epoch arrives from several relays, and a certificate with every proof
+def _is_signed(public_key: bytes, signature: bytes, statement: tuple[object, ...]) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, ENCODER.encode(statement))
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
+class Keychain:
+    """`role` is the one that this node needs. With `Role.PLACER`, it signs epochs and certificates."""
+
+    def __init__(self, config: ClientConfig, role: Role | None = None) -> None:
+        self._config = config
+        self._role = role
+        self._private_key = Ed25519PrivateKey.generate()
+        self._public_key = self._private_key.public_key().public_bytes_raw()
+        self._signing_key = _derive_signing_key(config.token) if role is Role.PLACER else None
+        self._configured_keys = config.placer_keys if isinstance(config, ServerConfig) else ()
+        if self._signing_key is not None:
+            self._configured_keys = tuple(dict.fromkeys((derive_placer_key(config.token), *self._configured_keys)))
+        self._granted_keys: dict[str, tuple[bytes, ...]] = {}  # by placer address
+        self._certificate: Certificate | None = None
+        self._epoch_signature = (b"", b"")  # the last digest that was signed, and its signature
+        self._sign = lru_cache(maxsize=256)(self._private_key.sign)  # each attempt to connect repeats a statement
+        self._is_worker = isinstance(config, ServerConfig) and config.find_roles(config.token) == {Role.WORKER}
+        self.incarnation = _derive_incarnation(self._public_key)
+        self.address = ""  # under which other nodes connect to this one
+        self.placer_addresses = {placer.address for placer in config.placers}
+
+    def sign_payload(self, audience: str, payload: bytes) -> Proof:
+        """Return a proof that is valid only for `payload` and the receiver that calls itself `audience`."""
+        statement = ("payload", audience, hashlib.sha256(payload).digest())
+        return Proof(self._public_key, self._sign(ENCODER.encode(statement)), self._certificate)
+
+    def verify_proof(self, proof: Proof, audience: str, payload: bytes) -> Sender:
+        incarnation, certificate = self._verify_signer(proof, audience, payload), proof.certificate
+        if certificate is None or not isinstance(self._config, ServerConfig):
+            return Sender(frozenset(), incarnation)
+        statement = ("certificate", proof.public_key, certificate.token_digest)
+        self._verify_placer_signature(certificate.signature, statement)
+        return Sender(self._config.find_digest_roles(certificate.token_digest), incarnation)
+
+    def create_hello(self, address: str) -> Hello:
+        is_placer = address in self.placer_addresses
+        token = self._config.token if is_placer or self._is_worker else ""
+        proof = self.sign_payload(_PLACER_AUDIENCE if is_placer else address, b"")
+        return Hello(PROTOCOL_VERSION, token, self._role, proof)
+
+    def verify_hello(self, hello: Hello) -> Sender:
+        assert isinstance(self._config, ServerConfig)
+        if hello.version != PROTOCOL_VERSION:
+            raise ProtocolError(
+                f"protocol version {hello.version} is not supported; expected {PROTOCOL_VERSION}. "
+                "Run the same release of ridethrough on every client and server of a fleet"
+            )
+        roles, incarnation = self._config.find_roles(hello.token), 0
+        audience = self.address if self._signing_key is None else _PLACER_AUDIENCE
+        if hello.proof is not None and roles:
+            incarnation = self._verify_signer(hello.proof, audience, b"")
+        elif hello.proof is not None and not hello.token:
+            roles, incarnation = self.verify_proof(hello.proof, audience, b"")
+        if not roles:
+            raise ProtocolError("the token is not valid for this cluster")
+        if hello.role is not None and hello.role not in roles:
+            raise ProtocolError(f"the token does not have the {hello.role} role")
+        return Sender(roles, incarnation)
+
+    def create_grant(self, hello: Hello) -> Grant | None:
+        """Return a placer's answer to a verified `hello`, or None on any other node."""
+        if self._signing_key is None or hello.proof is None:
+            return None
+        digest = hash_token(hello.token)
+        signature = self._signing_key.sign(ENCODER.encode(("certificate", hello.proof.public_key, digest)))
+        return Grant(self._configured_keys, Certificate(digest, signature))
+
+    def accept_grant(self, address: str | None, grant: Grant, connected_addresses: Collection[str | None]) -> None:
+        """Also forget the keys of placers outside `connected_addresses`: a rotation may have retired them."""
+        if address is None or address not in self.placer_addresses:
+            raise ProtocolError(f"{address} is not a placer, so it may not send keys")
+        self._granted_keys = {key: keys for key, keys in self._granted_keys.items() if key in connected_addresses}
+        self._granted_keys[address], self._certificate = grant.placer_keys, grant.certificate
+
+    def sign_epoch(self, update: EpochUpdate) -> bytes:
+        """Return this placer's signature, or on any other node the one that `update` arrived with."""
+        if self._signing_key is None:
+            return update.signature
+        if self._epoch_signature[0] != update.digest:
+            statement = ENCODER.encode(("epoch", update.epoch, update.digest))
+            self._epoch_signature = (update.digest, self._signing_key.sign(statement))
+        return self._epoch_signature[1]
+
+    def verify_epoch(self, update: EpochUpdate, address: str | None) -> None:
+        """`address` is that of the link's server, or None on an accepted link. `EpochFeed` checks the digest."""
+        if address not in self.placer_addresses:
+            self._verify_placer_signature(update.signature, ("epoch", update.epoch, update.digest))
+
+    def _verify_signer(self, proof: Proof, audience: str, payload: bytes) -> int:
+        if not _is_signed(proof.public_key, proof.signature, ("payload", audience, hashlib.sha256(payload).digest())):
+            raise ProtocolError(f"the sender's signature is not valid for the receiver {audience}")
+        return _derive_incarnation(proof.public_key)
+
+    def _verify_placer_signature(self, signature: bytes, statement: tuple[object, ...]) -> None:
+        keys = set(self._configured_keys).union(*self._granted_keys.values())
+        if not any(_is_signed(key, signature, statement) for key in keys):
+            raise ProtocolError(f"the {statement[0]} is not signed by a placer of this cluster")

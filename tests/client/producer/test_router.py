@@ -1,0 +1,109 @@
+import pytest
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from ridethrough.client.producer import router
+from ridethrough.model.pipeline import Operator, Output
+from ridethrough.operators.moments import HAS_RAW
+from ridethrough.transport.messages import Batch, CopyConflict
+from ridethrough.transport.node import Instant
+from ridethrough.worker.copies import decode_batch
+from tests.client.producer.harness import ProducerPair
+from tests.dataplane import WINDOW
+from tests.pipelines import make_pipeline
+
+
+def add_leaf(pipeline, kind):
+    """Add a last operator that reads sources 1 to 3 again."""
+    leaf = Operator("extra", kind, 10, sources=("sub-1", "sub-2", "sub-3"))
+    return replace(pipeline, operators=(*pipeline.operators, leaf), outputs=(*pipeline.outputs, Output("extra")))
+
+
+def send_window(pair, window, sources=range(4), producer_index=0):
+    pair.run_until(window + 0.95)
+    for source in sources:
+        pair.add_readings(producer_index, source, {1000 * window + 700: 0, 1000 * window + 20: 2**source})
+
+
+@pytest.mark.parametrize("slot", [0, 1])
+@pytest.mark.parametrize(("output", "expected"), [("root", (8, 15)), ("extra", (6, 14))])
+def test_a_source_feeds_each_of_its_leaves_and_reaches_each_worker_once(output, expected, slot):
+    pair = ProducerPair(add_leaf(make_pipeline(), "aggregate"), output)
+    pair.assign_operators([0, 0, 0, 0, slot])
+    send_window(pair, 0)
+    pair.seal_window(0)
+    result, layout = pair.wait_for_result(0), pair.producers[0].view.layout
+    assert (result.coverage, result.metrics["value"].count, result.metrics["value"].sum) == (1, *expected)
+    assert sum(len(decode_batch(batch, layout).rows) for batch in pair.list_delivered(Batch)) == 4 + 3 * slot
+
+
+def list_batches_for_raw_leaf():
+    batches = []
+    pair = ProducerPair(
+        add_leaf(make_pipeline(), "custom"),
+        filter_message=lambda message: batches.append(message) if isinstance(message, Batch) else message,
+    )
+    pair.assign_operators([0, 0, 0, 0, 1])
+    send_window(pair, 0)
+    pair.seal_window(0)
+    return [decode_batch(batch, pair.producers[0].view.layout) for batch in batches if batch.rows]
+
+
+def test_only_a_user_defined_leaf_gets_raw_readings_in_time_order():
+    reduced, raw = list_batches_for_raw_leaf()
+    assert (reduced.rows["source"].tolist(), len(reduced.readings), reduced.rows.itemsize) == ([0, 1, 2, 3], 0, 57)
+    assert raw.readings.tolist() == [reading for value in (2, 4, 8) for reading in ([value, 20e6], [0, 700e6])]
+
+
+def test_raw_readings_above_the_unacknowledged_limit_follow_in_order_of_value(monkeypatch):
+    monkeypatch.setattr(router, "MAX_UNACKNOWLEDGED_BYTES", 1)
+    batches = list_batches_for_raw_leaf()
+    assert [batch.rows["source"][batch.rows["flags"] & HAS_RAW > 0].tolist() for batch in batches] == [
+        [],
+        [3],
+        [2],
+        [1],
+    ]
+
+
+def test_the_sources_of_an_unreachable_producer_are_cut_off_and_not_silent():
+    pair = ProducerPair(make_pipeline())
+    send_window(pair, 0, [0, 1])
+    send_window(pair, 0, [2, 3], producer_index=1)
+    pair.seal_window(0)
+    for window, expected in ((1, "silent"), (2, "cut_off")):
+        send_window(pair, window, [0])
+        pair.seal_window(window)
+        assert pair.wait_for_result(window).missing_reasons == {"sub-1": "silent", "sub-2": expected, "sub-3": expected}
+        del pair.producers[1:]
+
+
+@pytest.mark.parametrize(("sender", "expected"), [("localhost:0", True), (1, True), ("localhost:1", False), (2, False)])
+def test_only_a_sources_own_worker_can_request_its_raw_readings(sender, expected):
+    pair = ProducerPair(make_pipeline())
+    conflict = CopyConflict(pair.producers[0].view.layout.schema_digest, WINDOW, BitMap(range(2**31)), BitMap())
+    pair.producers[0]._router.record_conflict(conflict, sender, pair.now)
+    send_window(pair, 0)
+    pair.seal_window(0)
+    assert any(batch.raw for batch in pair.list_delivered(Batch)) == expected
+
+
+def test_a_stalled_sender_loses_only_the_windows_that_are_past_their_deadline():
+    pair = ProducerPair(make_pipeline(1, 1, rate=10))
+    pair.run_until(0.5)
+    pair.add_readings(0, 0, dict.fromkeys(range(0, 500, 100), 1))
+    pair.run_until(4.5)
+    assert pair.add_readings(0, 0, dict.fromkeys(range(500, 4500, 100), 1)).late == 25
+    assert pair.wait_for_result(3).metrics["value"].count == 10
+    assert (len(pair.results), pair.producers[0].counters.unsealed) == (1, 5)
+
+
+def test_a_producer_recovers_after_its_time_was_an_hour_ahead():
+    pair = ProducerPair(make_pipeline())
+    pair.now = Instant(0.11, WINDOW + 3600.11)
+    pair.set_watermark(3600)
+    pair.producers[0].advance(pair.now)
+    send_window(pair, 1)
+    pair.set_watermark(1)
+    pair.seal_window(1)
+    assert pair.wait_for_result(1).coverage == 1

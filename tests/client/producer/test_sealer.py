@@ -1,0 +1,217 @@
+from collections import defaultdict
+
+import numpy as np
+import pytest
+
+from ridethrough.client.producer.reports import ProducerCounters
+from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.model.data.result import build_statistics
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.graph import build_graph
+from ridethrough.model.layout import build_catalog, build_layout
+from ridethrough.operators.aggregate import summarize_leaves
+from ridethrough.operators.moments import HAS_RAW
+from tests.pipelines import make_pipeline
+
+START = 1_800_000_000  # Unix seconds, and so the index of a 1 s window
+SOURCE_COUNT = 4
+
+
+def to_nanoseconds(offset_ms):
+    return START * 10**9 + np.asarray(offset_ms, dtype=np.int64) * 10**6
+
+
+class Sealer(WindowSealer):
+    def __init__(self, **fields):
+        graph = build_graph(make_pipeline(**fields))
+        super().__init__(build_layout(graph), 100, 5000, ProducerCounters())
+        self.set_sources(self.layout, build_catalog(graph), np.arange(SOURCE_COUNT), START)
+        self.catalog = build_catalog(graph)
+
+    def remove_sources(self, is_removed):
+        self.set_sources(self.layout, self.catalog, np.where(is_removed, -1, np.arange(SOURCE_COUNT)), START)
+
+    def send_readings(self, sources, offsets_ms, values, metric=0, wall_time=START + 1.9):
+        return self.add_readings(
+            np.array(sources), to_nanoseconds(offsets_ms), np.array(values, float), metric, wall_time
+        )
+
+    def set_watermark(self, offset_ms, sources=range(SOURCE_COUNT)):
+        self.advance_watermark(int(to_nanoseconds(offset_ms)), np.array(sources), START)
+
+    def take_sealed(self):
+        """Return the sorted values by (window offset, source, metric)."""
+        taken = {}
+        for sealed in self.collect_sealed(START):
+            for row, start in zip(sealed.rows, sealed.reading_starts, strict=True):
+                for metric, values in enumerate(np.split(sealed.readings[start:, 0], row["counts"].cumsum())[:-1]):
+                    if len(values):
+                        taken[sealed.window - START, row["source"], metric] = sorted(values)
+        return taken
+
+
+def test_event_time_seals_a_window_only_after_the_allowed_lateness_of_every_metric():
+    sealer = Sealer(metrics=("power", "frequency"))
+    sealer.send_readings([0, 0], [0, 1100], [1, 2])
+    sealer.send_readings([0, 0], [500, 1099], [3, 4], metric=1)
+    assert sealer.take_sealed() == {}
+    sealer.send_readings([0], [1100], [5], metric=1)
+    assert sealer.take_sealed() == {(0, 0, 0): [1], (0, 0, 1): [3]}
+
+
+def test_a_window_that_was_observed_only_in_part_is_never_sealed():
+    sealer = Sealer()
+    sealer.send_readings([0, 1, 1], [0, 1, 1500], [1, 2, 3])
+    sealer.set_watermark(2000)
+    assert sealer.take_sealed() == {(0, 0, 0): [1], (1, 1, 0): [3]}
+
+
+def test_a_source_that_was_removed_for_part_of_a_window_does_not_cover_it():
+    sealer = Sealer()
+    sealer.send_readings([0, 1], [0, 0], [1, 2])
+    sealer.remove_sources(np.arange(SOURCE_COUNT) == 0)
+    assert sealer.send_readings([0], [300], [4]).removed == 1
+    sealer.set_watermark(0)
+    sealer.remove_sources(np.zeros(SOURCE_COUNT, bool))
+    sealer.send_readings([0, 0], [600, 1200], [8, 16])
+    sealer.set_watermark(2000)
+    assert sealer.take_sealed() == {(0, 1, 0): [2], (1, 0, 0): [16]}
+
+
+def test_the_wall_clock_seals_nothing():
+    sealer = Sealer()
+    sealer.send_readings([0], [0], [1])
+    sealer.discard_expired(START + 1.9)
+    assert sealer.take_sealed() == {}
+
+
+def test_a_discarded_window_stays_closed_when_the_clock_steps_back():
+    sealer = Sealer()
+    sealer.send_readings([0], [0], [1])
+    sealer.discard_expired(START + 60)
+    assert sealer.send_readings([0], [500], [2]).late == 1
+
+
+def test_bad_readings_are_refused_individually_and_seal_nothing():
+    sealer = Sealer()
+    sealer.set_watermark(0)
+    report = sealer.send_readings([0] * 5, [10, -1, 72 * 365 * 86_400_000, 20, 30], [1, 2, 4, np.nan, np.inf], 0, START)
+    assert (report.accepted, report.late, report.future, report.non_finite) == (1, 1, 1, 2)
+    assert report.refused.tolist() == [1, 2, 3, 4]
+    assert sealer.take_sealed() == {}
+    with pytest.raises(InvalidInputError, match="max_lead_ms"):
+        sealer.set_watermark(60_000)
+    sealer.set_watermark(1000)
+    assert sealer.take_sealed() == {(0, 0, 0): [1]}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_each_accepted_reading_is_sealed_exactly_once(seed):
+    rng = np.random.default_rng(seed)
+    sealer = Sealer(metrics=("power", "frequency"))
+    sealer.set_watermark(0)
+    expected, actual = defaultdict(list), {}
+    for time_ms in range(0, 4000, 2 if seed % 2 else 50):
+        size, metric = rng.integers(1, 30), rng.integers(2)
+        sources, offsets = rng.integers(SOURCE_COUNT, size=size), time_ms + rng.integers(-200, 200, size)
+        values = rng.random(size)
+        refused = sealer.send_readings(sources, offsets, values, metric).refused
+        for index in set(range(size)) - set(refused.tolist()):
+            expected[offsets[index] // 1000, sources[index], metric].append(values[index])
+        sealed = sealer.take_sealed()
+        assert not sealed.keys() & actual.keys()
+        actual |= sealed
+    sealer.set_watermark(5000)
+    assert actual | sealer.take_sealed() == {key: sorted(values) for key, values in expected.items()}
+
+
+def test_a_repeated_identity_is_refused_in_any_call_and_order():
+    sealer = Sealer(metrics=("power", "frequency"))
+    assert sealer.send_readings([0, 0, 1, 0], [0, 200, 0, 0], [1, 2, 4, 8]).refused.tolist() == [3]
+    report = sealer.send_readings([0, 0, 0], [200, 100, 100], [16, 32, 64], metric=np.array([0, 0, 1]))
+    assert (report.accepted, report.duplicate, report.refused.tolist()) == (2, 1, [0])
+    sealer.set_watermark(1000)
+    assert sealer.take_sealed() == {(0, 0, 0): [1, 2, 32], (0, 0, 1): [64], (0, 1, 0): [4]}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_long_shuffled_series_with_repeats_keep_the_first_value_of_each_identity(seed):
+    rng, sealer, expected = np.random.default_rng(seed), Sealer(window_ms=10_000), {}
+    sealer.set_watermark(0)
+    for _ in range(6):
+        sources, offsets, values = rng.integers(3, size=5000), rng.integers(9000, size=5000), rng.random(5000)
+        report = sealer.send_readings(sources, offsets, values, wall_time=START + 9)
+        kept = [expected.setdefault(key[:2], key[2]) for key in zip(sources, offsets, values, strict=True)]
+        assert report.refused.tolist() == np.flatnonzero(kept != values).tolist()
+        assert report.duplicate == len(report.refused)
+    sealer.set_watermark(10_000)
+    actual = {key[1]: values for key, values in sealer.take_sealed().items()}
+    assert actual == {index: sorted(value for key, value in expected.items() if key[0] == index) for index in range(3)}
+
+
+def test_a_reading_more_than_10_seconds_behind_its_own_series_is_late():
+    sealer = Sealer(window_ms=60_000)
+    sealer.send_readings([0, 0], [30_000, 34_000], [1, 2], wall_time=START + 30)  # the second is ahead of the clock
+    report = sealer.send_readings([0, 0, 1], [19_999, 20_000, 0], [4, 8, 16], wall_time=START + 30)
+    assert (report.late, report.refused.tolist()) == (1, [0])
+
+
+@pytest.mark.parametrize("lag_ms", [0, 600])
+def test_one_future_timestamp_affects_no_other_reading(lag_ms):
+    sealer = Sealer()
+    for offset in range(0, 6200, 100):
+        wall_time = START + (offset + lag_ms + 1) / 1000
+        sealer.advance_clock(wall_time)
+        assert sealer.send_readings([0], [offset], [1], wall_time=wall_time).accepted == 1
+        if offset == 700:
+            assert sealer.send_readings([0], [4150], [1], wall_time=wall_time).accepted == 1
+    assert [len(values) for values in sealer.take_sealed().values()] == [10, 10, 10, 10, 11, 10]
+
+
+def test_a_source_with_a_fast_clock_is_sealed_when_the_fleet_time_gets_there():
+    sealer = Sealer()
+    sealer.send_readings([0] * 4, [0, 900, 1100, 3000], [1, 2, 4, 8], wall_time=START)
+    sealer.advance_clock(START + 1.09)
+    assert sealer.take_sealed() == {}
+    assert sealer.clock_seal_time - START == pytest.approx(1.1, abs=1e-3)
+    sealer.advance_clock(START + 1.11)
+    assert sealer.clock_seal_time - START == pytest.approx(2.1, abs=1e-3)
+    assert sealer.take_sealed() == {(0, 0, 0): [1, 2]}
+
+
+def test_a_gap_invalidates_the_open_windows_before_it_whatever_the_watermark():
+    sealer = Sealer()
+    sealer.send_readings([0, 0, 1], [0, 1200, 1000], [1, 2, 4])
+    sealer.declare_gap(int(to_nanoseconds(1500)), np.array([0]), START)
+    sealer.set_watermark(1000)
+    sealer.send_readings([0, 0], [1600, 2000], [8, 16])
+    sealer.set_watermark(3000)
+    assert sealer.take_sealed() == {(0, 0, 0): [1], (1, 1, 0): [4], (2, 0, 0): [16]}
+
+
+def test_invalid_indices_magnitudes_and_units_are_reported():
+    sealer = Sealer()
+    report = sealer.send_readings([-1, 4, 0, 0, 0], range(5), [1, 1, 1, -1e101, 1e100], np.array([0, 0, 1, 0, 0]))
+    assert (report.unknown, report.out_of_range, report.accepted, report.hint) == (3, 1, 1, "")
+    report = sealer.add_readings(np.array([0]), np.array([START * 1000]), np.ones(1), 0, START)
+    assert report.late == 1 and "milliseconds" in report.hint
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_long_window_is_reduced_as_it_fills_and_stays_accurate(seed):
+    rng = np.random.default_rng(seed)
+    sealer = Sealer(window_ms=300_000, metrics=("power", "angle"), angle_metrics=("angle",))
+    offsets = np.arange(0, 315_000, 20)
+    power, angles = 1e9 + rng.normal(0, 1e-6, len(offsets)), np.pi + rng.normal(offsets / 1e6, 0.1)
+    for rows in np.split(np.arange(len(offsets)), 315):
+        wall_time, rows = START + offsets[rows[-1]] / 1000, rng.permutation(rows)
+        for metric, values in enumerate((power, np.angle(np.exp(1j * angles)))):
+            assert sealer.send_readings([0] * len(rows), offsets[rows], values[rows], metric, wall_time).accepted == 50
+    (sealed,) = sealer.collect_sealed(START)
+    assert sealer._log.arrays.times.nbytes < 16 * 2 * len(offsets) / 5 and not sealed.rows["flags"] & HAS_RAW
+    ((_, summary),) = summarize_leaves(sealed.rows, sealer.layout)
+    actual, resultant = build_statistics(sealer.layout.metrics, summary.moments), np.exp(1j * angles[:15_000]).mean()
+    assert (actual["power"].count, actual["power"].max) == (15_000, power[:15_000].max())
+    assert actual["power"].stddev == pytest.approx((power[:15_000] - 1e9).std(), rel=1e-9, abs=0)
+    assert actual["angle"].mean == pytest.approx(np.angle(resultant))
+    assert actual["angle"].stddev == pytest.approx(np.sqrt(-2 * np.log(abs(resultant))))

@@ -1,0 +1,70 @@
+import pytest
+from pyroaring import BitMap
+
+from ridethrough.client.subscriber.delivery import ResultSelector
+from ridethrough.model.data.summary import Summary
+from ridethrough.model.pipeline import Source
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.transport.messages import Partial, Stage
+from tests.epochs import apply_change, make_state, make_view
+from tests.pipelines import make_pipeline
+
+
+@pytest.fixture(scope="module")
+def views():
+    state = make_state()
+    return make_view(state), make_view(apply_change(state, MembershipChange(failed=[1])))
+
+
+def offer_result(selector, view, window, sources, sequence=1):
+    partial = Partial(view.layout.outputs["root"], sequence, Stage.PARTIAL, Summary(BitMap(sources), BitMap()))
+    selector.add_candidate(view, window, partial)
+
+
+def collect_results(selector, wall_time):
+    results, _ = selector.collect_results(wall_time)
+    return [(item.window_start_ms // 1000, item.epoch, list(item.covered), item.skipped_windows) for item in results]
+
+
+def test_an_incomplete_window_is_delivered_from_its_best_single_epoch_before_the_deadline(views):
+    selector = ResultSelector("root", 1.0)
+    offer_result(selector, views[0], 100, [0, 1])
+    offer_result(selector, views[1], 100, [3], sequence=2)
+    offer_result(selector, views[1], 100, [2], sequence=1)
+    assert collect_results(selector, 101.8) == []
+    assert collect_results(selector, 101.95) == [(100, 3, [3], 0)]
+    offer_result(selector, views[1], 100, range(4), sequence=3)
+    assert collect_results(selector, 101.96) == []
+
+
+def test_min_coverage_delivers_early(views):
+    selector = ResultSelector("root", 0.85)
+    offer_result(selector, views[0], 100, [1, 2, 3])
+    assert collect_results(selector, 101.0) == [(100, 2, [1, 2, 3], 0)]
+
+
+def test_epochs_never_decrease_and_skipped_windows_are_reported(views):
+    selector = ResultSelector("root", 1.0)
+    for window, view in ((100, views[1]), (101, views[0]), (102, views[1])):
+        offer_result(selector, view, window, range(4))
+    assert collect_results(selector, 101.0) == [(100, 3, [0, 1, 2, 3], 0)]
+    assert collect_results(selector, 103.0) == [(102, 3, [0, 1, 2, 3], 1)]
+
+
+@pytest.mark.parametrize("covered_count", [10, 20, 93])
+def test_coverage_equal_to_min_coverage_delivers_early(covered_count):
+    pipeline = make_pipeline(2, 50, sources=tuple(Source(f"sub-{index}") for index in range(100)))
+    selector = ResultSelector("root", covered_count / 100)
+    offer_result(selector, make_view(make_state(pipeline)), 100, range(covered_count))
+    assert collect_results(selector, 101.0) == [(100, 2, list(range(covered_count)), 0)]
+
+
+@pytest.mark.parametrize("order", [(1, 2), (2, 1)])
+def test_an_empty_partial_withdraws_its_predecessor_in_either_order_of_arrival(views, order):
+    selector = ResultSelector("root", 1.0)
+    for sequence in order:
+        offer_result(selector, views[0], 100, [0] if sequence == 1 else [], sequence)
+        assert collect_results(selector, 101.1) == []
+    assert collect_results(selector, 101.95) == []
+    offer_result(selector, views[0], 101, range(4))
+    assert collect_results(selector, 102.0) == [(101, 2, [0, 1, 2, 3], 0)]

@@ -1,0 +1,94 @@
+import numpy as np
+import pytest
+
+from ridethrough.gateway.overload import INTERVAL_S, OverloadController, SourceRanking
+from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
+
+
+def simulate_gateway(demands, lag_s=0.0, sender_delay_s=0.0, max_utilization=1.0):
+    """Return each interval's budget and lag. A demand is the utilization that the offered load needs."""
+    controller, busy_seconds, history = OverloadController(0, 0), 0.0, []
+    for index, demand in enumerate(demands, start=1):
+        cost = demand * controller.budget
+        progress_s = min(max_utilization * INTERVAL_S / cost, lag_s + INTERVAL_S)
+        lag_s, busy_seconds = min(lag_s + INTERVAL_S - progress_s, 2), busy_seconds + progress_s * cost
+        controller.record_batch(1000, lag_s + sender_delay_s, 1)
+        controller.close_interval(busy_seconds, index * INTERVAL_S, controller.budget)
+        history.append((controller.budget, lag_s))
+    return np.array(history).T
+
+
+@pytest.mark.parametrize("demand", [1.1, 2, 5])
+def test_the_budget_settles_near_the_capacity_and_recovers_with_it(demand):
+    budgets, lags = simulate_gateway([demand] * 60 + [0.5] * 10)
+    assert (budgets[30:60] * demand > 0.86).all() and (lags[30:60] < 0.5).all()
+    assert budgets[-1] == 1
+
+
+@pytest.mark.parametrize("max_utilization", [0.8, 0.9])
+@pytest.mark.parametrize("overload", [1.1, 2])
+def test_a_sender_that_waits_for_each_reply_is_kept_on_time(max_utilization, overload):
+    demands = [overload * max_utilization] * 200 + [0.8 * max_utilization] * 10
+    budgets, lags = simulate_gateway(demands, max_utilization=max_utilization)
+    assert budgets[30:200].mean() * overload > 0.86 and (lags[30:200] < 0.6).all()
+    assert budgets[-1] == 1
+
+
+@pytest.mark.parametrize(("demand", "lag_s", "sender_delay_s"), [(0.4, 2, 0), (0.9, 0, 1.5), (0.99, 0, 0)])
+def test_a_draining_backlog_a_slow_sender_and_a_busy_gateway_shed_nothing(demand, lag_s, sender_delay_s):
+    assert (simulate_gateway([demand] * 20, lag_s, sender_delay_s)[0] == 1).all()
+
+
+def test_a_sender_that_falls_behind_by_itself_is_not_shed():
+    assert (simulate_gateway([1.2] * 20, max_utilization=0.6)[0] == 1).all()
+
+
+def test_one_stream_keeps_the_sources_with_the_most_value_per_reading():
+    values, rates = np.array([1.0, 8, 9, 2]), np.array([1.0, 1, 7, 1])
+    is_admitted, share = SourceRanking(values, rates, np.zeros(4, np.int64), np.array([0.2])).select_sources(0.5)
+    assert (is_admitted.tolist(), share) == ([False, True, False, True], pytest.approx(0.36))
+
+
+def test_whole_streams_are_shed_where_reading_them_is_most_of_the_cost():
+    values, streams = np.array([1.0, 1, 1, 3, 1, 1, 2, 1]), np.arange(8) // 2
+    is_admitted, _ = SourceRanking(values, np.ones(8), streams, np.full(4, 0.9)).select_sources(0.51)
+    assert is_admitted.nonzero()[0].tolist() == [2, 3, 6, 7]
+
+
+def test_a_concentrator_is_shed_as_a_whole_and_a_single_device_has_no_fixed_cost():
+    table = StreamTable(lambda *_: None, int)
+    table.extend_sources(5)
+    for key, sources, fixed_cost in (("http", [0], 0.3), ("c37118", [1, 2, 3], 0.4)):
+        table.open_stream(key, 0).fixed_cost = fixed_cost
+        table.record_rows(table.streams[key], np.array(sources, np.int32), 0)
+    table.source_devices[1:] = [0, 0, 1, 2]
+    groups, costs = table.group_sources()
+    assert (groups.tolist(), costs.tolist()) == ([0, 2, 2, 3, -1], [0.3, 0.4, 0.2, 0.0])
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_bursts_and_noise_waste_little_of_the_capacity(seed):
+    demands = 2 * np.random.default_rng(seed).normal(1, 0.05, 400) * np.resize([1] * 18 + [1.2] * 2, 400)
+    budgets, lags = simulate_gateway(demands)
+    lasting_budgets = np.minimum.reduce([budgets[30:-2], budgets[31:-1], budgets[32:]])  # for a whole window
+    assert lasting_budgets.mean() * demands.mean() > 0.95 and lags[30:].max() < 0.7
+
+
+def test_the_fixed_cost_of_a_stream_follows_the_size_of_its_messages():
+    stream, costs = InputStream(0, 0), InputCosts(message=90, shed_reading=2, used_reading=10)
+    stream.record_messages(1, 1, costs)
+    assert stream.fixed_cost == pytest.approx(0.92)
+    stream.record_messages(1, 10**6, costs)
+    assert stream.fixed_cost == pytest.approx(0.2, rel=1e-3)
+
+
+def test_the_gap_of_a_readmitted_source_reaches_its_next_reading_although_its_clock_is_ahead():
+    gaps = []
+    table = StreamTable(lambda until_ns, _: gaps.append(until_ns.tolist()), lambda: 100, max_lead_ns=50)
+    table.extend_sources(3)
+    stream, sources = table.open_stream("http", 10), np.arange(3, dtype=np.int32)
+    table.record_rows(stream, sources, np.full(3, 90))
+    table.is_interrupted[1:] = True
+    for _ in range(2):
+        table.record_rows(stream, sources, np.array([130, 130, 999]))
+    assert gaps == [[10, 10, 10], [130, 150]]

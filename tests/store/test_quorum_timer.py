@@ -1,0 +1,19 @@
+import pytest
+
+from ridethrough.model.placers import StoreReport
+from ridethrough.store.etcd.recovery import ClusterView, QuorumTimer
+
+
+def create_view(heard_count, has_quorum):
+    report = StoreReport("voter", has_quorum, generation=2, member_indices=(0, 1, 2))
+    return ClusterView(0, dict.fromkeys(range(heard_count), report))
+
+
+@pytest.mark.parametrize(("heard_count", "expected"), [(3, True), (2, False), (1, False)])
+def test_disks_are_suspected_only_if_the_same_placers_were_heard_throughout(heard_count, expected):
+    timer = QuorumTimer(create_view(2, True), 0.0)
+    for now in (1.0, 10.0):
+        timer.record_view(create_view(3, True), now)
+    timer.record_view(create_view(heard_count, False), 11.0)
+    timer.record_view(create_view(3, False), 16.0)
+    assert timer.suspects_disks is expected

@@ -1,0 +1,204 @@
+"""Endpoints that are joined in memory. Worker N has incarnation N + 1, and the last node is a client."""
+
+import heapq
+import itertools
+import math
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.model.config import Role
+from ridethrough.transport.delivery.endpoint import Endpoint
+from ridethrough.transport.delivery.envelope import create_envelope
+from ridethrough.transport.delivery.forwarders import ForwarderMap
+from ridethrough.transport.delivery.limits import MIN_MARGIN
+from ridethrough.transport.delivery.peer import MIN_DETOUR_ROUND_TRIP, REPAIR_SHARE
+from ridethrough.transport.delivery.sender import MIN_PROBE_INTERVAL
+from ridethrough.transport.messages import Acknowledgement, Envelope, LinkReport, Partials, Watch
+from ridethrough.transport.node import Instant
+from tests.epochs import PlainKeychain, RecordingLink, make_state
+from tests.pipelines import make_inventory
+
+WORKER_COUNT = 6
+CLIENT = WORKER_COUNT
+LATENCY = 0.01
+
+
+class MeshLink:
+    def __init__(self, mesh, source, destination):
+        self.mesh, self.route, self.reverse = mesh, (source, destination), None
+
+    def send(self, message):
+        mesh = self.mesh
+        mesh.sent_counts[self.route[0], type(message)] += 1
+        heapq.heappush(mesh.events, (mesh.time + mesh.delays.get(self.route, LATENCY), next(mesh.order), self, message))
+
+    def close(self):
+        pass
+
+
+class MeshNode:
+    def __init__(self, mesh, index):
+        self.mesh, self.index, self.windows = mesh, index, []
+        self.keychain = PlainKeychain(Role.WORKER, index + 1)
+        self.endpoint = Endpoint(self, self.handle_message)
+
+    def connect(self, address):
+        peer = int(address.partition(":")[2])
+        link, reverse = MeshLink(self.mesh, self.index, peer), MeshLink(self.mesh, peer, self.index)
+        link.reverse, reverse.reverse = reverse, link
+        return link
+
+    def handle_message(self, link, message, now):
+        if isinstance(message, Partials):
+            self.windows.append(message.window)
+        else:
+            self.endpoint.handle_message(link, message, now)
+
+
+class Mesh:
+    """The node `sender` sends to worker 1."""
+
+    def __init__(self, sender=0):
+        self.time, self.events, self.order, self.delays, self.sent_counts = 0.0, [], itertools.count(), {}, Counter()
+        self.nodes = [MeshNode(self, index) for index in range(WORKER_COUNT + 1)]
+        self.sender, self.receiver = self.nodes[sender], self.nodes[1]
+        epoch = make_state(inventory=make_inventory(WORKER_COUNT, 1)).epoch
+        for node in self.nodes:
+            node.endpoint.set_epoch(epoch, 0)
+        self.sender.endpoint.set_destinations({"localhost:1"}, (), 0)
+        self.run_for(1)
+        self.send_window(0, 0.5)
+        self.receiver.windows.clear()
+        self.sent_counts.clear()
+
+    def send_window(self, window, duration, lifetime=1.0, **options):
+        message = make_partials(self.sender.index + 1, window)
+        self.sender.endpoint.send("localhost:1", message, self.time, self.time + lifetime, **options)
+        self.run_for(duration)
+
+    def run_for(self, duration):
+        for _ in range(round(duration / 0.005)):
+            self.time += 0.005
+            while self.events and self.events[0][0] <= self.time + 1e-9:
+                _, _, link, message = heapq.heappop(self.events)
+                self.nodes[link.route[1]].handle_message(link.reverse, message, Instant(self.time, self.time))
+            for node in self.nodes:
+                node.endpoint.advance(self.time)
+
+
+def make_partials(incarnation, window=1):
+    return Partials(incarnation, 1, b"", "grid", window, [])
+
+
+def test_a_working_link_carries_each_frame_once():
+    mesh = Mesh()
+    for window in range(5):
+        mesh.send_window(window, 0.5)
+    assert mesh.receiver.windows == list(range(5)) and not mesh.sent_counts[0, Envelope]
+    assert not mesh.sender.endpoint.has_unacknowledged_frames and not mesh.sender.endpoint.collect_report(mesh.time)
+
+
+@pytest.mark.parametrize("route", [(0, 1), (1, 0)], ids=["outbound", "inbound"])
+def test_a_detour_is_kept_and_reported_until_the_link_heals(route):
+    mesh = Mesh()
+    mesh.delays[route] = math.inf
+    mesh.send_window(1, 1)
+    mesh.send_window(2, 4 * LATENCY + 0.005)
+    assert set(mesh.receiver.windows) == {1, 2} and not mesh.sender.endpoint.has_unacknowledged_frames
+    assert mesh.sender.endpoint.collect_report(mesh.time) == LinkReport(1, (2,), {})
+    mesh.delays.clear()
+    mesh.run_for(1)
+    mesh.send_window(3, 1)
+    mesh.sent_counts.clear()
+    mesh.send_window(4, 1)
+    assert mesh.receiver.windows[-2:] == [3, 4] and not mesh.sent_counts[0, Envelope]
+    assert mesh.sender.endpoint.collect_report(mesh.time) is None
+
+
+def test_a_closed_link_is_detoured_only_after_the_time_that_a_repair_takes():
+    mesh = Mesh()
+    mesh.delays[0, 1] = math.inf
+    mesh.sender.endpoint.handle_close(mesh.sender.endpoint.get_direct_link("localhost:1"), mesh.time)
+    mesh.send_window(1, REPAIR_SHARE - LATENCY)
+    assert not mesh.sent_counts[0, Envelope]
+    mesh.run_for(MIN_PROBE_INTERVAL + 4 * LATENCY)
+    assert set(mesh.receiver.windows) == {1}
+
+
+def test_a_client_finds_the_only_forwarder_that_it_can_reach():
+    delivered_counts = []
+    for reachable in (0, 2, 3, 4, 5):
+        mesh = Mesh(CLIENT)
+        mesh.delays = {(CLIENT, worker): math.inf for worker in range(WORKER_COUNT) if worker != reachable}
+        mesh.send_window(1, 0.4)
+        delivered_counts.append(len(mesh.receiver.windows))
+    assert sorted(delivered_counts) == [0, 1, 1, 1, 1]  # four of the five are forwarders
+
+
+def test_a_client_that_is_cut_from_three_of_four_forwarders_needs_only_two_timeouts():
+    forwarders = ForwarderMap(make_state(inventory=make_inventory(WORKER_COUNT, 1)).epoch, 0).list_forwarders(1)
+    mesh, reachable = Mesh(CLIENT), int(forwarders[-1].partition(":")[2])
+    mesh.delays = {(CLIENT, worker): math.inf for worker in range(WORKER_COUNT) if worker != reachable}
+    mesh.send_window(1, (2 * LATENCY + MIN_MARGIN) + (MIN_DETOUR_ROUND_TRIP + MIN_MARGIN) + 4 * LATENCY)
+    assert mesh.receiver.windows == [1]
+
+
+@pytest.mark.parametrize(("late_count", "is_copied"), [(1, True), (5, False)])
+def test_only_frequent_needless_copies_raise_the_timeout(late_count, is_copied):
+    """Every route to the receiver is equally late, so each original beats its copy."""
+    mesh = Mesh()
+    for is_late in [False] * 20 + [True, False, False] * late_count + [True]:
+        mesh.sent_counts.clear()
+        mesh.delays = {(node, 1): 0.08 for node in range(WORKER_COUNT) if is_late}
+        mesh.send_window(1, 0.2)
+    assert bool(mesh.sent_counts[0, Envelope]) == is_copied
+
+
+def test_an_unreachable_receiver_is_reported_and_gets_only_current_frames_on_its_return():
+    mesh = Mesh()
+    mesh.delays = {(node, 1): math.inf for node in range(WORKER_COUNT)}
+    mesh.send_window(1, 0.5)
+    mesh.send_window(2, 0.5, lifetime=60, key="cumulative")
+    mesh.send_window(3, 2, lifetime=60, key="cumulative")
+    assert mesh.sender.endpoint.collect_report(mesh.time) == LinkReport(1, (), {2: pytest.approx(2)})
+    mesh.delays.clear()
+    mesh.run_for(1)
+    assert mesh.receiver.windows == [3]
+
+
+def test_the_duplicate_budget_limits_the_copies_of_a_burst():
+    mesh = Mesh()
+    mesh.delays[0, 1] = math.inf
+    for window in range(100):
+        mesh.send_window(window, 0, lifetime=3, byte_count=100_000)
+    mesh.run_for(4)
+    assert 30 < len(mesh.receiver.windows) < 70
+
+
+def test_a_forwarder_cannot_acknowledge_for_the_receiver():
+    mesh = Mesh()
+    mesh.send_window(1, 0)
+    for sequence in range(10):
+        envelope = create_envelope(mesh.nodes[2].keychain, 1, [Acknowledgement(sequence)])
+        mesh.sender.handle_message(RecordingLink(), envelope, Instant(mesh.time, 0))
+    assert mesh.sender.endpoint.has_unacknowledged_frames
+
+
+VALID_ENVELOPE = create_envelope(PlainKeychain(), 2, [make_partials(1)])
+ENVELOPES = {
+    "valid": VALID_ENVELOPE,
+    "altered": replace(VALID_ENVELOPE, payload=create_envelope(PlainKeychain(), 2, [make_partials(1, 7)]).payload),
+    "redirected": replace(create_envelope(PlainKeychain(), 3, [make_partials(1)]), receiver=2),
+    "another incarnation": create_envelope(PlainKeychain(), 2, [make_partials(3)]),
+    "another role": create_envelope(PlainKeychain(Role.READER), 2, [make_partials(1)]),
+    "not data": create_envelope(PlainKeychain(), 2, [make_partials(1), Watch(0)]),
+}
+
+
+@pytest.mark.parametrize("name", ENVELOPES)
+def test_only_an_authentic_envelope_is_delivered_and_none_closes_the_forwarders_link(name):
+    receiver, link = Mesh().receiver, RecordingLink()
+    receiver.handle_message(link, ENVELOPES[name], Instant(0, 0))
+    assert (receiver.windows, link.is_closed) == ([1] if name == "valid" else [], False)

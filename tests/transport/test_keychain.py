@@ -1,0 +1,158 @@
+import asyncio
+import contextlib
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, ServerConfig, hash_token
+from ridethrough.model.encoding import ENCODER
+from ridethrough.transport import messages
+from ridethrough.transport.keychain import Keychain, derive_placer_key
+from ridethrough.transport.node import ProtocolError
+from ridethrough.transport.tcp import TcpNetwork
+
+PLACERS = tuple(PlacerEndpoint(f"127.0.0.1:{port}", "") for port in (1, 2))
+DIGESTS = {role: (hash_token(f"{role}-secret"),) for role in Role}
+UPDATE = messages.EpochUpdate(7, b"digest", b"", b"payload", ())
+
+
+def make_config(role, **fields):
+    defaults = {"placers": PLACERS, "token": f"{role}-secret", "listen": "127.0.0.1:0", "token_digests": DIGESTS}
+    return ServerConfig(**defaults | fields)
+
+
+def make_placer(**fields):
+    return Keychain(make_config(Role.PLACER, **fields), Role.PLACER)
+
+
+def connect_to_placer(keychain, placer=None, index=0, connected_addresses=()):
+    placer, hello = placer or make_placer(), keychain.create_hello(PLACERS[index].address)
+    placer.verify_hello(hello)
+    keychain.accept_grant(PLACERS[index].address, placer.create_grant(hello), connected_addresses)
+    return keychain
+
+
+def make_worker(address, **fields):
+    worker = connect_to_placer(Keychain(make_config(Role.WORKER, **fields)))
+    worker.address = address
+    return worker
+
+
+def make_client(role):
+    return connect_to_placer(Keychain(ClientConfig(placers=PLACERS, token=f"{role}-secret")))
+
+
+def sign_update(placer):
+    return replace(UPDATE, signature=placer.sign_epoch(UPDATE))
+
+
+@pytest.mark.parametrize("role", [Role.ADMIN, Role.PLACER, Role.PRODUCER, Role.READER])
+def test_a_worker_authenticates_a_client_and_receives_nothing_that_works_elsewhere(role):
+    client = make_client(role)
+    hello = client.create_hello("a:1")
+    sender = make_worker("a:1").verify_hello(hello)
+    assert role in sender.roles and sender.incarnation == client.incarnation
+    assert b"secret" not in ENCODER.encode(hello)
+    for receiver in (make_worker("b:1"), make_placer()):
+        with pytest.raises(ProtocolError, match="not valid for the receiver"):
+            receiver.verify_hello(hello)
+    own_proof = make_worker("a:1").sign_payload("b:1", b"")
+    with pytest.raises(ProtocolError, match="certificate is not signed"):
+        make_worker("b:1").verify_hello(replace(hello, proof=replace(own_proof, certificate=hello.proof.certificate)))
+
+
+def test_a_certificate_ends_with_its_token():
+    worker = make_worker("a:1", token_digests=DIGESTS | {Role.READER: ()})
+    with pytest.raises(ProtocolError, match="token is not valid"):
+        worker.verify_hello(make_client(Role.READER).create_hello("a:1"))
+
+
+def test_a_proof_covers_its_payload():
+    proof, worker = make_client(Role.PRODUCER).sign_payload("a:1", b"batch"), make_worker("a:1")
+    assert worker.verify_proof(proof, "a:1", b"batch").roles == {Role.PRODUCER}
+    with pytest.raises(ProtocolError):
+        worker.verify_proof(proof, "a:1", b"changed")
+
+
+@pytest.mark.parametrize("version", [1, 3])
+def test_another_protocol_version_is_refused_by_number(version):
+    with pytest.raises(ProtocolError, match=f"protocol version {version} is not supported; expected 2"):
+        make_placer().verify_hello(messages.Hello(version, "reader-secret"))
+
+
+def test_a_relayed_epoch_needs_the_signature_of_a_placer_for_its_number_and_digest():
+    signed = sign_update(make_placer())
+    forged = [UPDATE, replace(signed, epoch=8), replace(signed, digest=b"other")]
+    forged += [sign_update(make_placer(token=known)) for known in ("worker-secret", *DIGESTS[Role.PLACER])]
+    for receiver in (make_placer(), make_worker("a:1"), make_client(Role.READER)):
+        receiver.verify_epoch(signed, "b:1")
+        for update in forged:
+            with pytest.raises(ProtocolError, match="epoch is not signed"):
+                receiver.verify_epoch(update, "b:1")
+
+
+def test_only_a_placer_supplies_keys():
+    client = make_client(Role.READER)
+    with pytest.raises(ProtocolError, match="not a placer"):
+        client.accept_grant("a:1", make_placer(token="worker-secret").create_grant(client.create_hello("a:1")), ())
+
+
+def test_one_placer_supplies_both_keys_of_a_rotation_until_the_old_one_is_retired():
+    old, new = sign_update(make_placer()), sign_update(make_placer(token="new"))
+    client = Keychain(ClientConfig(placers=PLACERS, token="reader-secret"))
+    connect_to_placer(client, make_placer(placer_keys=(derive_placer_key("new"),)))
+    for update in (old, new):
+        client.verify_epoch(update, "a:1")
+    connect_to_placer(client, make_placer(token="new"), index=1)
+    client.verify_epoch(new, "a:1")
+    with pytest.raises(ProtocolError):
+        client.verify_epoch(old, "a:1")
+
+
+class EventRecorder:
+    def __init__(self):
+        self.events = asyncio.Queue()
+
+    def handle_message(self, link, message, now):
+        if isinstance(message, messages.Watch):
+            link.send(UPDATE)
+        elif not isinstance(message, messages.TimeRequest):
+            self.events.put_nowait(message)
+
+    def handle_close(self, link, now):
+        self.events.put_nowait("closed")
+
+    def advance(self, now):
+        return math.inf
+
+
+@pytest.fixture
+async def fleet():
+    """A placer and two workers on real sockets, and the epoch as the workers received it."""
+    with contextlib.ExitStack() as stack:
+        networks, placers = [], ()
+        for role in (Role.PLACER, Role.WORKER, Role.WORKER):
+            network = TcpNetwork(make_config(role, placers=placers), role=role)
+            await network.listen("127.0.0.1:0")
+            network.start(EventRecorder())
+            stack.callback(network.stop)
+            networks.append(network)
+            placers = (PlacerEndpoint(networks[0].keychain.address, ""),)
+        for worker in networks[1:]:
+            worker.connect(placers[0].address).send(messages.Watch(0))
+            update = await asyncio.wait_for(worker.node.events.get(), 30)
+        yield networks, update
+
+
+@pytest.mark.parametrize("receiver_index", [0, 2])
+@pytest.mark.parametrize("forged", [replace(UPDATE, epoch=8), messages.Register("c", 0, 5, "a:1")])
+async def test_a_link_delivers_a_relayed_epoch_and_closes_on_a_forged_message(fleet, receiver_index, forged):
+    networks, update = fleet
+    receiver = networks[receiver_index]
+    link = networks[1].connect(receiver.keychain.address)
+    link.send(update)
+    link.send(forged)
+    async with asyncio.timeout(30):
+        assert [await receiver.node.events.get() for _ in range(2)] == [update, "closed"]
+        assert isinstance(await networks[1].node.events.get(), messages.Refusal)

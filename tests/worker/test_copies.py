@@ -1,0 +1,148 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.operators.moments import HAS_RAW, SourceWindows, reduce_sources
+from ridethrough.transport.batches import encode_raw_readings, pack_rows
+from ridethrough.transport.messages import Batch
+from ridethrough.transport.node import ProtocolError
+from ridethrough.worker.readings import WindowReadings
+from ridethrough.worker.source_history import SourceHistory
+from tests.client.producer.harness import ProducerPair
+from tests.pipelines import make_layout, make_pipeline
+
+ALL, EVEN, ODD = range(10), range(0, 10, 2), range(1, 10, 2)
+
+
+def run_window(pair, window, *shares):
+    """Give each producer its share of source 0's readings, and all of source 1's. Reading `i` has the value 2**i."""
+    pair.run_until(window + 0.95)
+    for index, share in enumerate(shares):
+        pair.add_readings(index, 0, {1000 * window + 100 * tick: 2**tick for tick in share})
+        pair.add_readings(index, 1, {1000 * window + 100 * tick: 0 for tick in ALL})
+    pair.seal_window(window)
+    return pair.wait_for_result(window)
+
+
+def assert_whole(result):
+    assert (result.coverage, result.metrics["value"].count, result.metrics["value"].sum) == (1, 20, 1023)
+
+
+def assert_conflicting(result):
+    assert (result.missing_reasons, result.to_dict()["conflicting"]) == ({"sub-0": "incomplete"}, ["sub-0"])
+    assert result.metrics["value"].count == 10
+
+
+def test_equal_copies_count_once_without_waiting_or_raw_readings():
+    pair = ProducerPair(make_pipeline(1, 2))
+    result = run_window(pair, 0, ALL, reversed(ALL))
+    assert_whole(result)
+    assert result.latency_ms < 50 and not any(batch.raw for batch in pair.list_delivered(Batch))
+
+
+@pytest.mark.parametrize("rate", [None, 10])
+def test_a_split_source_is_united_also_after_its_leaf_moves(rate):
+    pair = ProducerPair(make_pipeline(1, 2, rate))
+    first = run_window(pair, 0, EVEN, ODD)
+    if rate:
+        assert_whole(first)
+    assert_whole(run_window(pair, 1, ODD, EVEN))
+    pair.assign_operators([1] * 3)
+    for window in range(2, 15):
+        assert_whole(run_window(pair, window, EVEN, ODD))
+
+
+@pytest.mark.parametrize("slot", [0, 1])
+def test_one_part_of_a_split_source_is_not_covered(slot):
+    pair = ProducerPair(make_pipeline(1, 2))
+    for window in range(2):
+        run_window(pair, window, EVEN, ODD)
+    pair.producers.pop()
+    pair.assign_operators([slot] * 3)
+    results = [run_window(pair, window, EVEN if window < 5 else ALL) for window in range(2, 13)]
+    for result in results[:3]:
+        assert_conflicting(result)
+    assert_whole(results[-1])
+
+
+def test_redundant_producers_that_each_miss_readings_lose_nothing_when_one_fails():
+    pair = ProducerPair(make_pipeline(1, 2))
+    assert_whole(run_window(pair, 0, ALL, range(4)))
+    assert_whole(run_window(pair, 1, range(8), range(1, 10)))
+    pair.producers.pop()
+    assert_whole(run_window(pair, 2, ALL))
+
+
+def test_without_raw_readings_differing_copies_are_incomplete():
+    pair = ProducerPair(make_pipeline(1, 2))
+    for producer in pair.producers:
+        producer._router.record_conflict = lambda conflict, sender, now: None
+    run_window(pair, 0, EVEN, ODD)
+    assert_conflicting(run_window(pair, 1, EVEN, ODD))
+
+
+def test_a_conflict_withdraws_the_only_covered_source_of_an_output():
+    pair = ProducerPair(make_pipeline(1, 2))
+    subscription = pair.add_subscriber().add_subscription("root")
+    pair.assign_operators([0] * 3)
+    for index, share in enumerate((EVEN, ODD)):
+        pair.producers[index]._router.record_conflict = lambda conflict, sender, now: None
+        pair.run_until(0.95 + 0.15 * index)
+        pair.add_readings(index, 0, {100 * tick: 2**tick for tick in share})
+        pair.set_watermark(1, [0], index)
+    assert list(pair.get_root_partial().summary.covered) == [0]
+    pair.run_until(2.5)
+    assert not pair.get_root_partial().summary.covered and not subscription.results
+
+
+def test_a_large_batch_is_packed_without_changing_its_result():
+    pair, values = ProducerPair(make_pipeline(1, 200)), np.random.default_rng(0).normal(size=200)
+    pair.send_readings(range(200), values)
+    pair.set_watermark(1)
+    statistics = pair.wait_for_result(0).metrics["value"]
+    assert (statistics.count, statistics.min, statistics.sum) == (200, values.min(), pytest.approx(values.sum()))
+    [batch] = [batch for batch in pair.list_delivered(Batch) if batch.rows]
+    assert batch.is_packed and len(batch.rows) < 200 * 40
+
+
+def test_a_restarted_producers_partial_window_does_not_displace_a_whole_copy():
+    pair = ProducerPair(make_pipeline(1, 2))
+    pair.run_until(0.4)
+    pair.producers[0].sealer.declare_gap(int(pair.now.wall * 1e9), np.arange(2), pair.now.wall)
+    assert_whole(run_window(pair, 0, range(4, 10), ALL))
+
+
+def make_batch(sources=(0, 1), **columns):
+    readings = np.array([[1.0, 0], [2.0, 5]])
+    rows = reduce_sources(SourceWindows(np.array(sources), np.ones((2, 1), int), np.zeros(2, bool), readings))
+    for name, value in ({"flags": HAS_RAW} | columns).items():
+        rows[name] = value
+    return Batch(1, b"", 0, 0.35, rows.tobytes(), encode_raw_readings(readings, np.ones((2, 2), int)))
+
+
+@pytest.mark.parametrize(
+    "batch",
+    [
+        *(make_batch(sources) for sources in ((0, 0), (0, 4), (0, -1))),
+        *(make_batch(counts=count) for count in (-1, 2)),
+        make_batch(moments=np.nan),
+        replace(make_batch(), rows=make_batch().rows[:-1]),
+        replace(make_batch(), is_packed=True),
+        replace(make_batch(), rows=pack_rows(make_batch().rows[:-1], 1), is_packed=True),
+        replace(make_batch(), rows=pack_rows(bytes(57 << 21), 1), is_packed=True),
+        replace(make_batch(), merge_delay=np.nan),
+        replace(make_batch(), raw=None),
+        *(
+            replace(make_batch(), raw=replace(make_batch().raw, **{name: bytes(8)}))
+            for name in ("values", "offsets", "rate_counts")
+        ),
+    ],
+)
+def test_an_inconsistent_batch_is_refused(batch):
+    layout = make_layout()
+    readings = WindowReadings(layout, 0, SourceHistory())
+    with pytest.raises(ProtocolError):
+        readings.add_batch(batch, layout)
+    assert readings.batch_count == 0
+    readings.add_batch(make_batch(), layout)
+    assert readings.copies.selected[0].take_readings(np.arange(2)).readings.tolist() == [[1, 0], [2, 5]]
