@@ -31,6 +31,7 @@ from ridethrough.model.reports.status import (
     HistoryEntry,
     Status,
 )
+from ridethrough.process.http_resolver import HttpResolver
 from ridethrough.transport.tls import check_encryption, create_client_context
 
 ResponseT = TypeVar("ResponseT")
@@ -271,7 +272,7 @@ class AdminClient:
         headers: Mapping[str, str] | None = None,
     ) -> bytes:
         if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=create_client_context(self._config) or True)
+            connector = aiohttp.TCPConnector(ssl=create_client_context(self._config) or True, resolver=HttpResolver())
             authorization = {"Authorization": f"Bearer {self._config.token}"}
             self._session = aiohttp.ClientSession(connector=connector, headers=authorization)
         try:

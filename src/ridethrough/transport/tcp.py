@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from ridethrough.model.config import ClientConfig, Role, split_address
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.reports.status import CertificateExpiry
+from ridethrough.process.resolver import resolve_host
 from ridethrough.transport import framing
 from ridethrough.transport.clock import FleetClock, SynchronizedNode
 from ridethrough.transport.compression import DeltaCodec
@@ -147,10 +148,10 @@ class TcpLink(asyncio.Protocol):
     async def connect_socket(self, host: str, port: int) -> socket.socket:
         """Return a TCP connection to the first address of `host` that accepts one."""
         loop, last_error = self.network.loop, OSError(f"{host} has no address")
-        for family, kind, protocol, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        for family, address in await resolve_host(host, port):
             with contextlib.ExitStack() as cleanup:
                 try:
-                    connection = cleanup.enter_context(socket.socket(family, kind, protocol))
+                    connection = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP))
                     await _connect_address(loop, connection, address)
                 except OSError as error:
                     last_error = error

@@ -15,6 +15,7 @@ from ridethrough.gateway.config import MEBIBYTE, PmuConfig
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.config import split_address
+from ridethrough.process.resolver import resolve_host
 
 logger = logging.getLogger(__name__)
 
@@ -89,7 +90,7 @@ class _Connector:
                     sockets.append(stack.enter_context(_create_socket(sockets[0].family, socket.SOCK_DGRAM)))
                     sockets[1].bind((sockets[0].getsockname()[0], config.data_port))
                     sockets[1].connect((sockets[0].getpeername()[0], 0))  # accepts any port of the device's host
-            except (OSError, UnicodeError) as error:
+            except OSError as error:
                 return f"cannot connect: {error!r}", False
             stack.callback(self._receiver.close_connection, device, "cancelled")
             connection = self._receiver.add_connection(device, sockets)
@@ -107,12 +108,9 @@ def _create_socket(family: int, socket_type: int) -> socket.socket:
 async def _connect_socket(config: PmuConfig) -> socket.socket:
     loop, (host, port) = asyncio.get_running_loop(), split_address(config.address)
     socket_type = socket.SOCK_STREAM if config.transport == "tcp" else socket.SOCK_DGRAM
-    try:
-        candidates = socket.getaddrinfo(host, port, type=socket_type, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        candidates = await asyncio.to_thread(socket.getaddrinfo, host, port, type=socket_type)
+    candidates = await resolve_host(host, port)
     while True:
-        family, *_, address = candidates.pop(0)
+        family, address = candidates.pop(0)
         with ExitStack() as stack:
             try:
                 connected = stack.enter_context(_create_socket(family, socket_type))

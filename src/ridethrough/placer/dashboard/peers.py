@@ -10,6 +10,7 @@ import msgspec
 
 from ridethrough.model.config import ClientConfig
 from ridethrough.placer.dashboard.tracker import WindowSample
+from ridethrough.process.http_resolver import HttpResolver
 from ridethrough.transport.tls import create_client_context
 
 PEER_TIMEOUT = 1.0
@@ -37,7 +38,7 @@ class PeerView(msgspec.Struct, frozen=True):
 class PeerClient:
     def __init__(self, config: ClientConfig) -> None:
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(config) or True),
+            connector=aiohttp.TCPConnector(ssl=create_client_context(config) or True, resolver=HttpResolver()),
             headers={"Authorization": f"Bearer {config.token}"},
             timeout=aiohttp.ClientTimeout(PEER_TIMEOUT),
             raise_for_status=True,

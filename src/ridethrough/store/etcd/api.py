@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.process.http_resolver import HttpResolver
 from ridethrough.process.tasks import cancel_tasks
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.etcd.config import EtcdTls
@@ -137,6 +138,7 @@ class EtcdApi:
         return aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
                 ssl=self._ssl_context or True,
+                resolver=HttpResolver(),
                 limit_per_host=MAX_CONNECTIONS_PER_MEMBER,
                 keepalive_timeout=self._idle_timeout,
             ),
