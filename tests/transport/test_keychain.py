@@ -156,3 +156,29 @@ async def test_a_link_delivers_a_relayed_epoch_and_closes_on_a_forged_message(fl
     async with asyncio.timeout(30):
         assert [await receiver.node.events.get() for _ in range(2)] == [update, "closed"]
         assert isinstance(await networks[1].node.events.get(), messages.Refusal)
+
+
+ROTATED_DIGESTS = DIGESTS | {Role.READER: (hash_token("new"),)}
+
+
+def test_a_worker_that_missed_a_rotation_follows_a_majority_of_the_placers(caplog):
+    placer, worker = make_placer(token_digests=ROTATED_DIGESTS), make_worker("a:1")
+    old = make_client(Role.READER).create_hello("a:1")
+    new = connect_to_placer(Keychain(ClientConfig(placers=PLACERS, token="new")), placer).create_hello("a:1")
+    for index, (accepted, refused) in enumerate([(old, new), (new, old)]):
+        connect_to_placer(worker, placer, index)
+        assert worker.verify_hello(accepted).roles == {Role.READER}
+        with pytest.raises(ProtocolError, match="token is not valid"):
+            worker.verify_hello(refused)
+    assert [record.roles for record in caplog.records] == [["reader"]]
+
+
+async def test_a_link_closes_once_the_placers_have_retired_its_token(fleet):
+    (placer, sender, receiver), update = fleet
+    sender.connect(receiver.keychain.address).send(update)
+    async with asyncio.timeout(30):
+        assert await receiver.node.events.get() == update
+        [link] = [link for link in receiver.links if link.address == placer.keychain.address]
+        grant = placer.keychain.create_grant(receiver.keychain.create_hello(link.address))
+        receiver.accept_grant(link, replace(grant, token_digests=DIGESTS | {Role.WORKER: ()}))
+        assert "no longer valid" in (await sender.node.events.get()).reason

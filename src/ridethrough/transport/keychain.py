@@ -7,21 +7,27 @@ Workers run users' code, so nothing that a worker receives may be usable at anot
   A `Proof` is a signature by that key, for one receiver and one payload.
 - A placer's signing key is derived from its token, so it outlives any restart, restore or change of members. It signs
   each epoch that it sends, and an epoch from any other node needs such a signature.
+- A worker accepts the tokens that a majority of the placers accept, because its own file may have missed a rotation.
 """
 
 import hashlib
 import hmac
+import logging
+from collections import Counter
 from collections.abc import Collection
 from functools import lru_cache
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec.structs import replace
 
 from ridethrough.model.config import ClientConfig, Role, ServerConfig, hash_token
 from ridethrough.model.encoding import ENCODER
 from ridethrough.transport.messages import PROTOCOL_VERSION, Certificate, EpochUpdate, Grant, Hello, Proof
 from ridethrough.transport.node import ProtocolError
+
+logger = logging.getLogger(__name__)
 
 _PLACER_AUDIENCE = "placers"  # they trust each other, and a client may know one under any name
 
@@ -54,6 +60,16 @@ def _is_signed(public_key: bytes, signature: bytes, statement: tuple[object, ...
     return True
 
 
+def _list_tokens(token_digests: dict[Role, tuple[str, ...]]) -> set[tuple[Role, str]]:
+    return {(role, digest) for role, digests in token_digests.items() for digest in digests}
+
+
+def get_token_digest(hello: Hello) -> str:
+    """Return the digest of the token that a verified `hello` presents, directly or through its certificate."""
+    certificate = hello.proof.certificate if hello.proof and not hello.token else None
+    return certificate.token_digest if certificate else hash_token(hello.token)
+
+
 class Keychain:
     """`role` is the one that this node needs. With `Role.PLACER`, it signs epochs and certificates."""
 
@@ -67,6 +83,8 @@ class Keychain:
         if self._signing_key is not None:
             self._configured_keys = tuple(dict.fromkeys((derive_placer_key(config.token), *self._configured_keys)))
         self._granted_keys: dict[str, tuple[bytes, ...]] = {}  # by placer address
+        self._granted_tokens: dict[str, set[tuple[Role, str]]] = {}  # roles and digests, by placer address
+        self._configured_tokens = _list_tokens(config.token_digests) if isinstance(config, ServerConfig) else set()
         self._certificate: Certificate | None = None
         self._epoch_signature = (b"", b"")  # the last digest that was signed, and its signature
         self._sign = lru_cache(maxsize=256)(self._private_key.sign)  # each attempt to connect repeats a statement
@@ -119,7 +137,13 @@ class Keychain:
             return None
         digest = hash_token(hello.token)
         signature = self._signing_key.sign(ENCODER.encode(("certificate", hello.proof.public_key, digest)))
-        return Grant(self._configured_keys, Certificate(digest, signature))
+        assert isinstance(self._config, ServerConfig)
+        token_digests = self._config.token_digests if Role.WORKER in self.find_roles(digest) else None
+        return Grant(self._configured_keys, Certificate(digest, signature), token_digests)
+
+    def find_roles(self, token_digest: str) -> frozenset[Role]:
+        assert isinstance(self._config, ServerConfig)
+        return self._config.find_digest_roles(token_digest)
 
     def accept_grant(self, address: str | None, grant: Grant, connected_addresses: Collection[str | None]) -> None:
         """Also forget the keys of placers outside `connected_addresses`: a rotation may have retired them."""
@@ -127,6 +151,9 @@ class Keychain:
             raise ProtocolError(f"{address} is not a placer, so it may not send keys")
         self._granted_keys = {key: keys for key, keys in self._granted_keys.items() if key in connected_addresses}
         self._granted_keys[address], self._certificate = grant.placer_keys, grant.certificate
+        if grant.token_digests is not None and self._is_worker:
+            self._granted_tokens[address] = _list_tokens(grant.token_digests)
+            self._update_accepted_tokens()
 
     def sign_epoch(self, update: EpochUpdate) -> bytes:
         """Return this placer's signature, or on any other node the one that `update` arrived with."""
@@ -141,6 +168,23 @@ class Keychain:
         """`address` is that of the link's server, or None on an accepted link. `EpochFeed` checks the digest."""
         if address not in self.placer_addresses:
             self._verify_placer_signature(update.signature, ("epoch", update.epoch, update.digest))
+
+    def _update_accepted_tokens(self) -> None:
+        """Follow the configuration file, except for the tokens about which a majority of the placers contradict it."""
+        assert isinstance(self._config, ServerConfig)
+        configured = self._configured_tokens
+        granted = [tokens for address, tokens in self._granted_tokens.items() if address in self.placer_addresses]
+        vote_counts = Counter(token for tokens in granted for token in tokens ^ configured)
+        overruled = {token for token, count in vote_counts.items() if 2 * count > len(self.placer_addresses)}
+        if (accepted := configured ^ overruled) == _list_tokens(self._config.token_digests):
+            return
+        digests = {role: tuple(sorted(digest for key, digest in accepted if key is role)) for role in Role}
+        self._config = replace(self._config, token_digests=digests)
+        if overruled:
+            logger.warning(
+                "token_digests differs from that of the placers, which is used instead; install the current files",
+                extra={"roles": sorted({role.value for role, _ in overruled})},
+            )
 
     def _verify_signer(self, proof: Proof, audience: str, payload: bytes) -> int:
         if not _is_signed(proof.public_key, proof.signature, ("payload", audience, hashlib.sha256(payload).digest())):

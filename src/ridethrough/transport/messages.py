@@ -66,6 +66,7 @@ class Grant(Message, frozen=True):
 
     placer_keys: tuple[bytes, ...]
     certificate: Certificate
+    token_digests: dict[Role, tuple[str, ...]] | None = None  # that the placer accepts; only for a worker
 
 
 class Refusal(Message, frozen=True):

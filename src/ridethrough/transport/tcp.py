@@ -22,7 +22,7 @@ from ridethrough.process.resolver import resolve_host
 from ridethrough.transport import framing
 from ridethrough.transport.clock import FleetClock, SynchronizedNode
 from ridethrough.transport.compression import DeltaCodec
-from ridethrough.transport.keychain import Keychain
+from ridethrough.transport.keychain import Keychain, get_token_digest
 from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
 from ridethrough.transport.messages import (
     SELF_IDENTIFYING_MESSAGES,
@@ -102,6 +102,8 @@ class TcpLink(asyncio.Protocol):
         self._is_compressing = address is not None and network.is_remote
         self.peer_expiry: CertificateExpiry | None = None
         self._peer_incarnation = 0  # that the peer of an accepted link has proved
+        self._peer_token_digest = ""
+        self._peer_roles: frozenset[Role] = frozenset()
         if address is None:
             self._reader = framing.FrameReader(framing.HELLO_DECODER, framing.MAX_HELLO_BYTES)
         else:
@@ -185,10 +187,7 @@ class TcpLink(asyncio.Protocol):
                 self._verify_origin(message)
                 self.network.synchronized_node.handle_message(self, message, now)
         except ProtocolError as error:
-            host = get_peer_host(self.transport)
-            self.network.refusals.record_refusal("refused a link", host, now.monotonic, reason=str(error))
-            self.send(Refusal(str(error)))
-            self._report_close()
+            self._refuse_peer(str(error))
         except Exception:
             logger.exception("closed a link whose message could not be handled")
             self._report_close()
@@ -201,6 +200,17 @@ class TcpLink(asyncio.Protocol):
         self.transport = None
         self._report_close()
 
+    def recheck_token(self) -> None:
+        """Close an accepted link whose token has lost a role since its `Hello`."""
+        if self._peer_roles and not self._peer_roles <= self.network.keychain.find_roles(self._peer_token_digest):
+            self._refuse_peer("the token is no longer valid for this cluster")
+
+    def _refuse_peer(self, reason: str) -> None:
+        host = get_peer_host(self.transport)
+        self.network.refusals.record_refusal("refused a link", host, time.monotonic(), reason=reason)
+        self.send(Refusal(reason))
+        self._report_close()
+
     def _report_close(self) -> None:
         if not self.is_closed:
             self.close()
@@ -208,6 +218,7 @@ class TcpLink(asyncio.Protocol):
 
     def _authenticate(self, hello: Hello) -> None:
         roles, self._peer_incarnation = self.network.keychain.verify_hello(hello)
+        self._peer_token_digest, self._peer_roles = get_token_digest(hello), roles
         self._reader.decoder, self._reader.max_bytes = framing.get_role_decoder(roles), framing.MAX_FRAME_BYTES
         if self.network.listener is not None:
             self.network.listener.record_authentication(self.transport)
@@ -311,6 +322,9 @@ class TcpNetwork:
     def accept_grant(self, link: TcpLink, grant: Grant) -> None:
         connected_addresses = {item.address for item in self.links if item.transport is not None}
         self.keychain.accept_grant(link.address, grant, connected_addresses)
+        if grant.token_digests is not None:
+            for item in list(self.links):
+                item.recheck_token()
 
     def release_later(self, transport: asyncio.Transport) -> None:
         """Keep a reference to the closed `transport` for a short time."""
