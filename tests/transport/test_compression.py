@@ -90,3 +90,17 @@ def test_malformed_and_oversized_payloads_are_refused():
         DeltaCodec().expand_message(Compressed(b"not a zstd frame"))
     with pytest.raises(ProtocolError, match=f"declares {MAX_FRAME_BYTES + 1} bytes"):
         DeltaCodec().expand_message(Compressed(zstandard.compress(bytes(MAX_FRAME_BYTES + 1))))
+
+
+async def test_the_sender_drops_an_oversized_message_and_keeps_the_link(caplog):
+    server, client, link = await connect_networks()
+    oversized, following = (
+        replace(make_partials(1, 1, size), incarnation=client.keychain.incarnation)
+        for size in (MAX_FRAME_BYTES, MEAN_BYTES)
+    )
+    link.send(oversized)
+    link.send(following)
+    assert await asyncio.wait_for(server.node.messages.get(), 30) == following
+    assert "dropped a Partials message" in caplog.text
+    client.stop()
+    server.stop()

@@ -35,7 +35,8 @@ class DeltaCodec:
     def compress_message(self, message: Message) -> Message:
         if not _has_many_source_means(message):
             return message
-        data = ENCODER.encode(message)
+        if len(data := ENCODER.encode(message)) > MAX_FRAME_BYTES:  # `append_frame` drops it
+            return message
         payload, self._base = compress(data, self._base), data[:MAX_BASE_BYTES]
         return Compressed(payload)
 

@@ -1,5 +1,6 @@
 """Frames: a 4-byte little-endian length, then one MessagePack message."""
 
+import logging
 import operator
 from collections.abc import Iterator
 from functools import cache, reduce
@@ -10,6 +11,8 @@ from ridethrough.model.config import Role
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.transport.messages import PERMITTED_MESSAGES, SERVER_MESSAGES, Hello, Message
 from ridethrough.transport.node import ProtocolError
+
+logger = logging.getLogger(__name__)
 
 HEADER_BYTES = 4
 MAX_HELLO_BYTES = 4096
@@ -26,9 +29,14 @@ def get_role_decoder(roles: frozenset[Role]) -> "msgspec.msgpack.Decoder[Message
 
 
 def append_frame(buffer: bytearray, message: Message) -> None:
+    """Omit a `message` above MAX_FRAME_BYTES: the receiver would close the link, which other messages share."""
     start = len(buffer)
     ENCODER.encode_into(message, buffer, start + HEADER_BYTES)
-    buffer[start : start + HEADER_BYTES] = (len(buffer) - start - HEADER_BYTES).to_bytes(HEADER_BYTES, "little")
+    if (size := len(buffer) - start - HEADER_BYTES) > MAX_FRAME_BYTES:
+        del buffer[start:]
+        logger.error("dropped a %s message of %d bytes; the limit is %d", type(message).__name__, size, MAX_FRAME_BYTES)
+    else:
+        buffer[start : start + HEADER_BYTES] = size.to_bytes(HEADER_BYTES, "little")
 
 
 class FrameReader:

@@ -8,9 +8,11 @@ import functools
 import logging
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from ridethrough.model.encoding import ENCODER
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.layout import Layout
 from ridethrough.transport.backlog import Backlog
@@ -45,7 +47,8 @@ from ridethrough.worker.subscribers import SubscriberTable
 
 logger = logging.getLogger(__name__)
 
-PARTIAL_BYTES = 200  # approximate, without the source means
+PARTIAL_BYTES = 200  # approximate, without the source means, the payload and the anomalies
+TARGET_MESSAGE_BYTES = 1 << 20
 MAX_DRAINING_EPOCHS = 2
 # A draining epoch is rarely needed, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
@@ -55,6 +58,23 @@ def _remove_means(partial: Partial) -> Partial:
     """Return `partial` without its source means, which are nearly all of its bytes."""
     summary = partial.summary
     return replace(partial, summary=replace(summary, source_means=b"")) if summary.source_means else partial
+
+
+def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], int]]:
+    """Yield groups and their approximate sizes. Only a group of one partial may exceed TARGET_MESSAGE_BYTES."""
+    group: list[Partial] = []
+    group_bytes = 0
+    for partial in partials:
+        summary = partial.summary
+        size = PARTIAL_BYTES + len(summary.source_means)
+        if summary.payload is not None or summary.anomalies:
+            size += len(ENCODER.encode((summary.payload, summary.anomalies)))
+        if group and group_bytes + size > TARGET_MESSAGE_BYTES:
+            yield group, group_bytes
+            group, group_bytes = [], 0
+        group.append(partial)
+        group_bytes += size
+    yield group, group_bytes
 
 
 class Dataflow:
@@ -264,9 +284,9 @@ class Dataflow:
                         by_destination.setdefault(subscriber, []).append(_remove_means(partial))
         expiry = now.monotonic + assignment.layout.get_deadline(computation.window) - now.wall
         for destination, partials in by_destination.items():
-            key = (*header, *(partial.operator for partial in partials))
-            size = sum(PARTIAL_BYTES + len(partial.summary.source_means) for partial in partials)
-            self.endpoint.send(destination, Partials(*header, partials), now.monotonic, expiry, key, size)
+            for group, size in _group_partials(partials):
+                key = (*header, *(partial.operator for partial in group))
+                self.endpoint.send(destination, Partials(*header, group), now.monotonic, expiry, key, size)
 
     @staticmethod
     def _list_addresses(assignments: list[Assignment]) -> set[str]:

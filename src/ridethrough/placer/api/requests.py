@@ -9,6 +9,7 @@ from ridethrough.model.documents.messages import prefix_errors
 from ridethrough.model.documents.validation import validate_deployment
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
+from ridethrough.placer.epochs.size_limits import check_message_sizes
 from ridethrough.placer.epochs.specification import (
     PipelineVersion,
     Specification,
@@ -92,6 +93,7 @@ def create_deploy_request(version: PipelineVersion) -> ChangeRequest:
         current = draft.base.specification
         with prefix_errors(f"pipeline {pipeline.name}"):
             validate_deployment(pipeline, current.inventory)
+            check_message_sizes(version, draft.pipelines.values(), current)
         running = current.pipelines.get(pipeline.name)
         if running is not None and running.graph.pipeline.window_ms != pipeline.window_ms:
             raise InvalidInputError(
