@@ -8,7 +8,8 @@ from ridethrough.deployment.credentials import Authority, ensure_credentials
 from ridethrough.model.config import ClientConfig, TlsConfig
 from ridethrough.model.data.operator_state import FragmentRecord
 from ridethrough.transport import tcp
-from ridethrough.transport.messages import StateRecords
+from ridethrough.transport.messages import Ping, StateRecords
+from ridethrough.transport.node import NodeFailure
 from ridethrough.transport.tls import create_server_context
 from tests.transport.test_compression import connect_networks
 
@@ -82,3 +83,26 @@ async def test_a_burst_above_the_queue_limit_reaches_a_peer_that_reads():
         assert [(await server.node.messages.get()).records[0].stream for _ in range(20)] == list(range(20))
     client.stop()
     server.stop()
+
+
+@pytest.mark.parametrize("error_type", [asyncio.CancelledError, GeneratorExit])
+async def test_a_base_exception_of_the_node_is_reported_as_its_failure(network, error_type):
+    def raise_error(now):
+        raise error_type
+
+    network.node.advance = raise_error
+    network.schedule_advance()
+    with pytest.raises(NodeFailure, match=error_type.__name__):
+        await asyncio.wait_for(network.failure, 10)
+
+
+async def test_a_node_failure_in_a_message_handler_stops_the_node():
+    def raise_failure(link, message, now):
+        raise NodeFailure("inconsistent")
+
+    server, client, link = await connect_networks()
+    server.node.handle_message = raise_failure
+    link.send(Ping())
+    with pytest.raises(NodeFailure, match="inconsistent"):
+        await asyncio.wait_for(server.failure, 10)
+    client.stop()

@@ -4,6 +4,7 @@ import time
 import traceback
 from collections.abc import Callable
 from functools import cache, cached_property, lru_cache
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -17,6 +18,7 @@ from ridethrough.operators.inputs import decode_window
 from ridethrough.operators.interface import Classification, OperatorContext
 
 MAX_PAYLOAD_BYTES = 1 << 20
+MAX_PAYLOAD_DEPTH = 200  # far below the recursion limit, so that every process can encode and decode a payload
 MAX_ERROR_LENGTH = 500
 STATE_METHODS = ("commit_window", "encode_state", "restore_state")
 
@@ -128,6 +130,17 @@ def describe_exception(step: str, error: BaseException) -> Reply:
     return Reply(message.encode(errors="replace").decode(), trace.encode(errors="replace").decode(), is_fatal=True)
 
 
+def _check_depth(payload: Any) -> None:
+    """`payload` is decoded JSON, so its only containers are lists and dictionaries."""
+    values = [payload]
+    for _ in range(MAX_PAYLOAD_DEPTH + 1):
+        containers = [item.values() if type(item) is dict else item for item in values if type(item) in (dict, list)]
+        if not containers:
+            return
+        values = list(chain.from_iterable(containers))
+    raise ValueError(f"the payload's nesting exceeds the limit of {MAX_PAYLOAD_DEPTH} levels")
+
+
 def _convert_output(value: Any) -> OperatorOutput:
     result = value if isinstance(value, Classification) else Classification([], payload=value)
     encoded = msgspec.json.encode(result.payload, enc_hook=lambda array: array.tolist())
@@ -135,6 +148,8 @@ def _convert_output(value: Any) -> OperatorOutput:
         raise ValueError(f"the payload has {len(encoded)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
     # The round trip rejects here what the wire format or the JSON form of a result could not represent later.
     fields = (msgspec.json.decode(encoded), result.anomalies, bool(result.warming_up))
+    if encoded.count(b"[") + encoded.count(b"{") > MAX_PAYLOAD_DEPTH:
+        _check_depth(fields[0])
     return msgspec.msgpack.decode(msgspec.msgpack.encode(fields, enc_hook=float), type=OperatorOutput)
 
 
@@ -169,13 +184,13 @@ class Executor:
                 step, start_time = "encode_state", time.perf_counter()
                 reply.buffers = [memoryview(self.operator.encode_state()).cast("B")]
                 reply.encoding_seconds = time.perf_counter() - start_time
-        except Exception as error:
+        except BaseException as error:
             return describe_exception(step, error)
         if request.evaluates_window:
             start_time = time.perf_counter()
             try:
                 reply.output = self.evaluate_window(next(buffers))
-            except Exception as error:
+            except BaseException as error:  # also `SystemExit`, and the panic of a Rust extension
                 failure = describe_exception("evaluate_window", error)
                 reply.error, reply.traceback = failure.error, failure.traceback
             reply.evaluation_seconds = time.perf_counter() - start_time

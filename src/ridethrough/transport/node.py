@@ -24,6 +24,10 @@ class ProtocolError(Exception):
     """A peer sent a malformed message. The driver closes that peer's link."""
 
 
+class NodeFailure(Exception):
+    """A node's state is inconsistent. The driver stops it, so that its process exits and is restarted."""
+
+
 class Link(Protocol):
     """An ordered, bidirectional connection. Neither method blocks, raises or calls back into the node."""
 

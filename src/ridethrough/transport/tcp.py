@@ -35,7 +35,7 @@ from ridethrough.transport.messages import (
     Partials,
     Refusal,
 )
-from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, ProtocolError
+from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, NodeFailure, ProtocolError
 from ridethrough.transport.refusals import RefusalLog
 from ridethrough.transport.tls import (
     check_encryption,
@@ -188,6 +188,8 @@ class TcpLink(asyncio.Protocol):
                 self.network.synchronized_node.handle_message(self, message, now)
         except ProtocolError as error:
             self._refuse_peer(str(error))
+        except NodeFailure as error:
+            self.network.fail_node(error)
         except Exception:
             logger.exception("closed a link whose message could not be handled")
             self._report_close()
@@ -296,6 +298,17 @@ class TcpNetwork:
             link.flush()
             self.clock.remove_link(link)
 
+    def fail_node(self, error: BaseException) -> None:
+        """Stop, and complete `failure` so that the process exits."""
+        self.stop()
+        if isinstance(error, KeyboardInterrupt | SystemExit):
+            raise error
+        failure = error
+        if not isinstance(error, Exception):  # a `CancelledError` would look like the waiting task's own cancellation
+            failure = NodeFailure(f"the node raised {error!r}")
+            failure.__cause__ = error
+        self.failure.set_exception(failure)
+
     def connect(self, address: str) -> TcpLink:
         link = self.link_type(self, address)
         self.links.add(link)
@@ -386,9 +399,8 @@ class TcpNetwork:
             return
         try:
             deadline = self.synchronized_node.advance(read_clock())
-        except Exception as error:
-            self.failure.set_exception(error)
-            self.stop()
+        except BaseException as error:
+            self.fail_node(error)
             return
         self._is_advance_scheduled = False
         self._flush_links()

@@ -12,7 +12,7 @@ from msgspec.structs import astuple
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
-from ridethrough.transport.node import Instant, Link, Network
+from ridethrough.transport.node import Instant, Link, Network, NodeFailure
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker.dataflow import Dataflow
 from ridethrough.worker.operators.host import OperatorHost
@@ -92,7 +92,10 @@ class WorkerCore:
                 self._prober.handle_probe(link, message)
             case messages.EpochUpdate():
                 if record := self.feed.receive_update(link, message):
-                    self._activate_epoch(record, now)
+                    try:
+                        self._activate_epoch(record, now)
+                    except Exception as error:  # this worker would report an epoch whose operators it does not run
+                        raise NodeFailure(f"cannot activate epoch {record.epoch.number}") from error
             case messages.Watch():
                 self.feed.handle_watch(link, message)
 

@@ -131,10 +131,7 @@ class Dataflow:
                     if not self.pacer.defer_task(assignment.layout, window, recompute, now):
                         recompute(now)
         for message in self._backlog.take_messages():
-            if isinstance(message, Batch):
-                self._accept_deferred_batch(message, now)
-            else:
-                self.accept_partials(message, now)
+            self._accept_deferred_message(message, now)
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
@@ -155,7 +152,7 @@ class Dataflow:
         layout = self._layouts.get(batch.schema_digest)
         if layout is None:
             self._backlog.add_message(batch, now.monotonic)
-        elif self.pacer.defer_task(layout, batch.window, functools.partial(self._accept_deferred_batch, batch), now):
+        elif self.pacer.defer_task(layout, batch.window, functools.partial(self._accept_deferred_message, batch), now):
             return
         elif layout.is_window_open(batch.window, now.wall):
             self._get_readings(layout, batch.window).add_batch(batch, layout)
@@ -231,11 +228,17 @@ class Dataflow:
         addresses = self._list_addresses(list(self._assignments.values()))
         self.endpoint.set_destinations(addresses, self._fallback_addresses, now.monotonic)
 
-    def _accept_deferred_batch(self, batch: Batch, now: Instant) -> None:
+    def _accept_deferred_message(self, message: Batch | Partials, now: Instant) -> None:
+        """An exception would close the link of a message that is not deferred, so it must not stop the worker."""
         try:
-            self.accept_batch(batch, now)
+            if isinstance(message, Batch):
+                self.accept_batch(message, now)
+            else:
+                self.accept_partials(message, now)
         except ProtocolError as error:
             logger.warning("dropped a batch", extra={"reason": str(error)})
+        except Exception:
+            logger.exception("dropped a message that could not be handled")
 
     def _report_conflicts(self, layout: Layout, window: int, now: Instant) -> None:
         conflicts = self._get_readings(layout, window).copies.conflicts

@@ -119,7 +119,7 @@ def run_fork_server(kind: str, imports_kind: bool, connection: socket.socket) ->
         os.environ.setdefault(variable, "1")
     start_time = time.monotonic()
     if imports_kind:
-        with contextlib.suppress(Exception):  # each operator's process repeats the import and reports the error
+        with contextlib.suppress(BaseException):  # each operator's process repeats the import and reports the error
             execution.load_kind(kind)
         if len(os.listdir("/proc/self/task")) > 1:
             return THREADED_IMPORT_STATUS
@@ -181,7 +181,7 @@ def _run_call(executors: dict[int, Executor], call: OperatorCall, buffers: list[
         return Reply()
     try:
         executor = Executor(execution.load_kind(call.definition.kind), execution.build_context(call.definition))
-    except Exception as error:
+    except BaseException as error:
         return execution.describe_exception("loading", error)
     executors[call.identifier] = executor
     return Reply(is_loaded=True, is_stateful=executor.is_stateful)
