@@ -91,3 +91,15 @@ def test_an_evacuation_ends_although_fleet_time_steps_back():
             host.clock_offset = host.wake_delay = 0.0
 
     run_script(evacuate_while_ahead, **FLEET)
+
+
+def test_a_state_that_began_while_fleet_time_was_ahead_restarts_once_it_steps_back():
+    def restart_while_ahead(cluster):
+        for host in cluster.workers:
+            host.clock_offset = 1500.0
+        restart_hosts(cluster, cluster.workers)
+        cluster.scheduler.run_for(8.0)
+        for host in cluster.workers:
+            host.clock_offset = 0.0
+
+    run_script(restart_while_ahead, subscriber_count=2)

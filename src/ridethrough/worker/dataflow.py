@@ -211,7 +211,7 @@ class Dataflow:
             window = layout.find_first_open_window(now.wall + layout.deadline_ms / 2000) - 1
             next_time = min(next_time, layout.get_deadline(window + 1) - layout.deadline_ms / 2000)
             is_awaited = layout.is_window_awaited(window, now.wall) or (assignment, window) in self._computations
-            if window > assignment.last_timed_out_window and is_awaited:
+            if window != assignment.last_timed_out_window and is_awaited:  # fleet time may step back
                 assignment.last_timed_out_window = window
                 if computation := self._open_computation(assignment, window, now):
                     computation.mark_silent_leaves()

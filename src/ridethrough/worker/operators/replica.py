@@ -33,6 +33,7 @@ KEEPALIVE_INTERVAL = 0.04  # from a primary to its standby, during a slow evalua
 PRIMARY_TIMEOUT = 0.1
 RECOVERY_TIMEOUT = 3.0  # without a record from the standby, after which a new primary restarts the state
 FORWARDING_DELAY_SHARE = 0.2  # of the deadline: an incomplete input is usually replaced within this time
+MAX_STATE_LEAD = 5.0  # seconds by which a state's last window may end after fleet time; its output pauses that long
 MAX_ATTEMPTS = 2  # for one input whose evaluation crashes
 FAILURE_NOTICE_SHARE = 0.15  # of the deadline: how long before the release an unanswered input counts as failed
 
@@ -156,6 +157,7 @@ class OperatorReplica:
         runner.collect_replies(self._list_input_digests(), first_window, now.monotonic)
         if now.monotonic >= self._recovery_timeout or runner.is_stateless:
             self._set_recovery_timeout(math.inf)
+        self._discard_future_state()
         next_time = min(self._release_windows(), self._recovery_timeout)
         for item in list(self._evaluation_terms) if self.schedule.is_slow else ():
             if self._is_obsolete(item) and runner.cancel_evaluation(item):
@@ -214,6 +216,18 @@ class OperatorReplica:
             yield from (submission.item.definition_digest for submission in window.submissions.values())
             if window.inherited is not None:
                 yield window.inherited.definition_digest
+
+    def _discard_future_state(self) -> None:
+        """After fleet time steps back, every input would count as committed until it reaches the log's last window."""
+        log = self.runner.log
+        if log is None or not self.runner.is_primary:
+            return
+        lead = self._get_end_time(log.head.last_window) - self._now.wall
+        if lead > MAX_STATE_LEAD and any(
+            window.submissions and self._get_end_time(number) <= self._now.wall
+            for number, window in self._windows.items()
+        ):
+            self.runner.restart_state(f"its last window ends {lead:.0f} s after fleet time, which has stepped back")
 
     def _release_windows(self) -> float:
         """Commit the windows whose release time has come, and forget those that no epoch needs any more."""

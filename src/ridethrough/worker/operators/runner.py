@@ -153,6 +153,9 @@ class Runner:
                 next_time = min(next_time, max(instance.start_time, now))
         return next_time
 
+    def restart_state(self, reason: str) -> None:
+        self._replace_log(None, reason)
+
     def stop(self) -> None:
         for instance in self.instances.values():
             instance.stop()
