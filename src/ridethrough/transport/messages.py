@@ -271,6 +271,7 @@ class PlacerHeartbeat(Message, frozen=True):
     member_placers: tuple[int, ...] = ()
     configured_placers: tuple[int, ...] = ()  # in the sender's file
     cluster: str | None = None  # that hosts the sender
+    can_repair: bool = False  # it has heard the workers, and reaches the store
 
 
 class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
