@@ -1,6 +1,10 @@
+import asyncio
+import threading
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
@@ -8,7 +12,7 @@ from ridethrough.gateway.config import ArchiveConfig
 from ridethrough.gateway.http.results import ResultHandlers
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import MAX_BUFFERED_RESULTS, ResultBuffer, ResultHub
-from ridethrough.gateway.sinks.archive import ArchiveWriter, EncodedResult
+from ridethrough.gateway.sinks.archive import FILE_NAME, ArchiveWriter, EncodedResult
 
 START_MS = 1_800_000_000_000
 KEY = ("grid", "root")
@@ -18,25 +22,59 @@ def make_result(index):
     return EncodedResult(*KEY, START_MS + index, START_MS + index + 1, 1.0, b"%d" % index)
 
 
-async def test_windows_that_are_both_archived_and_buffered_are_sent_once(tmp_path):
-    async def subscribe_to_nothing(pipeline, output):
-        for result in ():
-            yield result
+async def subscribe_to_nothing(pipeline, output):
+    for result in ():
+        yield result
 
-    archive, metrics = ArchiveConfig(data_directory=str(tmp_path)), GatewayMetrics()
-    with closing(ArchiveWriter(archive)) as writer:
-        writer.append_results([make_result(index) for index in range(3)], START_MS)
+
+def write_archive(directory, indices):
+    with closing(ArchiveWriter(ArchiveConfig(data_directory=str(directory)))) as writer:
+        writer.append_results(list(map(make_result, indices)), START_MS)
+
+
+async def resume_stream(directory, buffered_indices):
+    """Return the data of the events from START_MS until the last buffered result."""
+    archive, metrics = ArchiveConfig(data_directory=str(directory)), GatewayMetrics()
     hub = ResultHub(subscribe_to_nothing, [], metrics)
     hub.update_outputs({KEY})
-    for index in range(1, 5):
+    for index in buffered_indices:
         hub.open_buffer(KEY).append_result(make_result(index))
     application = web.Application()
     application.router.add_get("/{pipeline}/{output}", ResultHandlers(hub, archive, metrics, time.time).stream_results)
     async with TestClient(TestServer(application)) as client:
         response = await client.get("/grid/root", headers={"Last-Event-ID": str(START_MS)})
-        text = await response.content.readuntil(b"data: 4\n")
+        text = await asyncio.wait_for(response.content.readuntil(b"data: %d\n" % buffered_indices[-1]), 30)
         hub.update_outputs(set())
-    assert [line[6:] for line in text.splitlines() if line.startswith(b"data: ")] == [b"0", b"1", b"2", b"3", b"4"]
+    return [line[6:] for line in text.splitlines() if line.startswith(b"data: ")]
+
+
+async def test_windows_that_are_both_archived_and_buffered_are_sent_once(tmp_path):
+    write_archive(tmp_path, range(3))
+    assert await resume_stream(tmp_path, range(1, 5)) == [b"0", b"1", b"2", b"3", b"4"]
+
+
+async def test_buffered_windows_that_the_archive_lacks_are_no_gap(tmp_path):
+    write_archive(tmp_path, [1, 3])
+    assert await resume_stream(tmp_path, range(5)) == [b"0", b"1", b"2", b"3", b"4"]
+
+
+@pytest.mark.parametrize("is_hung", [False, True])
+async def test_a_stream_continues_from_memory_if_the_archive_cannot_be_read(tmp_path, monkeypatch, request, is_hung):
+    (tmp_path / FILE_NAME).write_bytes(b"damaged" * 1000)
+    if is_hung:
+        request.addfinalizer((released := threading.Event()).set)
+        monkeypatch.setattr("ridethrough.gateway.http.results.read_pages", lambda *_: iter(released.wait, True))
+        monkeypatch.setattr("ridethrough.gateway.http.results.ARCHIVE_READ_TIMEOUT_S", 0.01)
+    gap = b'{"start_ms":%d,"end_ms":%d}' % (START_MS + 1, START_MS + 2)
+    assert await resume_stream(tmp_path, [0, 2]) == [b"0", gap, b"2"]
+
+
+def test_a_result_that_is_archived_after_its_subscription_ended_reaches_the_other_sinks():
+    received, archive = [], SimpleNamespace()
+    sink = SimpleNamespace(accepts_output=KEY.__eq__, enqueue_result=received.append)
+    ResultHub(subscribe_to_nothing, [sink], GatewayMetrics(), archive)
+    archive.publish_result(make_result(0))
+    assert received == [make_result(0)]
 
 
 def test_the_buffer_keeps_only_the_latest_results():

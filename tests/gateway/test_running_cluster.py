@@ -513,3 +513,16 @@ async def test_an_archive_that_cannot_be_opened_prevents_the_start(cluster, tmp_
     command = ["ridethrough", "gateway", tmp_path / "gateway.toml"]
     process = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert process.returncode == 1 and "File exists" in process.stderr and "Traceback" not in process.stderr
+
+
+async def test_a_damaged_archive_stops_no_result_and_its_losses_fail_the_stop(cluster, tmp_path):
+    (tmp_path / "results.sqlite").write_bytes(b"damaged" * 1000)
+    archive = ArchiveConfig(data_directory=str(tmp_path), outputs=("damaged/root",))
+    async with start_gateway(cluster, tmp_path, archive=archive) as gateway:
+        await deploy_pipeline(cluster, make_pipeline("damaged", "ab"), gateway)
+        async with gateway.open_stream("damaged") as events:
+            await post_window(gateway, "damaged", get_next_window_ns(), {"a": 1, "b": 2})
+            assert (await anext(events))[2]["archived"] is False
+        gateway.process.terminate()
+        assert await asyncio.to_thread(gateway.process.wait, TIMEOUT_S) == 1
+    assert "1 for sink archive" in (tmp_path / "gateway.log").read_text()

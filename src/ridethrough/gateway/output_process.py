@@ -5,6 +5,7 @@ The gateway forwards requests for results to that process over loopback. See jou
 
 import asyncio
 import logging
+import signal
 from functools import partial
 
 import msgspec
@@ -21,7 +22,7 @@ from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.gateway.sinks.archive_sink import ArchiveSink
+from ridethrough.gateway.sinks.archive_sink import MAX_COMMIT_DELAY_S, ArchiveSink
 from ridethrough.model.errors import RidethroughError
 from ridethrough.transport.http import Handler
 
@@ -29,10 +30,13 @@ logger = logging.getLogger(__name__)
 
 
 _REOPEN_DELAY_S = 10.0
+_FLUSH_TIMEOUT_S = 15.0
 
 
 def create_output_application(config: GatewayConfig, shutdown: asyncio.Event) -> web.Application:
     """If a sink cannot be opened, every request gets its error until the sidecar restarts."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):  # sent to the process group; the gateway requests the stop
+        asyncio.get_running_loop().add_signal_handler(signal_number, lambda: None)
     try:
         return _OutputServer(config, Client(config)).create_application()
     except RidethroughError as error:
@@ -54,29 +58,36 @@ class _OutputServer:
         self._metrics = GatewayMetrics()
         sinks = _create_kafka_sinks(config, self._metrics)
         archive = None if config.archive is None else ArchiveSink(config.archive, self._metrics, self._read_fleet_time)
-        self._sinks: list[ResultSink] = [*sinks, archive] if archive else sinks
+        self._archive = archive
+        self._sinks: list[ResultSink] = [archive, *sinks] if archive else sinks
         subscribe = partial(client.subscribe, min_coverage=config.min_coverage)
         self._hub = ResultHub(subscribe, sinks, self._metrics, archive)
         self._epoch_number = 0
         self._epoch_changed = asyncio.Event()
-        self._stop = asyncio.Event()
+        self._stops = [asyncio.Event() for _ in self._sinks]
         self._watcher = asyncio.create_task(run_with_retries("epochs", self._follow_epochs, self._metrics))
         self._writers = [
-            asyncio.create_task(run_with_retries(sink.name, sink.write_results, self._metrics, self._stop))
-            for sink in self._sinks
+            asyncio.create_task(run_with_retries(sink.name, sink.write_results, self._metrics, stop))
+            for sink, stop in zip(self._sinks, self._stops, strict=True)
         ]
 
-    async def _flush_sinks(self, _: object) -> web.Response:
-        """End the subscriptions, and write the queued results."""
-        self._stop.set()
+    async def _flush_sinks(self, request: web.Request) -> web.Response:
+        """End the subscriptions, and write the queued results. Raise RidethroughError if any remains."""
         self._watcher.cancel()
-        self._hub.update_outputs(set())
-        for sink in self._sinks:
+        self._hub.close_subscriptions()
+        for sink, stop, writer in zip(self._sinks, self._stops, self._writers, strict=True):
+            stop.set()
             sink.request_stop()
-        await asyncio.wait([self._watcher, *self._writers])
+            if sink is self._archive:  # it passes its results to the other sinks, in its current and its last attempt
+                await asyncio.wait([writer], timeout=2.5 * MAX_COMMIT_DELAY_S)
+        await asyncio.wait([self._watcher, *self._writers], timeout=_FLUSH_TIMEOUT_S)
+        if losses := [f"{sink.pending_count} for sink {sink.name}" for sink in self._sinks if sink.pending_count]:
+            raise RidethroughError(f"stopped and lost results that could not be written: {', '.join(losses)}")
         return web.Response()
 
     async def _confirm_start(self, request: web.Request) -> web.Response:
+        if self._archive is not None:
+            await self._archive.check_configuration()
         return web.Response()
 
     def _read_fleet_time(self) -> float | None:
@@ -93,7 +104,6 @@ class _OutputServer:
     def create_application(self) -> web.Application:
         results = ResultHandlers(self._hub, self._config.archive, self._metrics, self._client.read_time)
         application = web.Application()
-        application.on_shutdown.append(self._flush_sinks)
         application.add_routes([web.post(START_PATH, self._confirm_start), web.post(STOP_PATH, self._flush_sinks)])
         application.router.add_get("/metrics", self._get_metrics)
         for path, handler in ((STREAM_PATH, results.stream_results), (ARCHIVE_PATH, results.query_archive)):

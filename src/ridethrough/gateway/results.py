@@ -29,6 +29,10 @@ OutputKey = tuple[str, str]  # pipeline and output
 class ResultSink(Protocol):
     name: str
 
+    @property
+    def pending_count(self) -> int:
+        """The count of the results that are queued and not yet written."""
+
     def accepts_output(self, key: OutputKey) -> bool: ...
 
     def enqueue_result(self, result: EncodedResult) -> None:
@@ -67,6 +71,10 @@ class ResultBuffer:
 
     def get_latest_result(self) -> EncodedResult | None:
         return self._results[-1] if self._results else None
+
+    def has_history(self, cursor_ms: int) -> bool:
+        """Whether the buffer has every result that this process received for the windows from `cursor_ms`."""
+        return bool(self._results) and self._results[0].window_start_ms <= cursor_ms
 
     def find_next_result(self, cursor_ms: int) -> EncodedResult | None:
         """Return the first buffered result whose window ends after `cursor_ms`."""
@@ -119,6 +127,12 @@ class ResultHub:
         for key in added_outputs:
             if any(sink and sink.accepts_output(key) for sink in (self._archive, *self._sinks)):
                 self._open_subscription(key)
+
+    def close_subscriptions(self) -> None:
+        """End every subscription, and pass the results that were already received to the sinks."""
+        self.update_outputs(set())
+        while self._unencoded:
+            self._encode_result(*self._unencoded.popleft())
 
     def open_buffer(self, key: OutputKey) -> ResultBuffer:
         buffer = (self._subscriptions.get(key) or self._open_subscription(key)).buffer
@@ -197,5 +211,6 @@ class ResultHub:
         if subscription := self._subscriptions.get((result.pipeline, result.output)):
             needs_history = subscription.archive is None or not subscription.buffer.is_idle
             subscription.buffer.append_result(result, MAX_BUFFERED_RESULTS if needs_history else 1)
-            for sink in subscription.sinks:
+        for sink in self._sinks:  # also if the subscription ended while the result was being archived
+            if sink.accepts_output((result.pipeline, result.output)):
                 sink.enqueue_result(result)

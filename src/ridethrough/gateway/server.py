@@ -10,7 +10,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from ridethrough.client.connection import Client, connect
 from ridethrough.gateway.config import MEBIBYTE, GatewayConfig
-from ridethrough.gateway.http.common import HttpError
+from ridethrough.gateway.http.common import HttpError, convert_routing_errors
 from ridethrough.gateway.http.ingest import IngestHandlers
 from ridethrough.gateway.http.proxy import OutputProxy, connect_outputs
 from ridethrough.gateway.http.results import ARCHIVE_PATH, STREAM_PATH
@@ -64,6 +64,7 @@ class Gateway:
         as_reader = partial(require_role, self._config, Role.READER)
         # aiohttp would decompress on the event loop, even the body of a request that is refused.
         application = web.Application(handler_args={"auto_decompress": False, "read_bufsize": MEBIBYTE})
+        application.middlewares.append(convert_routing_errors)
         application.on_response_prepare.append(self._count_response)
         prefix = "/v1/pipelines/{pipeline}"
         application.add_routes(

@@ -97,6 +97,7 @@ async def test_results_are_kept_while_writes_fail_and_written_afterwards(tmp_pat
     sink = ArchiveSink(ArchiveConfig(data_directory=str(tmp_path)), metrics, time.time)
     published = []
     sink.publish_result = published.append
+    await sink.check_configuration()
     execute_statement(tmp_path, "CREATE TRIGGER fail BEFORE INSERT ON results BEGIN SELECT RAISE(FAIL, 'full'); END")
     writing = asyncio.create_task(sink.write_results())
     results = [make_result(index, start_ms=int(time.time()) * 1000) for index in (0, 5)]

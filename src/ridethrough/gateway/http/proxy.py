@@ -8,7 +8,8 @@ import msgspec
 from aiohttp import web
 
 from ridethrough.gateway.http.common import HttpError
-from ridethrough.gateway.http.results import STREAM_HEADERS, send_chunks
+from ridethrough.gateway.http.results import STREAM_HEADERS
+from ridethrough.gateway.http.streaming import WRITE_TIMEOUT_S, send_chunks
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.errors import RidethroughError
 from ridethrough.process.sidecars import Sidecar
@@ -51,7 +52,7 @@ class OutputProxy:
             headers = {name: response.headers[name] for name in STREAM_HEADERS if name in response.headers}
             if not response.ok:
                 raise HttpError(response.status, await response.text())
-            return await send_chunks(request, headers, _read_chunks(response))
+            return await send_chunks(request, headers, _read_chunks(response), WRITE_TIMEOUT_S)
 
     async def fetch_metrics(self) -> bytes:
         """Return the output process's metrics, or nothing if it does not answer. Add its errors to the gateway's."""

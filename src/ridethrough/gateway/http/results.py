@@ -1,8 +1,9 @@
 """HTTP handlers for the live result stream and for archive queries."""
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import msgspec
@@ -10,10 +11,10 @@ from aiohttp import web
 
 from ridethrough.gateway.config import MEBIBYTE, ArchiveConfig, PositiveInt
 from ridethrough.gateway.http.common import HttpError, parse_query
+from ridethrough.gateway.http.streaming import send_chunks
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey, ResultBuffer, ResultHub
 from ridethrough.gateway.sinks.archive import (
-    MAX_TIME_MS,
     EncodedResult,
     ResultQuery,
     build_query,
@@ -23,13 +24,16 @@ from ridethrough.gateway.sinks.archive import (
 )
 from ridethrough.gateway.sinks.archive_reports import ArchiveReport, ReportOptions, parse_interval
 from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.errors import RidethroughError
 from ridethrough.model.fields import Probability
+
+logger = logging.getLogger(__name__)
 
 STREAM_PATH = "/v1/pipelines/{pipeline}/outputs/{output}/stream"
 ARCHIVE_PATH = "/v1/pipelines/{pipeline}/outputs/{output}/results"
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 KEEPALIVE_INTERVAL_S = 5.0
-WRITE_TIMEOUT_S = 30.0
+ARCHIVE_READ_TIMEOUT_S = 5.0  # for one page, after which a stream continues from memory
 _PAGE_LINE_COUNT = 1000
 
 
@@ -54,8 +58,8 @@ class ResultHandlers:
         self._hub = hub
         self._archive = archive
         self._metrics = metrics
-        # Readers share one thread at a time, so that they cannot exhaust the pool that also decodes readings.
-        self._read_lock = asyncio.Lock()
+        # A hung disk occupies only these threads, and a long query delays no stream.
+        self._query_executor, self._replay_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
 
     async def stream_results(self, request: web.Request) -> web.StreamResponse:
         """Send Server-Sent Events. An event's id is the end of its window, which is the same on every gateway."""
@@ -72,28 +76,25 @@ class ResultHandlers:
     async def _generate_events(
         self, key: OutputKey, buffer: ResultBuffer, cursor_ms: int | None
     ) -> AsyncIterator[bytes]:
+        needs_archive = cursor_ms is not None  # after a restart, only it has the results as they were first delivered
         if cursor_ms is None and (latest := buffer.get_latest_result()) is not None:
             cursor_ms = latest.window_end_ms
         yield b"retry: 500\n\n"
-        needs_archive = True  # after a restart, only the archive has the results as they were first delivered
-        while not buffer.is_closed:
-            result = buffer.find_next_result(cursor_ms or 0)
-            if cursor_ms is not None and (result is not None or needs_archive):
-                until_ms = MAX_TIME_MS if needs_archive or result is None else result.window_start_ms
-                async for page in self._read_archive(ResultQuery(*key, cursor_ms, until_ms)):
-                    for archived in page:
-                        yield _encode_events(archived, cursor_ms)
-                        cursor_ms = archived.window_end_ms
-            if result is not None and result.window_end_ms > (cursor_ms or 0):
+        while (result := buffer.find_next_result(cursor_ms or 0)) or not buffer.is_closed:
+            if cursor_ms is not None and (needs_archive or (result and not buffer.has_history(cursor_ms))):
+                async for replayed in self._replay_results(key, buffer, cursor_ms):
+                    yield _encode_events(replayed, cursor_ms)
+                    cursor_ms = replayed.window_end_ms
+                needs_archive, result = False, buffer.find_next_result(cursor_ms)
+            if result is not None:
                 yield _encode_events(result, cursor_ms)
                 cursor_ms = result.window_end_ms
-            elif result is None and not needs_archive:
-                try:
-                    async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
-                        await buffer.changed.wait()
-                except TimeoutError:
-                    yield b":\n\n"
-            needs_archive = False
+                continue
+            try:
+                async with asyncio.timeout(KEEPALIVE_INTERVAL_S):
+                    await buffer.changed.wait()
+            except TimeoutError:
+                yield b":\n\n"
 
     async def query_archive(self, request: web.Request) -> web.StreamResponse:
         if self._archive is None:
@@ -102,12 +103,15 @@ class ResultHandlers:
         parameters = parse_query(request, ArchiveParameters)
         query, directory = build_query(*key, parameters.since, parameters.until), self._archive.data_directory
         options = ReportOptions(parameters.coverage_below, parameters.source, parse_interval(parameters.interval))
-        async with self._read_lock:
-            if key not in await asyncio.to_thread(list_outputs, directory):
+
+        def open_report() -> Iterator[bytes]:
+            if key not in list_outputs(directory):
                 raise HttpError(404, f"the archive has no results of output {quote_value('/'.join(key))}")
-            report = await asyncio.to_thread(ArchiveReport, directory, query, options, int(self._read_time() * 1000))
-            lines = report.generate_lines()
-            first_page = await asyncio.to_thread(_take_page, lines)  # its errors still get a status code
+            return ArchiveReport(directory, query, options, now_ms).generate_lines()
+
+        loop, now_ms = asyncio.get_running_loop(), int(self._read_time() * 1000)
+        lines = await loop.run_in_executor(self._query_executor, open_report)
+        first_page = await loop.run_in_executor(self._query_executor, _take_page, lines)  # its errors get a status code
 
         async def generate_lines() -> AsyncIterator[bytes]:
             page, remaining_count = first_page, parameters.limit
@@ -116,21 +120,37 @@ class ResultHandlers:
                 yield b"".join(selected)
                 if not (remaining_count := remaining_count - len(selected)):
                     return
-                async with self._read_lock:
-                    page = await asyncio.to_thread(_take_page, lines)
+                page = await loop.run_in_executor(self._query_executor, _take_page, lines)
 
         return await send_chunks(request, {"Content-Type": "application/x-ndjson"}, generate_lines())
 
+    async def _replay_results(
+        self, key: OutputKey, buffer: ResultBuffer, cursor_ms: int
+    ) -> AsyncIterator[EncodedResult]:
+        """Yield the archived results after `cursor_ms`, and before each the buffered ones that the archive lacks."""
+        async for page in self._read_archive(ResultQuery(*key, cursor_ms)):
+            for archived in page:
+                while (
+                    result := buffer.find_next_result(cursor_ms)
+                ) and result.window_end_ms <= archived.window_start_ms:
+                    yield result
+                    cursor_ms = result.window_end_ms
+                yield archived
+                cursor_ms = archived.window_end_ms
+
     async def _read_archive(self, query: ResultQuery) -> AsyncIterator[list[EncodedResult]]:
-        if self._archive is None or query.since_ms >= query.until_ms:
+        """Yield the pages until one cannot be read."""
+        if self._archive is None:
             return
-        pages = read_pages(self._archive.data_directory, query)
-        while True:
-            async with self._read_lock:
-                page = await asyncio.to_thread(next, pages, None)
-            if page is None:
-                return
-            yield page
+        loop, pages = asyncio.get_running_loop(), read_pages(self._archive.data_directory, query)
+        try:
+            while page := await asyncio.wait_for(
+                loop.run_in_executor(self._replay_executor, next, pages, None), ARCHIVE_READ_TIMEOUT_S
+            ):
+                yield page
+        except (RidethroughError, TimeoutError) as error:
+            self._metrics.errors.labels("archive").inc()
+            logger.error("cannot read the archive; the stream continues from memory", extra={"error": repr(error)})
 
 
 def _take_page(lines: Iterator[bytes]) -> list[bytes]:
@@ -144,25 +164,6 @@ def _take_page(lines: Iterator[bytes]) -> list[bytes]:
 
 def _get_output_key(request: web.Request) -> OutputKey:
     return request.match_info["pipeline"], request.match_info["output"]
-
-
-async def send_chunks(
-    request: web.Request, headers: dict[str, str], chunks: AsyncIterator[bytes]
-) -> web.StreamResponse:
-    """Stream a response. On any failure the connection is reset, so that the reader cannot take it for complete."""
-    response = web.StreamResponse(headers=headers)
-    with suppress(ConnectionError, TimeoutError):
-        try:
-            await response.prepare(request)
-            async for chunk in chunks:
-                async with asyncio.timeout(WRITE_TIMEOUT_S):
-                    await response.write(chunk)
-                await asyncio.sleep(0)  # `write` does not suspend while a fast reader catches up
-        except BaseException:
-            if request.transport is not None:
-                request.transport.abort()
-            raise
-    return response
 
 
 def _encode_events(result: EncodedResult, cursor_ms: int | None) -> bytes:

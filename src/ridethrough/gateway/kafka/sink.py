@@ -65,6 +65,10 @@ class KafkaSink:
         self._wakeup = asyncio.Event()
         self._is_stopping = False
 
+    @property
+    def pending_count(self) -> int:
+        return len(self._pending)
+
     def accepts_output(self, key: OutputKey) -> bool:
         return key in self._outputs
 
@@ -98,8 +102,7 @@ class KafkaSink:
                 await asyncio.sleep(_POLL_INTERVAL_S)
             if self._failure is not None:
                 raise KafkaException(self._failure)
-            if lost_count := await asyncio.to_thread(producer.flush, _FLUSH_TIMEOUT_S):
-                logger.error("stopped before Kafka accepted all results", extra={"lost_count": lost_count})
+            await asyncio.to_thread(producer.flush, _FLUSH_TIMEOUT_S)
         except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
             raise RidethroughError(f"cannot write Kafka topic {self._topic}: {error.__cause__ or error}") from None
         finally:

@@ -2,7 +2,7 @@
 
 import sqlite3
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -22,6 +22,8 @@ MAX_TIME_MS = 2**62
 _PAGE_ROW_COUNT = 1000
 _PAGE_BYTES = 4 * 2**20
 _ROWS_PER_INSERT = 1000  # the writer's thread waits for the interpreter lock after each statement
+# A transaction needs free disk space for every page that it changes, so a large deletion is committed in parts.
+_ROWS_PER_DELETION, _BYTES_PER_DELETION = 1000, 2**20
 
 _CREATE_SCHEMA = f"""
 PRAGMA auto_vacuum = FULL;
@@ -53,6 +55,15 @@ _INSERT_CHANGED_DESCRIPTIONS = """
 INSERT OR REPLACE INTO descriptions SELECT * FROM (VALUES {}) WHERE column4 IS NOT
     (SELECT data FROM descriptions WHERE pipeline = column1 AND output = column2 ORDER BY since_ms DESC LIMIT 1)
 """
+_DELETE_EXPIRED = f"""
+DELETE FROM results WHERE rowid IN
+    (SELECT rowid FROM results WHERE window_end_ms < ? ORDER BY window_end_ms LIMIT {_ROWS_PER_DELETION})
+"""
+_DELETE_OLDEST = "DELETE FROM results WHERE window_end_ms = (SELECT min(window_end_ms) FROM results)"
+
+
+class ArchiveConfigurationError(RidethroughError):
+    """The path, its permissions or the format version is wrong. Unlike a disk fault, this prevents a start."""
 
 
 class OutputDescription(NamedTuple):
@@ -109,6 +120,8 @@ def build_query(pipeline: str, output: str, since: str, until: str | None) -> Re
 def _translate_errors(path: Path) -> Iterator[None]:
     try:
         yield
+    except (FileExistsError, NotADirectoryError, PermissionError) as error:
+        raise ArchiveConfigurationError(f"archive {path}: {error}") from None
     except (OSError, sqlite3.Error, zstandard.ZstdError) as error:
         raise RidethroughError(f"archive {path}: {error}") from None
 
@@ -116,7 +129,9 @@ def _translate_errors(path: Path) -> Iterator[None]:
 def _check_version(connection: sqlite3.Connection, path: Path) -> None:
     [version] = connection.execute("PRAGMA user_version").fetchone()
     if version != FORMAT_VERSION:
-        raise RidethroughError(f"archive {path} has format version {version}; this release reads {FORMAT_VERSION}")
+        raise ArchiveConfigurationError(
+            f"archive {path} has format version {version}; this release reads {FORMAT_VERSION}"
+        )
 
 
 class ArchiveWriter:
@@ -126,10 +141,11 @@ class ArchiveWriter:
         self._config = config
         self._path = Path(config.data_directory, FILE_NAME)
         self._compressor = zstandard.ZstdCompressor(write_checksum=True)
-        with _translate_errors(self._path):
+        with _translate_errors(self._path), ExitStack() as cleanup:
             self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._path.touch(mode=0o600)
             self._connection = sqlite3.connect(self._path, check_same_thread=False, cached_statements=16)
+            cleanup.callback(self.close)
             if self._connection.execute("SELECT 1 FROM sqlite_master").fetchone() is None:
                 self._connection.executescript(_CREATE_SCHEMA)
             _check_version(self._connection, self._path)
@@ -137,6 +153,12 @@ class ArchiveWriter:
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304;"
             )
             self._connection.execute(_CREATE_DESCRIPTIONS)
+            self._file_ids = self._read_file_ids()
+            cleanup.pop_all()
+
+    def _read_file_ids(self) -> list[tuple[int, int]]:
+        statuses = [Path(f"{self._path.resolve()}{suffix}").stat() for suffix in ("", "-wal")]
+        return [(status.st_dev, status.st_ino) for status in statuses]
 
     def append_results(
         self,
@@ -150,14 +172,25 @@ class ArchiveWriter:
         """
         description_rows = [(*result[:3], msgspec.json.encode(description)) for result, description in descriptions]
         expiry_ms = now_ms - int(self._config.retention_days * 86_400_000)
-        with _translate_errors(self._path), self._connection as connection:
-            self._insert_rows(_INSERT_CHANGED_DESCRIPTIONS, description_rows)
-            self._insert_rows("INSERT OR IGNORE INTO results VALUES {}", results)
-            connection.execute("DELETE FROM results WHERE window_end_ms < ?", (expiry_ms,))
-            while (byte_count := self._count_bytes()) > self._config.max_bytes:
-                oldest = "DELETE FROM results WHERE window_end_ms = (SELECT min(window_end_ms) FROM results)"
-                if not connection.execute(oldest).rowcount:
-                    break
+        with _translate_errors(self._path):
+            with self._connection:
+                self._insert_rows(_INSERT_CHANGED_DESCRIPTIONS, description_rows)
+                self._insert_rows("INSERT OR IGNORE INTO results VALUES {}", results)
+                byte_count = self._delete_old_rows(expiry_ms)
+            if self._read_file_ids() != self._file_ids:  # a write to an unlinked file succeeds
+                raise OSError("the file was deleted or replaced")
+        return byte_count
+
+    def _delete_old_rows(self, expiry_ms: int) -> int:
+        """Return the remaining size in bytes."""
+        connection = self._connection
+        byte_count = committed_bytes = self._count_bytes()
+        while connection.execute(_DELETE_EXPIRED, (expiry_ms,)).rowcount or (
+            byte_count > self._config.max_bytes and connection.execute(_DELETE_OLDEST).rowcount
+        ):
+            if (byte_count := self._count_bytes()) < committed_bytes - _BYTES_PER_DELETION:
+                connection.commit()
+                committed_bytes = byte_count
         return byte_count
 
     def _insert_rows(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
@@ -178,14 +211,28 @@ class ArchiveWriter:
         self._connection.close()
 
 
+def _connect_reader(path: Path, options: str = "") -> sqlite3.Connection:
+    with ExitStack() as cleanup:
+        connection = cleanup.enter_context(closing(sqlite3.connect(f"{path.as_uri()}?mode=ro{options}", uri=True)))
+        _check_version(connection, path)
+        cleanup.pop_all()
+    return connection
+
+
 @contextmanager
 def _open_for_reading(directory: Path | str) -> Iterator[sqlite3.Connection]:
     path = Path(directory, FILE_NAME).absolute()
     with _translate_errors(path):
         if not path.is_file():
             raise InvalidInputError(f"{directory} is not an archive directory: it has no {FILE_NAME}")
-        with closing(sqlite3.connect(f"{path.as_uri()}?mode=ro", uri=True)) as connection:
-            _check_version(connection, path)
+        try:
+            connection = _connect_reader(path)
+        except sqlite3.OperationalError:
+            # The first connection creates the write-ahead log and its index, which needs a writable disk with space.
+            # Without a log there is no writer, and the main file is complete.
+            has_log = Path(f"{path.resolve()}-wal").exists()
+            connection = _connect_reader(path, "&readonly_shm=1" if has_log else "&immutable=1")
+        with closing(connection):
             yield connection
 
 

@@ -1,6 +1,6 @@
 """Writes results to the archive in a thread, and publishes each one once it is durable.
 
-A slow or full disk must not stop the result streams. So a result that has waited for `MAX_COMMIT_DELAY_S` is published
+A failed archive must not stop the result streams. So a result that has waited for `MAX_COMMIT_DELAY_S` is published
 with `"archived": false`, and stays queued.
 """
 
@@ -10,11 +10,13 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import islice
 
 from ridethrough.gateway.config import MEBIBYTE, ArchiveConfig
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.sinks.archive import ArchiveWriter, EncodedResult, OutputDescription
+from ridethrough.gateway.sinks.archive import ArchiveConfigurationError, ArchiveWriter, EncodedResult, OutputDescription
 from ridethrough.model.errors import RidethroughError
 
 logger = logging.getLogger(__name__)
@@ -23,6 +25,9 @@ MAX_PENDING_BYTES = 256 * MEBIBYTE
 MAX_COMMIT_DELAY_S = 1.0
 _RETRY_DELAY_S = 1.0
 _EXPIRY_INTERVAL_S = 60.0
+_OPEN_TIMEOUT_S = 3.0
+# A transaction needs free space before it deletes. Its limit is the minimum after a failure, and doubles on success.
+_MIN_BATCH_BYTES, _MAX_BATCH_BYTES = MEBIBYTE // 16, 4 * MEBIBYTE
 
 
 class ArchiveSink:
@@ -34,15 +39,31 @@ class ArchiveSink:
         self._outputs = None if config.outputs is None else frozenset(config.outputs)
         self._metrics = metrics
         self._read_time = read_time
-        self._writer = ArchiveWriter(config)
-        self._pending: list[EncodedResult] = []
+        self._config = config
+        self._executor = ThreadPoolExecutor(1)  # only its thread uses `_writer`
+        self._writer: ArchiveWriter | None = None
+        self._batch_bytes = _MAX_BATCH_BYTES
+        self._pending: deque[EncodedResult] = deque()
         self._pending_bytes = 0
         self._descriptions: list[tuple[EncodedResult, OutputDescription]] = []
         self._unpublished: deque[EncodedResult] = deque()  # a suffix of `_pending`
         self._is_behind = False  # the last write failed, or the current one has timed out
         self._clock_offset: float | None = None  # the first known fleet time minus the monotonic time
         self._wakeup = asyncio.Event()
-        self._is_stopping = False
+        self._stop = asyncio.Event()
+
+    @property
+    def pending_count(self) -> int:
+        return len(self._pending)
+
+    async def check_configuration(self) -> None:
+        """Raise ArchiveConfigurationError. `write_results` reports and retries every other failure."""
+        try:
+            await asyncio.wait_for(asyncio.wrap_future(self._executor.submit(self._open_writer)), _OPEN_TIMEOUT_S)
+        except ArchiveConfigurationError:
+            raise
+        except (RidethroughError, TimeoutError):
+            self._wakeup.set()
 
     def accepts_output(self, key: tuple[str, str]) -> bool:
         return self._outputs is None or "/".join(key) in self._outputs
@@ -63,37 +84,77 @@ class ArchiveSink:
         self._wakeup.set()
 
     def request_stop(self) -> None:
-        self._is_stopping = True
+        self._stop.set()
         self._wakeup.set()
 
     async def write_results(self) -> None:
         is_last_attempt = False
         while not is_last_attempt:
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._wakeup.wait(), _RETRY_DELAY_S if self._pending else _EXPIRY_INTERVAL_S)
+            if not self._pending:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._wakeup.wait(), _EXPIRY_INTERVAL_S)
             self._wakeup.clear()
-            is_last_attempt = self._is_stopping
-            timer = asyncio.get_running_loop().call_later(MAX_COMMIT_DELAY_S, self._publish_unarchived)
+            is_last_attempt = self._stop.is_set()
+            timer = asyncio.get_running_loop().call_later(
+                MAX_COMMIT_DELAY_S, self._report_failure, f"no commit within {MAX_COMMIT_DELAY_S:g} s"
+            )
             try:
                 await self._write_pending()
             except RidethroughError as error:
-                self._publish_unarchived()
-                self._metrics.errors.labels(self.name).inc()
-                logger.error("cannot write the archive", extra={"error": error, "queued_results": len(self._pending)})
+                timer.cancel()
+                self._batch_bytes = _MIN_BATCH_BYTES
+                self._report_failure(str(error))
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._stop.wait(), _RETRY_DELAY_S)
             timer.cancel()
-        self._writer.close()
+        await asyncio.wrap_future(self._executor.submit(self._close_writer))
 
     async def _write_pending(self) -> None:
-        results, descriptions = list(self._pending), list(self._descriptions)
-        now_ms = self._compute_retention_time_ms()
-        byte_count = await asyncio.to_thread(self._writer.append_results, results, now_ms, descriptions)
-        del self._pending[: len(results)], self._descriptions[: len(descriptions)]
-        self._pending_bytes -= sum(len(result.data) for result in results)
+        """Write the results that are queued now. Without any, only apply the retention limits."""
+        remaining_count = len(self._pending)
+        while remaining_count := remaining_count - await self._write_batch(remaining_count):
+            self._batch_bytes = min(2 * self._batch_bytes, _MAX_BATCH_BYTES)
         self._is_behind = False
+
+    async def _write_batch(self, max_count: int) -> int:
+        """Commit the oldest queued results, and return their count."""
+        results, descriptions, batch_bytes = [], list(self._descriptions), 0
+        for result in islice(self._pending, max_count):
+            results.append(result)
+            if (batch_bytes := batch_bytes + len(result.data)) >= self._batch_bytes:
+                break
+        now_ms = self._compute_retention_time_ms()
+
+        def append_results() -> int:
+            try:
+                return self._open_writer().append_results(results, now_ms, descriptions)
+            except RidethroughError:
+                self._close_writer()  # the next attempt opens or creates the file that is then at the path
+                raise
+
+        self._metrics.archive_bytes.set(await asyncio.wrap_future(self._executor.submit(append_results)))
+        self._metrics.sink_results.labels(self.name, "written").inc(len(results))
+        del self._descriptions[: len(descriptions)]
+        for _ in results:
+            self._pending.popleft()
+        self._pending_bytes -= batch_bytes
         while len(self._unpublished) > len(self._pending):
             self.publish_result(self._unpublished.popleft())
-        self._metrics.archive_bytes.set(byte_count)
-        self._metrics.sink_results.labels(self.name, "written").inc(len(results))
+        return len(results)
+
+    def _open_writer(self) -> ArchiveWriter:
+        self._writer = self._writer or ArchiveWriter(self._config)
+        return self._writer
+
+    def _close_writer(self) -> None:
+        if self._writer is not None:
+            self._writer.close()
+            self._writer = None
+
+    def _report_failure(self, error: str) -> None:
+        self._publish_unarchived()
+        self._metrics.errors.labels(self.name).inc()
+        logger.error("cannot write the archive", extra={"error": error, "queued_results": len(self._pending)})
 
     def _publish_unarchived(self) -> None:
         self._is_behind = True
