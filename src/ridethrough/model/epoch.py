@@ -120,6 +120,8 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     standby_slots: IndexArray | None = None
     # With repair off or no worker left: where each operator returns. After a rebalance's first step: its second.
     planned_clusters: IndexArray | None = None
+    # While operators are shed: a valid placement of all of them with every machine up, if one is known.
+    complete_clusters: IndexArray | None = None
     lower_bound: float | None = None  # on the expected loss, if a full solve produced this epoch
     solve_seconds: float = 0.0
     # Where each operator moves if the main output's domain is lost, or UNASSIGNED. Its links are opened in advance.

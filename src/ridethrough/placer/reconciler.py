@@ -11,6 +11,7 @@ from functools import lru_cache, partial
 from itertools import islice
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import CauseKind, Epoch, Symptom
@@ -39,6 +40,7 @@ WITHHOLDING_REPORT_DELAY = 0.5
 STANDBY_CHECK_DELAY = 1.5  # after an epoch, so that copying states does not compete with its replay
 DEMAND_CHECK_INTERVAL = REPORT_INTERVAL
 ADJUSTMENT_RETRY_DELAY = 10.0
+REBALANCE_RETRY_DELAY = 5.0  # after one that failed, or that was stopped for an epoch that was never committed
 MAX_LISTED_REFUSALS = 100
 
 
@@ -110,14 +112,10 @@ class Reconciler:
         epoch, settings = state.epoch, self._controller.settings
         placement = state.clusters, state.record.get_machine_demands()
         self._rebalance_stop[0] = 1
-        needs_rebalance = settings.repair and settings.solver == "auto" and epoch.deployments
-        is_solved = epoch.solve_seconds > 0 and len(epoch.deployments) == 1
-        if epoch.cause_kind is CauseKind.REBALANCE:
-            is_solved = state.is_rebalanced
-        elif epoch.cause_kind is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
-            is_solved = self._placement is not None and all(map(np.array_equal, self._placement, placement))
+        is_pending = state.needs_rebalance(settings)
+        if epoch.cause_kind is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
+            is_pending &= self._placement is None or not all(map(np.array_equal, self._placement, placement))
         self._placement = placement
-        is_pending = needs_rebalance and not is_solved and epoch.schedulable.any()
         rebalance_time = now + settings.rebalance_delay_s if is_pending else math.inf
         standby_delay = PREPARATION_TIMEOUT if state.retains_preparation else STANDBY_CHECK_DELAY
         if epoch.cause_kind is CauseKind.ADJUSTMENT:  # frequent ones must not postpone a rebalance
@@ -169,8 +167,9 @@ class Reconciler:
         elif state.epoch.cause_kind is CauseKind.PREPARATION and self._standby_check_time < math.inf:
             return
         elif self._is_rebalance_due(agreed, now.monotonic) and self._tasks.is_ready("rebalance", now):
-            self._rebalance_time, self._rebalance_stop = math.inf, np.zeros(1, dtype=np.uint8)
-            work = partial(self._controller.rebalance_operators, self._rebalance_stop)
+            self._rebalance_time = now.monotonic + REBALANCE_RETRY_DELAY
+            self._rebalance_stop = np.zeros(1, dtype=np.uint8)
+            work = partial(self._rebalance_operators, state, self._rebalance_stop)
             self._tasks.start_task("rebalance", work, now)
 
     def supersede_epoch(self, now: Instant) -> None:
@@ -236,6 +235,11 @@ class Reconciler:
         await self._controller.adjust_replicas(checks_standbys)
         if checks_standbys and self._controller.state is state:
             self._standby_check_time = math.inf
+
+    async def _rebalance_operators(self, state: State, stop: NDArray[np.uint8]) -> None:
+        await self._controller.rebalance_operators(stop)
+        if self._controller.state is state and not stop[0]:
+            self._rebalance_time = math.inf
 
     def _is_rebalance_due(self, agreed: Votes, now: float) -> bool:
         if self._detector.latency.is_overloaded or agreed.slow:  # the return of a slow worker would undo the rebalance

@@ -48,6 +48,7 @@ __all__ = [
     "choose_standbys",
     "compute_standby_loss",
     "compute_what_if",
+    "find_complete_placement",
     "is_standby_loss_exact",
     "plan",
     "promote_standbys",
@@ -78,10 +79,10 @@ def _get_default_thread_count() -> int:
 def _extend_previous(
     problem: Problem, previous: IntArray, capacities: IntArray, required: BoolArray, budget: Budget
 ) -> IntArray:
-    """Return a valid placement near `previous`: of every operator if all fit, and otherwise of the required ones."""
+    """Return a valid placement near `previous`: of the required operators, and of the others that fit."""
     survivors = promote_standbys(problem, previous, np.full_like(previous, SHED), capacities)
     clusters = complete_placement(problem, survivors, capacities)
-    if (clusters != SHED).all():
+    if (clusters != SHED)[required].all():
         return clusters
     return finish_placement(problem, np.where(required, survivors, SHED), capacities, required, budget)
 
@@ -113,9 +114,11 @@ def plan(
     if not fits or solver == "exact":
         refuse_infeasible(problem, capacities, is_selected)
     incumbent = None
-    if solver == "auto" and previous is not None and (previous != SHED).any():
+    if (solver == "auto" or not is_selected.all()) and previous is not None and (previous != SHED).any():
         incumbent = _extend_previous(problem, previous, capacities, is_selected, budget)
         is_selected = incumbent != SHED
+    if solver == "exact" and not is_selected.all():  # its program places every operator
+        solver = "auto"
 
     thread_count = thread_count or _get_default_thread_count()
     with ThreadPoolExecutor(1, "solver-bound") as executor:
@@ -157,6 +160,16 @@ def plan(
         loss = compute_expected_loss(problem, clusters)
         lower_bound = lower_bound if bound is None else bound.result()
     return Solution(clusters, loss, lower_bound, time.perf_counter() - start, machines)
+
+
+def find_complete_placement(problem: Problem, start: IntArray) -> IntArray:
+    """Return a valid placement of every operator on all machines, near `start`, or raise `PlacementRefusedError`."""
+    capacities, is_all = problem.capacities, np.ones(problem.operator_count, bool)
+    refuse_missing_resources(problem, capacities, is_all)
+    if problem.total_demand > capacities.sum() or not find_placeable(problem, capacities).all():
+        refuse_infeasible(problem, capacities, is_all)
+    start = np.where(problem.find_runnable(start, capacities), start, SHED)
+    return finish_placement(problem, start, capacities, is_all, Budget(0.0))
 
 
 def rebalance(
@@ -216,8 +229,8 @@ def warm_up(solvers: tuple[str, ...] = ("auto", "tree")) -> None:
     compute_expected_loss(problem, placement)
     compute_failure_costs(problem, placement)
     is_selected = np.ones(2, bool)
+    search_ejections(problem, placement, problem.capacities, is_selected, 1)
     if solvers:
-        search_ejections(problem, placement, problem.capacities, is_selected, 1)
         pack_configurations(problem, problem.capacities, is_selected, 1, 1.0, 1)
     if "auto" in solvers:
         rank_output_clusters(problem, problem.capacities, is_selected, np.array([1]), Budget(0.0))

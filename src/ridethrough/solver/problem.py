@@ -145,6 +145,10 @@ def _build_topology(graphs: Sequence[PipelineGraph], offsets: IntArray, pipeline
         totals = input_values[outputs]
         if not (totals < 1e290).all():
             raise InvalidInputError(f'pipeline "{graph.pipeline.name}": the total value of its paths exceeds 1e290')
+        if ((totals > 0) & (totals < 1e-290)).any():
+            raise InvalidInputError(
+                f'pipeline "{graph.pipeline.name}": the total value of the sources of an output is below 1e-290'
+            )
         weights = pipeline_weight * graph.output_weights / graph.output_weights.sum()
         np.add.at(topology.output_coefficients, outputs, weights / np.where(totals > 0, totals, np.inf))
     return topology

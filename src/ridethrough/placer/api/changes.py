@@ -202,9 +202,7 @@ class ChangeApplier:
         proposal = Proposal(base, specification, MembershipChange(cause=request.cause), settings)
         placement = _find_placement(proposal, specification, request, None)
         first = state = proposal.build_state(placement, base.epoch.number + 1, 0)[0]
-        is_solved = isinstance(placement, Solution) and len(specification.pipelines) == 1
-        needs_rebalance = settings.repair and settings.solver == "auto" and specification.pipelines and not is_solved
-        for _ in range(MAX_PREVIEW_REBALANCES if needs_rebalance and first.epoch.schedulable.any() else 0):
+        for _ in range(MAX_PREVIEW_REBALANCES if first.needs_rebalance(settings) else 0):
             proposal = Proposal(
                 state, specification, MembershipChange(cause=CauseKind.REBALANCE), settings, measurements
             )

@@ -9,6 +9,7 @@ from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
 from ridethrough.model.layout import Layout
+from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.planning.fleet import list_machine_indices
 from ridethrough.solver.objective import compute_pipeline_losses
@@ -37,6 +38,15 @@ class State:
         """Whether this epoch ends a rebalance. A larger problem continues until no step is worth its moves."""
         is_last_step = self.epoch.cause_kind is CauseKind.REBALANCE and self.epoch.planned_clusters is None
         return is_last_step and int(np.sum(~self.is_settled)) <= MAX_OPERATORS_FOR_ONE_REBALANCE
+
+    def needs_rebalance(self, settings: PlacerSettings) -> bool:
+        """A planned change sheds nothing, so only a rebalance exchanges running operators for better shed ones."""
+        epoch = self.epoch
+        if not (settings.repair and epoch.deployments and epoch.schedulable.any()) or self.is_rebalanced:
+            return False
+        is_solved = epoch.solve_seconds > 0 and len(epoch.deployments) == 1
+        is_solved &= epoch.cause_kind is not CauseKind.REBALANCE
+        return self.shed_count > 0 or (settings.solver == "auto" and not is_solved)
 
     @property
     def is_preparing(self) -> bool:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray, sum_by_index
-from ridethrough.model.epoch import UNASSIGNED, CauseKind
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch
 from ridethrough.model.errors import PlacementRefusedError
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.specification import Specification
@@ -18,6 +18,7 @@ from ridethrough.placer.planning.fleet import Fleet, translate_indices
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.measurements import SURGE_FACTOR, Measurements, inherit_demands
 from ridethrough.placer.planning.replicas import LEARNER, PRIMARY, STANDBY, read_replicas
+from ridethrough.placer.planning.requirements import find_required_operators
 from ridethrough.placer.planning.standbys import StandbyPlanner, count_shared_risks, reserve_capacity
 from ridethrough.solver import planner
 from ridethrough.solver.objective import compute_expected_loss
@@ -77,13 +78,12 @@ class Allocator:
 
         self.planned = self.find_clusters(self._slots)
         if previous is not None and previous.planned_clusters is not None:
-            first_slots = translate_indices(previous.planned_clusters, previous.slot_offsets[:-1])
-            self.planned = self.find_clusters(self.translate_slots(first_slots))
+            self.planned = self._translate_clusters(previous, previous.planned_clusters)
         # An operator that a planned change left shed has no cluster to return to, so the next join must place it.
         self.keeps_plan = bool(change.failed or (change.joined and (self.planned != UNASSIGNED).all()))
-        # A planned change may leave shed what was shed, but may shed nothing else.
-        previous_slots = translate_indices(self._mapping, previous.operator_slots) if previous else unassigned
-        self._required = (self._mapping == UNASSIGNED) | (previous_slots != UNASSIGNED)
+        self.complete_clusters = self.find_clusters(self._slots)  # see `Epoch`; incomplete if none is known
+        if previous is not None and previous.complete_clusters is not None:
+            self.complete_clusters = self._translate_clusters(previous, previous.complete_clusters)
 
     def rebase(self, base: State) -> None:
         self.replicas = read_replicas(base.epoch, self._fleet, self._mapping, self._is_same_kind)
@@ -93,6 +93,18 @@ class Allocator:
 
     def find_clusters(self, slots: IntArray) -> IntArray:
         return translate_indices(slots, self._fleet.slot_clusters)
+
+    def require_complete_placement(self, clusters: IntArray) -> None:
+        """Raise `PlacementRefusedError` if new definitions would keep an operator of `clusters` shed for good."""
+        if self._base is None or (clusters != UNASSIGNED).all():
+            return
+        before, after = self._base.specification, self._specification
+        if before.inventory == after.inventory and after.pipelines.items() <= before.pipelines.items():
+            return
+        try:
+            self.complete_clusters = planner.find_complete_placement(self.problem, self.complete_clusters)
+        except PlacementRefusedError as error:
+            raise PlacementRefusedError(f"{error}\n  This counts every machine, also those that are down.") from None
 
     def repair_slots(self) -> IntArray:
         start = self.find_clusters(self._start_slots)
@@ -142,7 +154,11 @@ class Allocator:
     def rebalance_slots(
         self, previous: IntArray, seed: int, stop: NDArray[np.uint8]
     ) -> tuple[planner.Solution, IntArray] | None:
-        """Return one step from the clusters `previous`."""
+        """Return one step from the clusters `previous`. Only the solver `auto` does more than restore operators."""
+        if self._settings.solver != "auto":
+            clusters = self.find_clusters(slots := self.repair_slots())
+            restored = planner.Solution(clusters, compute_expected_loss(self.problem, clusters), None, 0.0)
+            return None if np.array_equal(clusters, previous) else (restored, slots)
         solution = planner.rebalance(
             self._configure_search(self._fixed_clusters),
             previous,
@@ -310,7 +326,28 @@ class Allocator:
             loads[slot] += units[operator]
         return chosen
 
+    def _translate_clusters(self, previous: Epoch, clusters: IndexArray) -> IntArray:
+        indices = {name: index for index, name in enumerate(self._fleet.cluster_names)}
+        mapping = np.array([indices.get(name, UNASSIGNED) for name in previous.cluster_names])
+        return translate_indices(translate_indices(self._mapping, clusters), mapping)
+
+    @cached_property
+    def _required(self) -> BoolArray:
+        if self._base is None:
+            return np.ones(len(self._slots), np.bool_)
+        return find_required_operators(self._base, self._specification)
+
     def _repair_clusters(self, start: IntArray) -> IntArray:
+        """Return the slots of a repair of `start`, or of `complete_clusters` if only that sheds nothing."""
+        slots, complete = self._repair_from(start), self.complete_clusters
+        if (slots != UNASSIGNED).all() or not self.problem.find_runnable(complete, self._capacities).all():
+            return slots
+        if (self.problem.compute_loads(complete) > self._capacities).any():
+            return slots
+        complete_slots = self._repair_from(complete)
+        return complete_slots if (complete_slots != UNASSIGNED).all() else slots
+
+    def _repair_from(self, start: IntArray) -> IntArray:
         """Return the slots of a repair of `start`. It moves a pinned operator only to avoid shedding."""
         preferred, is_pinned = self._find_preferred_slots(start)
         if self.problem.resources is not None:

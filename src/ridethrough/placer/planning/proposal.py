@@ -73,7 +73,10 @@ class Proposal:
     def adapt_placement(self, clusters: IntArray) -> IntArray | None:
         """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
         slots = self._allocator.adapt_slots(clusters)
-        return None if slots is None else self._record_slots(slots)
+        if slots is None:
+            return None
+        self._allocator.require_complete_placement(adapted := self._record_slots(slots))
+        return adapted
 
     def cancel_moves(self, slots: IntArray, operators: list[int]) -> IntArray | None:
         adapted = self._allocator.cancel_moves(slots, operators)
@@ -81,7 +84,7 @@ class Proposal:
 
     def solve_placement(self) -> planner.Solution:
         solution, slots = self._allocator.solve_slots()
-        self._record_slots(slots)
+        self._allocator.require_complete_placement(self._record_slots(slots))
         return solution
 
     def rebalance_placement(self, stop: NDArray[np.uint8]) -> planner.Solution | None:
@@ -99,7 +102,7 @@ class Proposal:
             return None
         solution, slots = first
         self._record_slots(slots)
-        if len(slots) <= planner.STEP_MOVE_LIMIT or not self._settings.repair:
+        if len(slots) <= planner.STEP_MOVE_LIMIT or not self._settings.repair or self._settings.solver != "auto":
             return solution
         if (second := allocator.rebalance_slots(solution.clusters, epoch.number + 1, stop)) is None:
             return solution
@@ -158,6 +161,8 @@ class Proposal:
         if not self._settings.repair or (self._change.failed and not fleet.incarnations.any()):
             planned = self._allocator.planned if self._allocator.keeps_plan else clusters
         slots, is_warm = self._assign_replicas(clusters)
+        complete = self._allocator.complete_clusters
+        stores_complete = (clusters == UNASSIGNED).any() and (complete != UNASSIGNED).all()
         epoch = Epoch(
             number=number,
             previous_digest=base.record.digest if base else b"",
@@ -182,6 +187,7 @@ class Proposal:
             relay_slots=fleet.relay_slots.astype(np.int32),
             **self._allocator.replicas.build_epoch_fields(number, fleet, slots, is_warm, specification.is_aggregate),
             planned_clusters=None if planned is None else planned.astype(np.int32),
+            complete_clusters=complete.astype(np.int32) if stores_complete else None,
             **self._build_resource_fields(),
             lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
             solve_seconds=solution.solve_seconds if solution else 0.0,

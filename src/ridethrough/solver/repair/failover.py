@@ -1,5 +1,7 @@
 """The reaction to a change in live capacity: place the displaced operators, shed, and restore."""
 
+from functools import partial
+
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, IntArray
@@ -21,6 +23,7 @@ from ridethrough.solver.packing.shedding import (
     shed_demand,
     shed_overloads,
 )
+from ridethrough.solver.packing.tight import search_ejections
 from ridethrough.solver.problem import SHED, Problem, count_moves
 from ridethrough.solver.repair.refinement import refine_repair
 from ridethrough.solver.repair.repacking import repair_packing
@@ -28,6 +31,9 @@ from ridethrough.solver.repair.standbys import promote_standbys
 
 MOVE_LIMIT = 0.1  # survivors that a repair may move without shedding, as a share of all operators
 _SUBTREE_SHARE = 0.3
+_LARGE_SHARE = 0.05  # of its allowed live capacity; shedding by value per demand is near optimal for smaller operators
+_EXCLUSION_WORK_LIMIT = 400  # attempts times operators
+_REPACKING_WORK_LIMIT = 200_000
 
 
 def _place_for_loss(problem: Problem, survivors: IntArray, capacities: IntArray, is_selected: BoolArray) -> IntArray:
@@ -82,11 +88,37 @@ def repair_machines(
     return repair_packing(problem, previous, capacities, machines, is_pinned)
 
 
+def _rank_placement(problem: Problem, survivors: IntArray, clusters: IntArray) -> tuple[float, int, int]:
+    is_placed = clusters != SHED
+    return compute_live_value(problem, is_placed), int(is_placed.sum()), -count_moves(survivors, clusters)
+
+
 def complete_placement(problem: Problem, survivors: IntArray, capacities: IntArray) -> IntArray:
     """Extend the partial placement `survivors` to a valid one that keeps as much value as it can."""
     if problem.resources is not None:
         return repair_machines(problem, survivors, capacities).get_clusters()
     is_placeable = find_connected(problem, find_placeable(problem, capacities))
+    clusters = _place_by_density(problem, survivors, capacities, is_placeable)
+    if np.array_equal(clusters != SHED, is_placeable):
+        return clusters
+    allowed_capacities = problem.allowed_masks @ capacities
+    class_demands = np.bincount(problem.allowed_classes, problem.demands * is_placeable, len(allowed_capacities))
+    if class_demands.sum() <= capacities.sum() and (class_demands <= allowed_capacities).all():
+        packed = search_ejections(problem, clusters, capacities, is_placeable, _REPACKING_WORK_LIMIT)
+        if packed is not None:
+            return packed
+    # One large operator can crowd out more value than it carries, even its own inputs.
+    shares = is_placeable * problem.demands / np.maximum(allowed_capacities[problem.allowed_classes], 1)
+    largest = np.argsort(-shares, kind="stable")[: max(2, _EXCLUSION_WORK_LIMIT // problem.operator_count)]
+    candidates = [clusters]
+    for operator in largest[shares[largest] > _LARGE_SHARE]:
+        is_included = find_connected(problem, is_placeable & (np.arange(problem.operator_count) != operator))
+        candidates.append(_place_by_density(problem, survivors, capacities, is_included))
+    return max(candidates, key=partial(_rank_placement, problem, survivors))
+
+
+def _place_by_density(problem: Problem, survivors: IntArray, capacities: IntArray, is_placeable: BoolArray) -> IntArray:
+    """Place the operators `is_placeable`, without the subtrees of least value per demand if they do not all fit."""
     excess = int(problem.demands @ is_placeable) - int(capacities.sum())
     is_selected = shed_demand(problem, is_placeable, problem.demands, excess) if excess > 0 else is_placeable
     survivors = np.where(is_selected, survivors, SHED)
@@ -97,15 +129,8 @@ def complete_placement(problem: Problem, survivors: IntArray, capacities: IntArr
             return clusters
     elif excess > 0 and problem.demands @ is_placed >= 0.99 * capacities.sum():
         return clusters
-    return max(
-        clusters,
-        _place_for_fit(problem, survivors, capacities, is_selected),
-        key=lambda candidate: (
-            compute_live_value(problem, candidate != SHED),
-            np.count_nonzero(candidate != SHED),
-            -count_moves(survivors, candidate),
-        ),
-    )
+    alternative = _place_for_fit(problem, survivors, capacities, is_selected)
+    return max(clusters, alternative, key=partial(_rank_placement, problem, survivors))
 
 
 def _restore_operators(problem: Problem, clusters: IntArray, capacities: IntArray) -> IntArray | None:
