@@ -66,8 +66,13 @@ def decode_output(session):
 
 
 def start_session(*frames):
+    """The first of `frames` is the configuration. The device confirms it after a first data frame, which is omitted."""
     session = PmuSession(STREAM_ID)
-    session.receive_data(b"".join(frames))
+    session.receive_data(frames[0])
+    body = bytes(session.configuration.data_frame_size - 16)
+    session.receive_data(encode_raw_frame(FrameType.DATA, STREAM_ID, 0, 0, body) + frames[0])
+    assert session.output.frames.pop() and session.output.commands.pop() == Command.SEND_CONFIGURATION_2
+    session.receive_data(b"".join(frames[1:]))
     return session
 
 
@@ -240,10 +245,12 @@ def test_a_cfg_3_supplies_long_names_and_scales(fragment_size):
     fragments = [body[start : start + fragment_size] for start in range(0, len(body), fragment_size)]
     indices = [*range(1, len(fragments)), 0xFFFF] if len(fragments) > 1 else [0]
     session = PmuSession(STREAM_ID, 3)
-    for index, fragment in zip(indices, fragments, strict=True):
-        session.receive_data(repair_frame(b"\xaa\x52" + DATA_FRAME[2:14] + index.to_bytes(2) + fragment + bytes(2)))
-    session.receive_data(encode_data(make_configuration(NAMES[:1]), [make_block()]))
-    assert session.output.commands == [Command.SEND_CONFIGURATION_3, Command.START_DATA]
+    reply = b"".join(
+        repair_frame(b"\xaa\x52" + DATA_FRAME[2:14] + index.to_bytes(2) + fragment + bytes(2))
+        for index, fragment in zip(indices, fragments, strict=True)
+    )
+    session.receive_data(reply + encode_data(make_configuration(NAMES[:1]), [make_block()]) + reply)
+    assert session.output.commands == [Command.SEND_CONFIGURATION_3, Command.START_DATA, Command.SEND_CONFIGURATION_3]
     assert decode_output(session)[0]["sub-0"] == pytest.approx(
         {"frequency": 50, "rocof": 0, "kilovolts": 29.27, "angle": -0.5, "amperes": 273, "power": 140, "reactive": 7}
     )
@@ -335,7 +342,7 @@ def test_polling_leaves_everything_but_ordinary_data_frames_to_the_session(tail)
 @settings(derandomize=True, deadline=None, database=None)
 @given(st.lists(st.integers(0, len(CONFIGURATION_FRAME) + 3 * len(DATA_FRAME))))
 def test_segmentation_does_not_change_the_frames(boundaries):
-    stream = CONFIGURATION_FRAME + DATA_FRAME * 3
+    stream = CONFIGURATION_FRAME + DATA_FRAME * 3 + CONFIGURATION_FRAME
     session = PmuSession(STREAM_ID)
     for start, end in itertools.pairwise([0, *sorted(boundaries), len(stream)]):
         session.receive_data(stream[start:end])

@@ -267,7 +267,7 @@ async def test_pmu_readings_count_once_through_redundant_streams_bad_frames_and_
         primary.reset_connections()
         backup.reset_connections()
         await check_results_until(time.time() + 0.5)
-        assert (primary.commands, backup.commands) == (["cfg2", "start"] * 2, ["cfg2", "start"] * 3)
+        assert (primary.commands, backup.commands) == (["cfg2", "start", "cfg2"] * 2, ["cfg2", "start", "cfg2"] * 3)
         assert silent.commands.count("cfg2") > 1
         assert [await gateway.read_metric("pmu_up", address=device.address) for device in devices] == [1, 1, 0]
         assert await gateway.read_metric("readings_total", outcome="future") == 6
@@ -398,7 +398,7 @@ async def test_a_stalled_device_keeps_its_connection_and_loses_no_window_before_
         device.resume_time = time.time() + 4
         results = [(await anext(events))[2] for _ in range(5000 // WINDOW_MS)]
         assert all(summarize_metric(result) == (20, 2000) for result in results)
-        assert device.commands.count("cfg2") == 1 and device.commands.count("start") > 1
+        assert device.commands.count("cfg2") == 2 and device.commands.count("start") > 1
 
 
 @pytest.mark.parametrize("transport", ["tcp", "udp"])

@@ -53,18 +53,35 @@ def find_refused_channels(config: PmuConfig, schema: Schema) -> dict[str, str]:
     return refusals
 
 
+def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str | None]:
+    """Return each station's source, or None where reading the keys as IDCODEs and as names gives different ones."""
+    mismatched = [station for station in stations if station.name != str(station.id_code)]
+    ambiguous_keys = {station.name for station in mismatched} & {str(station.id_code) for station in stations}
+    ambiguous_keys |= {station.name for station in stations} & {str(station.id_code) for station in mismatched}
+    source_names: list[str | None] = []
+    for station in stations:
+        keys = sources.keys() & {f"id:{station.id_code}", f"name:{station.name}"}
+        keys = keys or sources.keys() & {str(station.id_code), station.name}
+        if station.name.isdecimal():
+            candidates = {sources[key] for key in keys}
+        else:  # the key of such a name is no IDCODE, and the station's IDCODE takes precedence over it
+            candidates = {sources[key] for key in keys - {station.name} or keys}
+        source_names.append(None if keys & ambiguous_keys or len(candidates) > 1 else min(candidates or [station.name]))
+    return source_names
+
+
 def build_field_table(configuration: Configuration, config: PmuConfig, schema: Schema) -> FieldTable:
     rows: list[tuple[float, ...]] = []
     refusals = find_refused_channels(config, schema)
     problems = list(refusals.values())
-    source_names = [
-        config.sources.get(str(station.id_code), config.sources.get(station.name, station.name))
-        for station in configuration.stations
-    ]
+    source_names = _map_stations(configuration.stations, config.sources)
     name_counts = Counter(source_names)
     for station, source_name in zip(configuration.stations, source_names, strict=True):
         rows.append((UNKNOWN, 0, station.status_offset, 0, 0, 0, 0, 0.0, 0.0))
         label = f"station {station.id_code} {quote_value(station.name)}"
+        if source_name is None:
+            problems.append(f'{label}: its key in sources is ambiguous; write it as "id:IDCODE" or "name:NAME"')
+            continue
         if source_name not in schema.sources:
             problems.append(f"{label}: the pipeline has no source {quote_value(source_name)}")
             continue

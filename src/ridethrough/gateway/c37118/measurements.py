@@ -21,7 +21,7 @@ from ridethrough.gateway.formats.readings import Readings
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
-MAX_MISSING_SHARE = 0.1  # of a window; a longer run of missing frames is a gap, and `min_completeness` judges the rest
+MAX_MISSING_SHARE = 0.1  # of a window; a longer run without readings is a gap, and `min_completeness` judges the rest
 MAX_TRACKED_LEAD_NS = 50_000_000  # a frame further ahead of the fleet's time says nothing about its stream's progress
 _ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
 _ABSENT_INTEGER = 0x8000
@@ -40,11 +40,30 @@ DEVICE_DTYPE = np.dtype(
         ("period_ns", "i8"),  # rounded up; 0 if DATA_RATE is 0
         ("previous_ns", "i8"),  # of the previous frame
         ("is_interrupted", "i8"),  # frames before the next one may have been lost
+        ("is_concentrator", "i8"),  # the time quality in FRACSEC then describes no station's clock
         ("max_time_error_s", "f8"),
     ]
 )
 # The progress of one source and metric, over all devices that carry it.
-_SERIES_DTYPE = np.dtype([("latest_ns", "i8"), ("period_ns", "i8"), ("watermark_ns", "i8")])
+_SERIES_DTYPE = np.dtype(
+    [
+        ("latest_ns", "i8"),  # of a usable reading
+        ("period_ns", "i8"),
+        ("watermark_ns", "i8"),
+        ("carrier_count", "i8"),
+        ("boundary_ns", "i8"),  # the latest window end that a carrier has reached
+        ("reached_count", "i8"),  # the carriers that have reached it
+    ]
+)
+# The progress of one field. It is a carrier of its series from its first usable reading until an interruption.
+_PROGRESS_DTYPE = np.dtype(
+    [
+        ("is_carrier", "i8"),
+        ("latest_ns", "i8"),  # of a usable reading
+        ("run_start_ns", "i8"),  # every instant from this one until `latest_ns` had a usable reading
+        ("boundary_ns", "i8"),
+    ]
+)
 
 
 class DecodedFrames(NamedTuple):
@@ -60,15 +79,20 @@ class FrameDecoder:
         self.fields: NDArray[Any] = np.zeros(0, FIELD_DTYPE)
         self.is_shed: BoolArray = np.zeros(0, np.bool_)  # as in `Schema`
         self._field_count = 0
+        self._progress: NDArray[Any] = np.zeros(0, _PROGRESS_DTYPE)
         self._series: NDArray[Any] = np.zeros((0, 0), _SERIES_DTYPE)
 
     def configure_device(self, index: int, config: PmuConfig, configuration: Configuration, rows: NDArray[Any]) -> None:
         device, rate = self.devices[index], configuration.data_rate
+        previous_rows = self.fields[device["field_start"] : device["field_end"]]
+        if not all(np.array_equal(rows[column], previous_rows[column]) for column in ("source", "metric")):
+            self.interrupt_device(index)
         if device["field_start"] + len(rows) > device["field_limit"]:
             device["field_start"] = self._field_count
             device["field_limit"] = self._field_count = self._field_count + len(rows)
             if self._field_count > len(self.fields):
                 self.fields = np.concatenate([self.fields, np.zeros(self._field_count, FIELD_DTYPE)])
+                self._progress = np.concatenate([self._progress, np.zeros(self._field_count, _PROGRESS_DTYPE)])
         device["field_end"] = device["field_start"] + len(rows)
         self.fields[device["field_start"] : device["field_end"]] = rows
         device["reading_count"] = np.count_nonzero(rows["source"] >= 0)
@@ -76,6 +100,11 @@ class FrameDecoder:
         device["frame_size"], device["time_base"] = configuration.data_frame_size, configuration.time_base
         device["instants_per_second"] = max(rate, 1)
         device["period_ns"] = -(-(10**9) // rate) if rate > 0 else -rate * 10**9
+        device["is_concentrator"] = [station.id_code for station in configuration.stations] != [config.id_code]
+
+    def interrupt_device(self, index: int) -> None:
+        """Record that frames of a device may be lost. No watermark waits for it until its next usable reading."""
+        _remove_carriers(self.devices, index, self.fields, self._progress, self._series)
 
     def list_sources(self, index: int) -> IndexArray:
         sources: IndexArray = self.fields["source"][
@@ -106,6 +135,7 @@ class FrameDecoder:
             frames,
             self.devices,
             self.fields,
+            self._progress,
             self._series,
             self.is_shed,
             required_metrics,
@@ -197,11 +227,53 @@ def _has_reached(all_series: NDArray[Any], required_metrics: BoolArray, source: 
 
 
 @compile_kernel
+def _remove_carriers(
+    devices: NDArray[Any], device_index: int, fields: NDArray[Any], all_progress: NDArray[Any], all_series: NDArray[Any]
+) -> None:
+    for index in range(devices[device_index]["field_start"], devices[device_index]["field_end"]):
+        if all_progress[index]["is_carrier"]:
+            all_progress[index]["is_carrier"] = 0
+            all_series[fields[index]["source"], fields[index]["metric"]]["carrier_count"] -= 1
+
+
+@compile_inline
+def _record_reading(series: Any, progress: Any, timestamp: int, period: int, window_ns: int, is_tracked: bool) -> bool:
+    """Record a usable reading, and return whether it ends a gap of its series."""
+    max_step = period + period // 2 + (int(MAX_MISSING_SHARE * window_ns) if series["carrier_count"] else 0)
+    ends_gap = (is_tracked or not progress["is_carrier"]) and timestamp - series["latest_ns"] > max_step
+    series["carrier_count"] += 1 - progress["is_carrier"]
+    progress["is_carrier"] = 1
+    if is_tracked:
+        if abs(timestamp - progress["latest_ns"] - period) >= period // 2:
+            progress["run_start_ns"] = timestamp
+        progress["latest_ns"], series["latest_ns"] = timestamp, max(series["latest_ns"], timestamp)
+        series["period_ns"] = min(series["period_ns"] or period, period)
+    return bool(ends_gap)
+
+
+@compile_inline
+def _record_window_end(series: Any, progress: Any, timestamp: int, boundary: int, window_ns: int) -> bool:
+    """Record a carrier's last frame before `boundary`. Return whether no other carrier can add to that window."""
+    if series["boundary_ns"] < boundary:
+        series["boundary_ns"], series["reached_count"] = boundary, 0
+    if progress["boundary_ns"] < boundary == series["boundary_ns"]:
+        progress["boundary_ns"] = boundary
+        series["reached_count"] += 1
+    first_instant_limit = boundary - window_ns + series["period_ns"] - 1
+    if progress["latest_ns"] == timestamp and progress["run_start_ns"] < first_instant_limit:
+        return True
+    is_reached = series["boundary_ns"] == boundary and series["reached_count"] >= series["carrier_count"]
+    # A longer run without readings is a gap, which only the next reading declares.
+    return bool(is_reached and timestamp - series["latest_ns"] <= MAX_MISSING_SHARE * window_ns)
+
+
+@compile_kernel
 def _decode_frames(
     data: ByteArray,
     frames: IntArray,
     devices: NDArray[Any],
     fields: NDArray[Any],
+    all_progress: NDArray[Any],
     all_series: NDArray[Any],
     is_shed: BoolArray,
     required_metrics: BoolArray,
@@ -218,16 +290,15 @@ def _decode_frames(
         frame_error = _FRAME_TIME_ERRORS[data[offset + 10] & 15] if fraction < device["time_base"] else math.inf
         is_tracked = timestamp <= now_ns + MAX_TRACKED_LEAD_NS and period > 0
         is_consecutive = is_tracked and abs(timestamp - device["previous_ns"] - period) < period // 2
-        is_resumed = device["is_interrupted"] != 0 and timestamp <= latest_ns
-        max_step = period + period // 2 + (0 if is_resumed else int(MAX_MISSING_SHARE * window_ns))
         boundary = (timestamp // window_ns + 1) * window_ns
         if is_tracked:
             device["previous_ns"] = timestamp
-        if timestamp + max_step < earliest_ns:  # the next frame declares a gap, which ends before any open window
-            counts[_LATE] += device["reading_count"]
-            continue
-        if is_resumed:
+        if device["is_interrupted"]:
             device["is_interrupted"] = 0
+            _remove_carriers(devices, frames[row, 0], fields, all_progress, all_series)
+        if timestamp + period + period // 2 + int(MAX_MISSING_SHARE * window_ns) < earliest_ns:
+            counts[_LATE] += device["reading_count"]  # the next frame declares a gap, which ends before any open window
+            continue
         for index in range(device["field_start"], device["field_end"]):
             field = fields[index]
             source = field["source"]
@@ -236,30 +307,33 @@ def _decode_frames(
             if source < len(is_shed) and is_shed[source]:
                 counts[_SHED] += 1
                 continue
-            series = all_series[source, field["metric"]]
-            if (is_tracked or is_resumed) and timestamp - series["latest_ns"] > max_step:
+            series, progress = all_series[source, field["metric"]], all_progress[index]
+            status, value = read_uint16(data, offset + field["status_offset"]), _read_value(data, offset, field)
+            is_valid = status & DATA_ERROR_BITS == 0 and math.isfinite(value)
+            station_error = _STATION_TIME_ERRORS[status >> 6 & 7]
+            has_estimate = station_error > 0 or (frame_error > 0 and device["is_concentrator"] == 0)
+            is_usable = (
+                is_valid
+                and status & field["refused_bits"] == 0
+                and (has_estimate or status & SYNC_LOST_BIT == 0)
+                and max(frame_error, station_error) <= device["max_time_error_s"]
+            )
+            is_recorded = is_usable and timestamp <= latest_ns
+            if is_recorded and _record_reading(series, progress, timestamp, period, window_ns, is_tracked):
                 _append_row(output.gaps, counts, _GAP_COUNT, source, timestamp)
-            if is_tracked:
-                series["latest_ns"] = max(series["latest_ns"], timestamp)
-                series["period_ns"] = min(series["period_ns"] or period, period)
             if timestamp < earliest_ns:
                 counts[_LATE] += 1
                 continue
-            status, value = read_uint16(data, offset + field["status_offset"]), _read_value(data, offset, field)
-            if status & DATA_ERROR_BITS or not math.isfinite(value):
-                counts[_INVALID] += 1
-                continue
-            time_error = max(frame_error, _STATION_TIME_ERRORS[status >> 6 & 7])
-            lacks_estimate = time_error == 0 and status & SYNC_LOST_BIT != 0
-            if status & field["refused_bits"] or lacks_estimate or time_error > device["max_time_error_s"]:
-                counts[_TIME_QUALITY] += 1
-                continue
-            position = counts[_READING_COUNT]
-            output.sources[position], output.metrics[position] = source, field["metric"]
-            output.timestamps[position], output.values[position] = timestamp, value
-            counts[_READING_COUNT] += 1
+            if is_usable:
+                position = counts[_READING_COUNT]
+                output.sources[position], output.metrics[position] = source, field["metric"]
+                output.timestamps[position], output.values[position] = timestamp, value
+            counts[_READING_COUNT if is_usable else _TIME_QUALITY if is_valid else _INVALID] += 1
             next_ns = timestamp + (series["period_ns"] if is_instant else series["period_ns"] * 3 // 4)
-            if is_consecutive and series["watermark_ns"] < boundary <= next_ns:
+            is_last = is_consecutive and series["watermark_ns"] < boundary <= next_ns
+            if not (is_last and progress["is_carrier"] and frame_error <= device["max_time_error_s"]):
+                continue
+            if _record_window_end(series, progress, timestamp, boundary, window_ns):
                 series["watermark_ns"] = boundary
                 if _has_reached(all_series, required_metrics, source, boundary):
                     _append_row(output.watermarks, counts, _WATERMARK_COUNT, source, boundary)

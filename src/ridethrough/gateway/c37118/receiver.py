@@ -73,7 +73,6 @@ class FrameReceiver:
         connection = self._connections[device] = Connection(sockets, session, asyncio.Future())
         for index, entry in enumerate(sockets, _SOCKETS_PER_DEVICE * device):
             self._poller.sockets[index] = (entry.fileno(), device, entry.type == socket.SOCK_DGRAM, False)
-        self.decoder.devices["is_interrupted"][device] = True
         self._due_times[device], self._probe_times[device] = time.monotonic(), math.inf
         self._send_commands(device)
         return connection
@@ -83,6 +82,7 @@ class FrameReceiver:
             self._poller.sockets["descriptor"].reshape(-1, _SOCKETS_PER_DEVICE)[device] = CLOSED
             self._due_times[device] = self._probe_times[device] = math.inf
             self._commanded_devices.discard(device)
+            self.decoder.interrupt_device(device)
             if not connection.closed.done():
                 connection.closed.set_result(cause)
 
@@ -254,7 +254,8 @@ class FrameReceiver:
 
 
 def load_kernels() -> None:
-    decoder = FrameDecoder(0)
+    decoder = FrameDecoder(1)
+    decoder.interrupt_device(0)
     poller = SocketPoller(0, decoder)
     frames = poller.poll_sockets(NO_INDICES.copy())[1]
     decoder.decode_frames(poller.buffer, frames, np.zeros((0, 0), np.bool_), 1, (0, 0, 0))
