@@ -87,7 +87,7 @@ class Device:
                 command = CommonFrame.convert2frame(await reader.readexactly(18)).get_command()
                 self.commands.append(command)
                 if command == "cfg2":
-                    writer.write(encode_frame(self._configuration))
+                    self._send_reply(writer, encode_frame(self._configuration))
                 elif command == "start" and self._make_blocks is not None and sender is None:
                     sender = asyncio.create_task(
                         self._send_frames(self._send_datagram if self._data_port else writer.write)
@@ -97,6 +97,9 @@ class Device:
         finally:
             if sender is not None:
                 sender.cancel()
+
+    def _send_reply(self, writer, frame):
+        writer.write(frame)
 
     def _send_datagram(self, frame):
         with socket.socket(type=socket.SOCK_DGRAM) as sender:

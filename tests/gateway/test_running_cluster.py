@@ -365,8 +365,13 @@ async def test_frames_arrive_over_udp_with_commands_over_either_transport(cluste
 class BufferingDevice(Device):
     """Sends several frames at once, and always ends within one."""
 
+    _pending = b""
+
+    def _send_reply(self, writer, frame):
+        (self._pending.extend if self._pending else writer.write)(frame)
+
     async def _send_frames(self, send):
-        pending = bytearray()
+        self._pending = pending = bytearray()
 
         def append_frame(frame):
             pending.extend(frame)
