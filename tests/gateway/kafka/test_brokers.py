@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from ridethrough.gateway.config import KafkaConfig, KafkaInput, KafkaOutput, Shard
 from tests.gateway.encoding import encode_arrow, encode_json
-from tests.gateway.kafka.brokers import PASSWORD, KafkaCluster, find_missing_requirement
+from tests.gateway.kafka.brokers import PASSWORD
 from tests.gateway.pipelines import (
     WINDOW_MS,
     WINDOW_NS,
@@ -37,14 +37,6 @@ from tests.gateway.processes import TIMEOUT_S, start_gateway
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.asyncio(loop_scope="module")]
-
-
-@pytest.fixture(scope="module")
-def kafka():
-    if reason := find_missing_requirement():
-        (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)
-    with KafkaCluster(2) as running:
-        yield running
 
 
 def configure_input(kafka, name, **properties):
@@ -125,6 +117,25 @@ async def test_shards_divide_the_partitions_and_replay_a_window_from_before_thei
                 first, events = gateway, await stack.enter_async_context(gateway.open_stream("shards"))
         assert summarize_metric((await anext(events))[2]) == (4, 15)
         assert [await entry.read_metric("readings_total") for entry in (first, gateway)] == [2, 2]
+
+
+async def test_an_expired_reading_shows_that_a_replayed_window_is_whole(cluster, kafka, tmp_path):
+    await deploy_pipeline(cluster, replace(make_pipeline("replay", "ab"), window_ms=60_000, deadline_ms=60_000))
+    kafka.create_topic("replay")
+    producer, window_ns = kafka.create_producer(), 60 * 10**9
+    start_ns = time.time_ns() // window_ns * window_ns
+    for time_ns, headers in (start_ns - window_ns - 1, {}), (start_ns + 1, {"watermark_ns": str(start_ns + window_ns)}):
+        body = encode_arrow(make_rows(time_ns, {"a": 1, "b": 2}))
+        producer.produce("replay", body, timestamp=time_ns // 10**6, headers=headers)
+    assert producer.flush(TIMEOUT_S) == 0
+    config = replace(
+        configure_input(kafka, "replay"), inputs=(KafkaInput(topic="replay", pipeline="replay", format="arrow"),)
+    )
+    async with (
+        start_gateway(cluster, tmp_path, kafka=config, max_lead_ms=120_000) as gateway,
+        gateway.open_stream("replay") as events,
+    ):
+        assert summarize_metric((await anext(events))[2]) == (2, 3)
 
 
 async def test_a_window_that_the_replay_skips_in_part_is_not_covered(cluster, kafka, tmp_path):

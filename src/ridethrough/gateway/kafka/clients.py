@@ -49,7 +49,8 @@ def create_consumer(properties: dict[str, Any]) -> Consumer:
         "max.partition.fetch.bytes": 8 * MEBIBYTE,  # each response ends with a partial batch, which is fetched again
         "fetch.error.backoff.ms": 50,
     }
-    required = {"enable.auto.commit": False, "auto.offset.reset": "error"}  # a silent reset would hide a gap
+    # A silent offset reset would hide a gap. A broker does not verify the checksum of a batch that it serves.
+    required = {"enable.auto.commit": False, "auto.offset.reset": "error", "check.crcs": True}
     try:
         return Consumer({**defaults, **properties, **required})
     except KafkaException as error:
@@ -70,9 +71,9 @@ def create_producer(properties: dict[str, Any]) -> Producer:
         raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
 
 
-def list_partitions(consumer: Consumer, topic: str) -> dict[int, bool]:
-    """Return whether each partition has a leader. Blocks, and raises KafkaException."""
+def list_partitions(consumer: Consumer, topic: str) -> dict[int, int]:
+    """Return the broker that leads each partition, or -1. Blocks, and raises KafkaException."""
     metadata = consumer.list_topics(topic, REQUEST_TIMEOUT_S).topics[topic]
     if metadata.error is not None:
         raise KafkaException(metadata.error)
-    return {index: entry.leader >= 0 for index, entry in metadata.partitions.items()}
+    return {index: entry.leader for index, entry in metadata.partitions.items()}

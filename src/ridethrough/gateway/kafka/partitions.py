@@ -9,9 +9,11 @@ import logging
 import math
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from typing import Any
+from dataclasses import dataclass
+from typing import Any, TypeVar
 
 import msgspec
 from confluent_kafka import KafkaError, KafkaException, Message, TopicPartition
@@ -19,8 +21,11 @@ from confluent_kafka import KafkaError, KafkaException, Message, TopicPartition
 from ridethrough.gateway.config import KafkaInput, Shard
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.kafka.clients import PROTOCOL, REQUEST_TIMEOUT_S, create_consumer, list_partitions
+from ridethrough.gateway.kafka.offsets import EARLIEST_TIMESTAMP, LATEST_TIMESTAMP, OffsetClient
+from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.streams import InputStream
+from ridethrough.model.errors import RidethroughError
 
 logger = logging.getLogger(__name__)
 
@@ -31,15 +36,28 @@ _REPEATED_ERROR_INTERVAL_S = 35.0  # librdkafka reports an unchanged error every
 _MAX_POLL_MESSAGES = 10_000
 _MAX_POLL_BYTES = 8 * 2**20
 _POLL_TIMEOUT_S = 0.02
-_EARLIEST_TIMESTAMP = -2  # in a ListOffsets request, selects the start of the log
+_MAX_THREAD_COUNT = 256  # they start on demand: one polls, one waits for metadata, and one queries each broker
+_STALL_TIMEOUT_S = 10.0
+_BISECTION_STEP = 1000  # messages
+_END_OFFSET = 2**63
+_BATCH_ERRORS = (
+    KafkaError._BAD_MSG,
+    KafkaError._BAD_COMPRESSION,
+    KafkaError._NOT_IMPLEMENTED,
+    KafkaError.INVALID_MSG,
+    KafkaError.MSG_SIZE_TOO_LARGE,
+)
 _REMEDIES = {
     "open_transaction": "an open transaction hides all later messages; end it, or lower its transaction.timeout.ms",
     "unauthorized": "check this gateway's credentials, and grant it Read and Describe on the topic",
     "unavailable": "check the brokers and the topic",
 }
 
+ResultT = TypeVar("ResultT")
+
 
 class _PartitionStatistics(msgspec.Struct):
+    next_offset: int  # to fetch
     hi_offset: int
     ls_offset: int  # the last stable offset, before which every transaction has ended
 
@@ -50,6 +68,17 @@ class _TopicStatistics(msgspec.Struct):
 
 class _Statistics(msgspec.Struct):
     topics: dict[str, _TopicStatistics] = {}
+
+
+@dataclass
+class _Cursor:
+    """The position in one partition. An offset and a leader epoch together identify a message."""
+
+    offset: int  # of the next message
+    max_epoch: int  # the log had this leader epoch when the position was found or verified
+    previous_epoch: int | None = None  # of the message before `offset`, if it was read
+    is_verifying: bool = False  # that message is being read again
+    is_expired: bool = False  # that message has only readings that are past their deadline
 
 
 class PartitionSet:
@@ -70,50 +99,103 @@ class PartitionSet:
         reporting = {"statistics.interval.ms": _STATISTICS_INTERVAL_MS, "stats_cb": self._statistics.append}
         self._handle_client_error, self._refusal_time = properties["error_cb"], -math.inf
         properties = properties | {"error_cb": self._record_client_error}
-        self._consumer = create_consumer(properties | reporting)
+        self._properties, self._consumer_properties = properties, properties | reporting
+        self._consumer = create_consumer(self._consumer_properties)
         # A client runs one call at a time, so a query to a paused broker would stop the reading of every partition.
         self._query_client = create_consumer(properties)
-        self._executor = ThreadPoolExecutor(2)  # one thread polls while the other waits for metadata
+        self._offset_clients: dict[int, OffsetClient] = {}  # by broker
+        self._topic_monitor = TopicMonitor(config.topic, properties)
+        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         self._needs_positions = asyncio.Event()
-        self._positions: list[tuple[TopicPartition, int]] = []  # to assign, each with the end of the gap before it
+        self._positions: dict[int, tuple[_Cursor, int]] = {}  # to assign, each with the end of the gap before it
+        self._cursors: dict[int, _Cursor] = {}
         self._release_times: dict[int, int] = {}  # Unix nanoseconds
         self._seek_times: dict[int, tuple[int, int]] = {}  # the message time sought, and when; Unix nanoseconds
-        self._shed_partitions: set[int] = set()  # until they have a new position
+        self._skip_offsets: dict[int, int] = {}  # where a released partition resumes after unread messages
+        self._skip_counts: dict[int, int] = {}  # the messages skipped since a partition's last readable one
+        self._fetch_offsets: dict[int, int] = {}
+        self._stall_starts: dict[int, tuple[int | None, float]] = {}  # a fetch offset before the end, and since when
+        self._is_stalled = False
         self._poll_count = 1
+        self._error_times: dict[int, float] = {}  # monotonic
         self._unstable_offsets: dict[int, int] = {}
         self._blocked: dict[int, str] = {}  # the reason, by partition; -1 stands for the whole topic
 
     async def close(self) -> None:
         self._set_blocked({})
         await asyncio.to_thread(self._executor.shutdown)
-        for client in (self._consumer, self._query_client):
-            await asyncio.to_thread(client.close)
+        closers = [self._consumer.close, self._query_client.close, self._topic_monitor.close]
+        closers += [client.close for client in self._offset_clients.values()]
+        await asyncio.gather(*map(asyncio.to_thread, closers))
 
     async def poll_messages(self) -> list[Message]:
         """Return the next messages. Assignments change only between polls, so none is from an earlier position."""
+        if self._topic_monitor.detect_recreation():
+            for partition in self._cursors:
+                self._pipeline.streams.record_gap(self._open_stream(partition), self._pipeline.read_time_ns())
+            raise RidethroughError(f"Kafka topic {self._config.topic} was deleted and created again")
+        if self._is_stalled:
+            self._replace_consumer()
         while self._positions:
-            position, gap_end_ns = self._positions.pop()
-            self.assigned[position.partition] = stream = self._open_stream(position.partition)
-            self._pipeline.streams.record_gap(stream, gap_end_ns)
-            self._consumer.incremental_assign([position])
+            partition, (cursor, gap_end_ns) = self._positions.popitem()
+            self._unassign_partition(partition)
+            self.assigned[partition], self._cursors[partition] = self._open_stream(partition), cursor
+            if gap_end_ns:
+                self._pipeline.streams.record_gap(self.assigned[partition], gap_end_ns)
+            offset = cursor.offset - cursor.is_verifying
+            self._consumer.incremental_assign([TopicPartition(self._config.topic, partition, offset)])
         for partition in [partition for partition, stream in self.assigned.items() if stream.is_shed]:
             self.release_partition(partition)
-            self._shed_partitions.add(partition)
-        messages: list[Message] = await asyncio.get_running_loop().run_in_executor(
-            self._executor, self._consumer.consume, self._poll_count, _POLL_TIMEOUT_S
-        )
+            self._skip_offsets[partition] = _END_OFFSET
+        messages: list[Message] = await self._run_call(self._consumer.consume, self._poll_count, _POLL_TIMEOUT_S)
+        if len(messages) == self._poll_count > 1:  # the consumer's queue may be full, which pauses its fetches
+            self._stall_starts.clear()
         if byte_count := sum(map(len, messages)):
             self._poll_count = min(_MAX_POLL_BYTES * len(messages) // byte_count + 1, _MAX_POLL_MESSAGES)
         while self._statistics:
             self._find_open_transactions(self._statistics.pop(0))
         return messages
 
+    def accept_message(self, message: Message) -> InputStream | None:
+        """Return the stream of `message`, unless it is an error or may not continue the messages before it.
+
+        A new leader may lack the log's tail and reuse its offsets, which librdkafka does not always notice.
+        """
+        if (error := message.error()) is not None:
+            self._handle_error(message, error)
+            return None
+        if (stream := self.assigned.get(partition := message.partition() or 0)) is None:
+            return None
+        cursor, offset, epoch = self._cursors[partition], message.offset() or 0, message.leader_epoch() or 0
+        if cursor.is_verifying:
+            cursor.is_verifying = False
+            if (offset + 1, epoch) != (cursor.offset, cursor.previous_epoch):
+                self._handle_error(message, KafkaError(KafkaError._LOG_TRUNCATION))
+            return None
+        if epoch > cursor.max_epoch:
+            cursor.max_epoch = epoch
+            self._verify_position(partition)
+            return None
+        cursor.offset, cursor.previous_epoch = offset + 1, epoch
+        return stream
+
     def release_partition(self, partition: int) -> None:
-        """Stop reading `partition`. Unless it is shed, reading resumes at the start of the open windows."""
-        if self.assigned.pop(partition, None):
-            self._consumer.incremental_unassign([TopicPartition(self._config.topic, partition)])
+        """Stop reading `partition`. Unless it has a skip offset, reading resumes at the start of the open windows."""
+        self._positions.pop(partition, None)
+        if self._unassign_partition(partition):
             self._release_times[partition] = self._pipeline.read_time_ns()
             self._needs_positions.set()
+
+    def record_expiry(self, partition: int, is_expired: bool) -> None:
+        """Record whether a partition's latest message has expired. A large backlog after such a one is skipped."""
+        self._cursors[partition].is_expired = is_expired
+        if is_expired:
+            self._needs_positions.set()
+
+    def compute_seek_time_ms(self) -> int:
+        """Return a message time that also precedes each source's last reading before the open windows."""
+        lead_ms = self._pipeline.max_lead_ns // 10**6
+        return self._pipeline.compute_replay_start_ms() - max(self._pipeline.layout.window_ms - lead_ms, 0)
 
     def record_clock_lag(self, partition: int, lag_ns: int) -> None:
         """A sender's message times are `lag_ns` behind its readings, so the seek may have skipped open windows."""
@@ -122,72 +204,162 @@ class PartitionSet:
         if stream and lag_ns > self._pipeline.max_lead_ns and gap_end_ns > stream.complete_since_ns:
             self._pipeline.streams.record_gap(stream, gap_end_ns)
 
-    def handle_error(self, partition: int | None, error: KafkaError) -> None:
+    def _unassign_partition(self, partition: int) -> bool:
+        if is_assigned := self.assigned.pop(partition, None) is not None:
+            self._consumer.incremental_unassign([TopicPartition(self._config.topic, partition)])
+        return is_assigned
+
+    def _verify_position(self, partition: int) -> None:
+        """Read the previous message again, or without one find the position again."""
+        if (cursor := self._cursors[partition]).previous_epoch is None:
+            self.release_partition(partition)
+        else:
+            self._unassign_partition(partition)
+            cursor.is_verifying, self._positions[partition] = True, (cursor, 0)
+
+    def _replace_consumer(self) -> None:
+        for partition in list(self.assigned):
+            self._verify_position(partition)
+        self._executor.submit(self._consumer.close)
+        self._consumer, self._is_stalled = create_consumer(self._consumer_properties), False
+        self._stall_starts.clear()
+
+    def _handle_error(self, message: Message, error: KafkaError) -> None:
         """Treat any error as a gap: the offset may be out of range, the log truncated or the topic replaced."""
         self._metrics.errors.labels(PROTOCOL).inc()
         if error.code() == KafkaError.GROUP_AUTHORIZATION_FAILED:
             return  # the library looks for the coordinator of the unused group
-        partition = -1 if partition is None else partition
-        self._report_error(partition, error)
+        partition = -1 if (index := message.partition()) is None else index
+        if error.code() not in _BATCH_ERRORS or partition < 0:
+            self._report_error(partition, error)
+        elif partition in self.assigned:
+            self._skip_batch(partition, message.offset() or 0, error)
         for affected in self.assigned.keys() & ({partition} if partition >= 0 else self.assigned.keys()):
             self._pipeline.streams.record_gap(self.assigned[affected], self._pipeline.read_time_ns())
             self.release_partition(affected)
 
-    async def discover_partitions(self) -> None:
-        """Find the start offsets of the partitions that are not being read, until cancelled."""
-        loop = asyncio.get_running_loop()
-        while True:
-            self._needs_positions.clear()
-            try:
-                has_leader = await loop.run_in_executor(self._executor, self._list_partitions)
-                own = {index for index in has_leader if index % self._shard.count == self._shard.index}
-                self._update_blocked({index for index in own if not has_leader[index]})
-                unread = own - self.assigned.keys() - {position.partition for position, _ in self._positions}
-                # A partition without a leader would make the offset request fail for all.
-                if partitions := [
-                    index for index in unread if has_leader[index] and not self._open_stream(index).is_shed
-                ]:
-                    await self._find_positions(partitions)
-            except KafkaException as error:
-                self._metrics.errors.labels(PROTOCOL).inc()
-                self._report_error(-1, error.args[0])
-            await asyncio.sleep(_MIN_REASSIGNMENT_INTERVAL_S)
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._needs_positions.wait(), _METADATA_INTERVAL_S)
+    def _skip_batch(self, partition: int, offset: int, error: KafkaError) -> None:
+        """The count of an unreadable batch's messages is unknown, so the count of skipped ones doubles."""
+        cursor = self._cursors[partition]
+        skipped_count = self._skip_counts.get(partition, 0) if cursor.previous_epoch is None else 0
+        if not skipped_count:
+            self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
+            fields = {"topic": self._config.topic, "partition": partition, "offset": offset, "error": error.str()}
+            logger.error("skipping an unreadable Kafka batch", extra=fields)
+        self._skip_offsets[partition] = max(offset, cursor.offset) + max(skipped_count, 1)
+        self._skip_counts[partition] = max(2 * skipped_count, 1)
 
-    def _list_partitions(self) -> dict[int, bool]:
+    async def discover_partitions(self) -> None:
+        """Query each broker for the partitions that it leads, until cancelled."""
+        queries: dict[int, asyncio.Task[None]] = {}  # by broker
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._needs_positions.clear()
+                try:
+                    leaders = await self._run_call(self._list_partitions)
+                    own = {index for index in leaders if index % self._shard.count == self._shard.index}
+                    self._update_blocked({index for index in own if leaders[index] < 0})
+                    queries = {broker: task for broker, task in queries.items() if not task.done()}
+                    for broker in {leaders[index] for index in own} - {-1, *queries}:
+                        partitions = {index for index in own if leaders[index] == broker}
+                        queries[broker] = tasks.create_task(self._query_broker(broker, partitions))
+                except KafkaException as error:
+                    self._metrics.errors.labels(PROTOCOL).inc()
+                    self._report_error(-1, error.args[0])
+                await asyncio.sleep(_MIN_REASSIGNMENT_INTERVAL_S)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(_METADATA_INTERVAL_S):
+                        await self._needs_positions.wait()
+
+    async def _run_call(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    def _list_partitions(self) -> dict[int, int]:
         try:
             return list_partitions(self._query_client, self._config.topic)
         finally:
             self._query_client.poll(0)  # runs the log and error callbacks
 
-    async def _find_positions(self, partitions: list[int]) -> None:
-        def find_offsets(timestamp_ms: int) -> dict[int, TopicPartition]:
-            requests = [TopicPartition(self._config.topic, partition, timestamp_ms) for partition in partitions]
-            entries = self._query_client.offsets_for_times(requests, REQUEST_TIMEOUT_S)
-            return {entry.partition: entry for entry in entries if not entry.error}
+    async def _query_broker(self, broker: int, partitions: set[int]) -> None:
+        if broker not in self._offset_clients:
+            self._offset_clients[broker] = OffsetClient(self._config.topic, self._properties)
+        client = self._offset_clients[broker]
+        try:
+            unread = set(filter(self._needs_position, partitions))
+            ends = await self._run_call(client.find_offsets, partitions, LATEST_TIMESTAMP)
+            if unread := unread & ends.keys():
+                await self._find_positions(client, {partition: ends[partition] for partition in unread})
+            for partition in ends.keys() & self.assigned.keys():
+                self._check_progress(partition, ends[partition].offset)
+                cursor = self._cursors[partition]
+                if cursor.is_expired and ends[partition].offset > cursor.offset + self._poll_count:
+                    await self._skip_backlog(client, cursor, ends[partition])
+        except KafkaException as error:
+            self._metrics.errors.labels(PROTOCOL).inc()
+            for partition in partitions:
+                self._report_error(partition, error.args[0])
 
-        loop = asyncio.get_running_loop()
-        ends = await loop.run_in_executor(self._executor, find_offsets, -1)
-        start_ms, now_ns = self._pipeline.compute_replay_start_ms(), self._pipeline.read_time_ns()
-        starts = await loop.run_in_executor(self._executor, find_offsets, start_ms)
-        oldest = await loop.run_in_executor(self._executor, find_offsets, _EARLIEST_TIMESTAMP)
-        for partition in starts.keys() & oldest.keys() & ends.keys():
-            has_skipped = starts[partition].offset > 0
-            self._seek_times[partition] = (start_ms * 10**6, now_ns) if has_skipped else (0, 0)
-            if partition in self._shed_partitions:  # its open windows have a gap, and a replay would renew the overload
-                self._shed_partitions.remove(partition)
-                self._positions.append((ends[partition], now_ns))
-            elif starts[partition].offset < 0:  # no message is recent, unless its sender's clock is behind
-                gap_end_ns = self._release_times.get(partition, self._pipeline.start_ns)
-                self._positions.append((ends[partition], gap_end_ns if ends[partition].offset else 0))
-            else:
-                skipped_ns = self._seek_times[partition][0]  # a skipped message may have replaced a held value
-                is_truncated = starts[partition].offset <= oldest[partition].offset > 0
-                self._positions.append(
-                    (starts[partition], self._pipeline.read_time_ns() if is_truncated else skipped_ns)
-                )
-        logger.info("reading Kafka partitions", extra={"topic": self._config.topic, "partitions": partitions})
+    def _needs_position(self, partition: int) -> bool:
+        return not (partition in self.assigned or partition in self._positions or self._open_stream(partition).is_shed)
+
+    def _check_progress(self, partition: int, end_offset: int) -> None:
+        """Replace a consumer that fetches nothing, although the broker answers and has further messages."""
+        offset, now = self._fetch_offsets.get(partition), time.monotonic()
+        previous_offset, start_time = self._stall_starts.pop(partition, (offset, now))
+        if offset == end_offset or offset != previous_offset or partition in self._unstable_offsets:
+            return
+        self._stall_starts[partition] = offset, start_time
+        if now - start_time > _STALL_TIMEOUT_S:
+            self._is_stalled = True
+            self._metrics.errors.labels(PROTOCOL).inc()
+            reason = f"no fetch for {_STALL_TIMEOUT_S:g} s at offset {offset} of {end_offset}; replacing the consumer"
+            self._report_error(partition, KafkaError(KafkaError._TIMED_OUT, reason))
+
+    async def _find_positions(self, client: OffsetClient, ends: dict[int, TopicPartition]) -> None:
+        start_ms, now_ns = self.compute_seek_time_ms(), self._pipeline.read_time_ns()
+        starts = await self._run_call(client.find_offsets, ends, start_ms)
+        oldest = await self._run_call(client.find_offsets, ends, EARLIEST_TIMESTAMP)
+        for partition in filter(self._needs_position, starts.keys() & oldest.keys()):
+            offset, end = starts[partition].offset, ends[partition]
+            self._seek_times[partition] = (start_ms * 10**6, now_ns) if offset > 0 else (0, 0)
+            if partition in self._skip_offsets:  # a replay would renew the overload, or meet the unreadable batch
+                offset, gap_end_ns = min(self._skip_offsets.pop(partition), end.offset), now_ns
+                streams = self._pipeline.streams  # a skipped reading may be ahead of the clock
+                streams.is_interrupted |= streams.source_streams == self._open_stream(partition).index
+            elif offset < 0:  # no message is recent, unless its sender's clock is behind
+                offset = end.offset
+                gap_end_ns = self._release_times.get(partition, self._pipeline.start_ns) if offset else 0
+            elif offset <= oldest[partition].offset > 0:  # recent messages may have been deleted
+                gap_end_ns = self._pipeline.read_time_ns()
+            else:  # a skipped message may have replaced a held value
+                gap_end_ns = self._seek_times[partition][0]
+            self._positions[partition] = self._create_cursor(offset, end), gap_end_ns
+        logger.info("reading Kafka partitions", extra={"topic": self._config.topic, "partitions": list(ends)})
+
+    def _create_cursor(self, offset: int, end: TopicPartition) -> _Cursor:
+        previous = self._cursors.get(end.partition)
+        return _Cursor(offset, max(end.leader_epoch or 0, previous.max_epoch if previous else 0))
+
+    async def _skip_backlog(self, client: OffsetClient, cursor: _Cursor, end: TopicPartition) -> None:
+        partition, start_ms, now_ns = end.partition, self.compute_seek_time_ms(), self._pipeline.read_time_ns()
+        if (start := (await self._run_call(client.find_offsets, [partition], start_ms)).get(partition)) is None:
+            return
+        offset, gap_end_ns = (start.offset, start_ms * 10**6) if start.offset >= 0 else (end.offset, now_ns)
+        if offset <= cursor.offset:
+            # The broker returns the first message from `start_ms`, so one with a future timestamp hides all later ones.
+            lead_ns, offsets = self._pipeline.max_lead_ns, range(cursor.offset, end.offset)
+            offsets = offsets[:: min(self._poll_count, _BISECTION_STEP)]
+            if (
+                not offsets
+                or await self._run_call(client.read_message_time, partition, offset) * 10**6 <= now_ns + lead_ns
+            ):
+                return
+            offset = await self._run_call(client.bisect_messages, partition, offsets, start_ms) - offsets.step
+            time_ns = await self._run_call(client.read_message_time, partition, offset + offsets.step) * 10**6
+            gap_end_ns = min(max(time_ns, gap_end_ns), now_ns)  # a message before `offset` was sent before that one
+        if offset > cursor.offset and self._cursors[partition] is cursor and partition in self.assigned:
+            self._seek_times[partition] = start_ms * 10**6, now_ns
+            self._positions[partition] = self._create_cursor(offset, end), gap_end_ns
 
     def _open_stream(self, partition: int) -> InputStream:
         stream = self._pipeline.streams.open_stream((PROTOCOL, self._config.topic, partition), 0)
@@ -196,6 +368,7 @@ class PartitionSet:
 
     def _find_open_transactions(self, report: str) -> None:
         topic = msgspec.json.decode(report, type=_Statistics).topics.get(self._config.topic, _TopicStatistics({}))
+        self._fetch_offsets = {partition: entry.next_offset for partition, entry in topic.partitions.items()}
         previous, self._unstable_offsets = (
             self._unstable_offsets,
             {
@@ -209,12 +382,12 @@ class PartitionSet:
         self._set_blocked(blocked | stalled)
 
     def _update_blocked(self, leaderless: set[int]) -> None:
-        """Clear each error that has not recurred for two metadata intervals."""
-        recent_ns = self._pipeline.read_time_ns() - 2e9 * _METADATA_INTERVAL_S
+        """Clear each error that has not recurred in the time that a failing query takes."""
+        recent_time = time.monotonic() - 2 * _METADATA_INTERVAL_S - REQUEST_TIMEOUT_S
         blocked = {
             partition: reason
             for partition, reason in self._blocked.items()
-            if reason == "open_transaction" or self._release_times.get(partition, 0) > recent_ns
+            if reason == "open_transaction" or (partition >= 0 and self._error_times.get(partition, 0) > recent_time)
         }
         self._set_blocked(blocked | dict.fromkeys(leaderless, "unavailable"), "no leader")
 
@@ -225,6 +398,7 @@ class PartitionSet:
         self._handle_client_error(error)
 
     def _report_error(self, partition: int, error: KafkaError) -> None:
+        self._error_times[partition] = time.monotonic()
         is_unauthorized = error.code() in (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError._AUTHENTICATION)
         is_unauthorized |= time.monotonic() < self._refusal_time + _REPEATED_ERROR_INTERVAL_S
         self._set_blocked(

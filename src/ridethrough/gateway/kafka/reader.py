@@ -6,6 +6,8 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
+from operator import methodcaller
 from typing import Any
 
 from confluent_kafka import Message
@@ -25,8 +27,12 @@ logger = logging.getLogger(__name__)
 
 _MAX_BATCH_BYTES = 2 * MEBIBYTE
 _MIN_SKIPPED_MS = 1000  # a shorter expired backlog is read, because a new position costs several round trips
+# An expired reading shows that its source was observed before the open windows. The decoders skip none of this many
+# readings after a start, which bounds the cost at high rates.
+_UNFILTERED_READING_COUNT = 2_000_000
 
 _Body = tuple[bytes, Message]
+_call_headers = methodcaller("headers")
 
 
 async def read_topic(
@@ -44,6 +50,18 @@ async def read_topic(
                     await asyncio.sleep(0)
     finally:
         await partitions.close()
+
+
+def _read_headers(message: Message) -> dict[str, Any]:
+    """Return the headers, or none if a key is not UTF-8.
+
+    For such a key, the library sets an exception but returns a tuple with a null pointer. A direct call can miss that
+    exception once the interpreter has specialized it, whereas `methodcaller` always checks the result.
+    """
+    try:
+        return dict(_call_headers(message) or ())
+    except (SystemError, UnicodeDecodeError):
+        return {}
 
 
 def _split_messages(messages: list[Message]) -> Iterator[list[Message]]:
@@ -87,16 +105,15 @@ class _MessageReader:
         self._metrics = metrics
         self._decode = load_decoder(config.format)
         self._log_time = 0.0
+        self._reading_count = 0
 
     async def submit_messages(self, messages: list[Message]) -> None:
         groups: dict[tuple[InputStream, int | None], list[_Body]] = defaultdict(list)  # by watermark header
         watermarks: list[tuple[int, IndexArray, InputStream]] = []
         for message in messages:
-            if (error := message.error()) is not None:
-                self._partitions.handle_error(message.partition(), error)
-            elif (stream := self._partitions.assigned.get(message.partition() or 0)) and (body := message.value()):
+            if (stream := self._partitions.accept_message(message)) and (body := message.value()):
                 try:
-                    headers = dict(message.headers() or ())
+                    headers = _read_headers(message)
                     if headers.get("type") == b"watermark":
                         watermarks.append((*self._pipeline.decode_watermark(body)[:2], stream))
                     else:
@@ -115,6 +132,7 @@ class _MessageReader:
                 watermarks += [(watermark_ns, readings.sources, stream) for readings in decoded]
             if decoded:
                 reading_count = sum(len(readings.sources) for readings in decoded)
+                self._reading_count += reading_count
                 stream.record_messages(len(bodies), reading_count, FORMAT_COSTS[self._config.format])
                 self._check_message_time(bodies[-1][1], decoded[-1])
         if parts:
@@ -125,6 +143,8 @@ class _MessageReader:
     async def _decode_bodies(self, bodies: list[_Body]) -> list[Readings]:
         """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
         schema, decoded = self._pipeline.get_schema(), []
+        if self._reading_count < _UNFILTERED_READING_COUNT:
+            schema = replace(schema, expiry_ms=0)
         if len(bodies) > 1:
             with suppress(InvalidInputError):
                 return [await self._decode(b"\n".join([body for body, _ in bodies]), schema)]
@@ -139,9 +159,9 @@ class _MessageReader:
         """`readings` end with those of `message`. Seek past an expired backlog."""
         if len(readings.timestamps) and (reading_ns := int(readings.timestamps[-1])) <= self._pipeline.read_time_ns():
             self._partitions.record_clock_lag(message.partition() or 0, reading_ns - message.timestamp()[1] * 10**6)
-        is_old = 0 < message.timestamp()[1] < self._pipeline.compute_replay_start_ms() - _MIN_SKIPPED_MS
-        if is_old and readings.timestamps.max(initial=0) < self._pipeline.get_schema().expiry_ms * 10**6:
-            self._partitions.release_partition(message.partition() or 0)
+        is_old = 0 < message.timestamp()[1] < self._partitions.compute_seek_time_ms() - _MIN_SKIPPED_MS
+        is_expired = is_old and readings.timestamps.max(initial=0) < self._pipeline.get_schema().expiry_ms * 10**6
+        self._partitions.record_expiry(message.partition() or 0, bool(is_expired))
 
     def _parse_watermark_header(self, value: str | bytes | None) -> int | None:
         return self._pipeline.parse_watermark(value.decode(errors="replace")) if isinstance(value, bytes) else None

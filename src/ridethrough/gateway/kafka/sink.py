@@ -19,6 +19,7 @@ from ridethrough.gateway.kafka.clients import (
     create_producer,
     list_partitions,
 )
+from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey
 from ridethrough.gateway.sinks.archive import EncodedResult
@@ -31,6 +32,7 @@ MAX_PENDING_BYTES = 256 * MEBIBYTE
 _POLL_INTERVAL_S = 0.1
 _FLUSH_TIMEOUT_S = 3.0
 _READ_TIMEOUT_S = 10.0
+_STALL_TIMEOUT_S = 5.0
 _PERMANENT_ERRORS = (KafkaError.MSG_SIZE_TOO_LARGE, KafkaError.INVALID_RECORD, KafkaError.INVALID_TIMESTAMP)
 
 
@@ -89,17 +91,18 @@ class KafkaSink:
 
     async def write_results(self) -> None:
         producer, self._idle_producer = self._idle_producer or create_producer(self._properties), None
+        while not (self._pending or self._is_stopping):
+            self._wakeup.clear()
+            await self._wakeup.wait()
+        if not self._pending:
+            return
+        monitor = TopicMonitor(self._topic, self._properties)
         try:
-            while not (self._pending or self._is_stopping):
-                self._wakeup.clear()
-                await self._wakeup.wait()
             await self._omit_written_windows()
             self._producer, self._failure = producer, None
             for key in list(self._pending):
                 self._send_result(producer, key)
-            while not self._is_stopping and self._failure is None:
-                producer.poll(0)
-                await asyncio.sleep(_POLL_INTERVAL_S)
+            await self._poll_producer(producer, monitor)
             if self._failure is not None:
                 raise KafkaException(self._failure)
             await asyncio.to_thread(producer.flush, _FLUSH_TIMEOUT_S)
@@ -108,6 +111,22 @@ class KafkaSink:
         finally:
             self._producer = None
             producer.purge(blocking=False)
+            await asyncio.to_thread(monitor.close)
+
+    async def _poll_producer(self, producer: Producer, monitor: TopicMonitor) -> None:
+        """Run the delivery callbacks until a stop or a failure, and report a result that stays queued."""
+        oldest_key, report_time = None, 0.0
+        while not self._is_stopping and self._failure is None:
+            producer.poll(0)
+            if monitor.detect_recreation():
+                self._failure = "it was deleted and created again"
+            if (key := next(iter(self._pending), None)) != oldest_key or time.monotonic() >= report_time:
+                if key is not None and key == oldest_key:
+                    self._metrics.errors.labels(PROTOCOL).inc()
+                    fields = {"topic": self._topic, "timeout_s": _STALL_TIMEOUT_S, "queued_results": len(self._pending)}
+                    logger.error("Kafka has not acknowledged the oldest queued result", extra=fields)
+                oldest_key, report_time = key, time.monotonic() + _STALL_TIMEOUT_S
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _omit_written_windows(self) -> None:
         if not self._pending:
@@ -127,7 +146,7 @@ class KafkaSink:
         windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
         overrides = {"enable.partition.eof": True, "isolation.level": "read_uncommitted"}
         with closing(create_consumer(self._properties | overrides)) as consumer:
-            partitions = [index for index, has_leader in list_partitions(consumer, self._topic).items() if has_leader]
+            partitions = [index for index, leader in list_partitions(consumer, self._topic).items() if leader >= 0]
             requests = [TopicPartition(self._topic, partition, since_ms) for partition in partitions]
             offsets = [entry for entry in consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S) if entry.offset >= 0]
             consumer.assign(offsets)

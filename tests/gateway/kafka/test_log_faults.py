@@ -1,0 +1,223 @@
+"""The Kafka reader and sink, without a cluster, against real brokers whose logs are damaged or replaced."""
+
+import asyncio
+import contextlib
+import json
+import os
+import time
+from functools import partial
+
+import pytest
+from confluent_kafka import Consumer, KafkaError, KafkaException
+
+from ridethrough.gateway.config import KafkaConfig, KafkaInput, Shard
+from ridethrough.gateway.formats.readings import Schema
+from ridethrough.gateway.kafka.clients import build_properties
+from ridethrough.gateway.kafka.reader import read_topic
+from ridethrough.gateway.kafka.sink import KafkaSink
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.retry import run_with_retries
+from ridethrough.gateway.sinks.archive import EncodedResult
+from ridethrough.gateway.streams import StreamTable
+from tests.gateway.encoding import encode_json
+from tests.gateway.pipelines import make_pipeline, make_rows
+from tests.gateway.processes import TIMEOUT_S
+from tests.polling import wait_until
+
+pytestmark = pytest.mark.cluster
+
+HOUR_MS = 3_600_000
+
+
+class RecordingPipeline:
+    """Replaces a `PipelineInput` whose windows of the last ten minutes are open."""
+
+    name, start_ns, max_lead_ns, layout = "grid", 0, 5 * 10**9, make_pipeline("grid")
+
+    def __init__(self):
+        self.values, self.problems, self.read_time_ns = [], {}, time.time_ns
+        self.streams = StreamTable(lambda *_: None, time.time_ns)
+        self._schema = Schema(expiry_ms=time.time_ns() // 10**6 - 600_000)
+        self._schema.update_names(["a"], ["value"])
+
+    def get_schema(self):
+        return self._schema
+
+    def compute_replay_start_ms(self):
+        return self._schema.expiry_ms
+
+    def submit_readings(self, parts, protocol):
+        self.values += [value for _, readings in parts for value in readings.values.tolist()]
+
+    def get_gap_end_ns(self):
+        return max(stream.complete_since_ns for stream in self.streams.streams.values())
+
+
+@pytest.fixture
+def consumers(monkeypatch):
+    """Each consumer with its assigned partitions. A request for the offsets of a partition 1 times out."""
+    assigned = []
+
+    class ObservedConsumer(Consumer):
+        def incremental_assign(self, partitions):
+            assigned.append((self, partitions))
+            super().incremental_assign(partitions)
+
+        def offsets_for_times(self, requests, timeout):
+            if any(request.partition == 1 for request in requests):
+                raise KafkaException(KafkaError(KafkaError._TIMED_OUT))
+            return super().offsets_for_times(requests, timeout)
+
+    monkeypatch.setattr("ridethrough.gateway.kafka.clients.Consumer", ObservedConsumer)
+    return assigned
+
+
+def create_properties(kafka):
+    return build_properties(KafkaConfig(brokers=tuple(kafka.addresses)), True, GatewayMetrics())
+
+
+@contextlib.asynccontextmanager
+async def run_adapter(run):
+    task = asyncio.create_task(run_with_retries("kafka", run, GatewayMetrics()))
+    try:
+        yield
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+@contextlib.asynccontextmanager
+async def run_reader(kafka, topic):
+    pipeline, config = RecordingPipeline(), KafkaInput(topic=topic, pipeline="grid")
+    async with run_adapter(partial(read_topic, config, Shard(), pipeline, create_properties(kafka), GatewayMetrics())):
+        yield pipeline
+
+
+def send_values(kafka, topic, values, partition=0, **options):
+    producer = kafka.create_producer(**{"linger.ms": 1000, "enable.idempotence": True})
+    for value in values:
+        time_ns = options.get("timestamp", 0) * 10**6 or time.time_ns()
+        producer.produce(topic, encode_json(make_rows(time_ns, {"a": value})), partition=partition, **options)
+    assert producer.flush(TIMEOUT_S) == 0
+
+
+def get_segment_path(kafka, topic, broker=0):
+    return kafka.directory / str(broker) / f"{topic}-0" / f"{0:020}.log"
+
+
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF
+
+
+async def test_a_batch_with_a_wrong_checksum_is_a_gap_and_blocks_no_later_message(kafka):
+    kafka.create_topic("corrupt")
+    for values in ([1], [7001] * 8, [2]):
+        send_values(kafka, "corrupt", values)
+    with get_segment_path(kafka, "corrupt").open("r+b") as segment:
+        os.pwrite(segment.fileno(), segment.read().replace(b"7001}", b"7009}"), 0)
+    start_ns = time.time_ns()
+    async with run_reader(kafka, "corrupt") as pipeline:
+        await wait_until(lambda: 2 in pipeline.values)
+    assert set(pipeline.values) == {1, 2} and pipeline.get_gap_end_ns() > start_ns
+
+
+async def test_a_header_key_that_is_not_utf_8_is_ignored(kafka):
+    kafka.create_topic("headers")
+    send_values(kafka, "headers", range(200), headers={"region": "north"})
+    start = get_segment_path(kafka, "headers").stat().st_size
+    send_values(kafka, "headers", [200], headers={"region": "north"})
+    with get_segment_path(kafka, "headers").open("r+b") as segment:  # the Python producer cannot send such a key
+        content = segment.read()[start + 21 :].replace(b"region", b"r\xe9gion")
+        os.pwrite(segment.fileno(), compute_crc32c(content).to_bytes(4) + content, start + 17)
+    async with run_reader(kafka, "headers") as pipeline:
+        await wait_until(lambda: 200 in pipeline.values)
+    assert pipeline.values == list(range(201))
+
+
+async def test_a_message_with_a_future_timestamp_causes_no_replay_of_the_history_after_it(kafka, monkeypatch):
+    monkeypatch.setattr("ridethrough.gateway.kafka.partitions._MAX_POLL_MESSAGES", 10)
+    submit_readings = RecordingPipeline.submit_readings  # with this delay, reading the history would take 100 s
+    monkeypatch.setattr(RecordingPipeline, "submit_readings", lambda *call: (time.sleep(0.02), submit_readings(*call)))
+    kafka.create_topic("future", config={"message.timestamp.after.max.ms": str(2**62)})
+    now_ms = time.time_ns() // 10**6
+    for values, time_ms in (
+        ([0], now_ms + 1000 * HOUR_MS),
+        ([0] * 50_000, now_ms - HOUR_MS),
+        (range(1, 101), now_ms - 9000),
+    ):
+        send_values(kafka, "future", values, timestamp=time_ms)
+    async with run_reader(kafka, "future") as pipeline:
+        await wait_until(lambda: 100 in pipeline.values, lambda: len(pipeline.values))
+    assert pipeline.values[-100:] == list(range(1, 101)) and pipeline.get_gap_end_ns() <= (now_ms - 9000) * 10**6
+
+
+async def test_an_unreachable_broker_is_reported_and_blocks_only_its_partitions(kafka, consumers):
+    kafka.create_topic("unreachable", [[0], [1]])
+    send_values(kafka, "unreachable", [2], partition=1)
+    send_values(kafka, "unreachable", [1])
+    async with run_reader(kafka, "unreachable") as pipeline:
+        await wait_until(lambda: pipeline.values == [1] and "unavailable" in pipeline.problems.values())
+
+
+async def test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap(kafka, consumers, monkeypatch):
+    monkeypatch.setattr("ridethrough.gateway.kafka.partitions._STALL_TIMEOUT_S", 1.5)
+    kafka.create_topic("stalled")
+    send_values(kafka, "stalled", [1])
+    async with run_reader(kafka, "stalled") as pipeline:
+        await wait_until(lambda: pipeline.values)
+        Consumer.pause(*consumers[0])
+        send_values(kafka, "stalled", [2])
+        await wait_until(lambda: 2 in pipeline.values)
+    assert (pipeline.values, pipeline.get_gap_end_ns()) == ([1, 2], 0)
+
+
+async def test_truncated_and_recreated_logs_are_gaps_and_lose_no_later_message(kafka, consumers, monkeypatch):
+    """The reader of `intact` has the same leader change without a truncation."""
+    monkeypatch.setattr("ridethrough.gateway.kafka.partitions._STALL_TIMEOUT_S", 3600)
+
+    async def write_result(index):
+        data = json.dumps({"pipeline": "grid", "output": "root", "window_start_ms": index}).encode()
+        sink.enqueue_result(EncodedResult("grid", "root", index + HOUR_MS, time.time_ns() // 10**6, 1.0, data))
+        await wait_until(lambda: not sink.pending_count)
+
+    for topic in ("truncated", "intact", "results"):
+        kafka.create_topic(topic, [[1]])
+        send_values(kafka, topic, [1])
+    synced_size = get_segment_path(kafka, "truncated", 1).stat().st_size
+    send_values(kafka, "truncated", [2, 3])
+    sink = KafkaSink("results", (), create_properties(kafka), GatewayMetrics())
+    async with (
+        run_reader(kafka, "truncated") as truncated,
+        run_reader(kafka, "intact") as intact,
+        run_adapter(sink.write_results),
+    ):
+        await wait_until(lambda: (truncated.values, intact.values) == ([1, 2, 3], [1]))
+        for consumer, partitions in consumers:
+            consumer.pause(partitions)
+        kafka.processes[1].kill()
+        kafka.processes[1].wait()
+        os.truncate(get_segment_path(kafka, "truncated", 1), synced_size)
+        kafka.start_broker(1)
+        restart_ns = time.time_ns()
+        for topic in ("truncated", "intact"):
+            await asyncio.to_thread(send_values, kafka, topic, [4, 5, 6])
+        for consumer, partitions in consumers:
+            consumer.resume(partitions)
+        await wait_until(lambda: 6 in truncated.values and 6 in intact.values)
+        assert truncated.values[-3:] == [4, 5, 6] and truncated.get_gap_end_ns() > restart_ns
+        assert (intact.values, intact.get_gap_end_ns()) == ([1, 4, 5, 6], 0)
+
+        await write_result(0)
+        deletion_ns = time.time_ns()
+        for topic in ("truncated", "results"):
+            kafka.admin.delete_topics([topic])[topic].result(TIMEOUT_S)
+            kafka.create_topic(topic, [[0]])
+        await asyncio.to_thread(send_values, kafka, "truncated", [7])
+        await write_result(1)
+        await wait_until(lambda: 7 in truncated.values and truncated.get_gap_end_ns() > deletion_ns)
+    assert [json.loads(message.value())["window_start_ms"] for message in kafka.read_messages("results")] == [1]
