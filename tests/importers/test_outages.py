@@ -32,6 +32,9 @@ def read_rows(tmp_path):
         "2025-03-04 14:05;2025-03-14",
         "2025-03-04T16:05:00+02:00;2025-03-14T00:00:00.000Z",
         "2025-03-04 16:05 UTC+2;2025-03-14 00:00 UTC",
+        "2025-03-04 09:05 EST-05:00;2025-03-13 18:00 CST-0600",
+        "2025-03-04 16:05 UTC +02:00;2025-03-14 02:00 gmt + 2",
+        "4 Mar 2025 9:05 AM -05:00;13-Mar-2025 7:00 PM EST -0500",
         "2025/3/4 14:05;20250314",
         "04/03/2025 14:05;14/03/2025 00:00",
         "3/4/25 2:05 PM;3/14/25 12:00 AM",
@@ -60,6 +63,7 @@ def test_date_order_option_resolves_ambiguity(read_rows, date, order):
         ("east;1701011200000;", "serial number"),
         ("east;2025-03-04;14:05", "the year, month or day is missing"),
         ("east;2025-03-04 14.05;", "a colon must separate"),
+        ("east;2025-03-04 14:05 CET-1;", "offset in CET-1 is ambiguous"),
         ("east;2025-02-30;", "out of range"),
         ("east;2025-03-04 14:05 CST;", "abbreviation CST is ambiguous"),
         ("east;2025-03-04 14:05;2025-03-04 18:00+01:00", "with and without a UTC offset"),
@@ -119,3 +123,21 @@ def test_drained_restarts_and_the_time_before_a_cluster_was_added_are_neither_fa
         (0, 30),
         (1, 10),
     ]
+
+
+def test_a_gap_between_two_exports_is_no_uptime(tmp_path):
+    chain = [(1, "", "a"), (2, "a", "b"), (7, "f", "g"), (1008, "g", "h")]
+    entries = [
+        {
+            "epoch": epoch,
+            "committed_ms": index * 10_000,
+            "down_clusters": [],
+            "previous_digest": previous,
+            "digest": digest,
+        }
+        for index, (epoch, previous, digest) in enumerate(chain)
+    ]
+    (tmp_path / "history.json").write_text(json.dumps(entries + entries[:2]))
+    log = read_epoch_history(tmp_path / "history.json", INVENTORY)
+    options = EstimationOptions(since=0, until=30, horizon_seconds=1, correlation_seconds=1)
+    assert {item.uptime_seconds for item in estimate_failures(INVENTORY, log.outages, options, log.unobserved)} == {20}

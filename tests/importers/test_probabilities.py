@@ -44,6 +44,10 @@ def estimate_by_name(outages, options=OPTIONS):
         ([("e", 0), ("c", 50), ("d", 100)], {"e": 1, "site": 1}),
         ([("power", 100), ("a", 70), ("b", 130)], {"power": 1}),
         ([("a", 0), ("power", 500)], {"a": 1, "power": 1}),
+        ([("a", 0), ("b", 50), ("rack", 100)], {"rack": 1}),
+        ([("a", 0), ("b", 0), ("rack", 180)], {"rack": 1}),
+        ([("power", 0), ("rack", 30)], {"power": 1}),
+        ([("rack", 0), ("power", 500)], {"rack": 1, "power": 1}),
         ([("a", -10), ("b", 101 * DAY)], {}),
     ],
 )
@@ -85,3 +89,8 @@ def test_true_rates_are_recovered_from_cluster_outages_alone():
 def test_period_shorter_than_the_horizon_is_refused():
     with pytest.raises(InvalidInputError, match="period of 2 hours is shorter than the horizon of 24 hours"):
         estimate_by_name([], replace(OPTIONS, until=7200))
+
+
+def test_clusters_that_were_never_down_together_are_no_domain_failure():
+    estimates = estimate_by_name([Outage("a", 0, 10), Outage("b", 30, 40)])
+    assert [estimates[name].failure_count for name in ("a", "b", "rack")] == [1, 1, 0]

@@ -155,3 +155,34 @@ def test_metrics_and_hold_times_are_read_for_each_source(read_text):
 def test_invalid_metrics_and_hold_times_are_refused(read_text, content, expected):
     with pytest.raises(InvalidInputError, match=expected):
         read_text(content)
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        "North Total,North,7",
+        "Total (MW),North,7",
+        "Total North,North,7",
+        "Total load,North,30",
+        "Summe,,30",
+        "#N/A,North,5",
+        "#REF!,North,5",
+        "c,n/a,5",
+        "Substation,Area,5",
+    ],
+)
+def test_a_row_that_is_no_substation_is_refused(read_text, row):
+    with pytest.raises(InvalidInputError, match=r"line 4: .*(summary row|missing value|column name)"):
+        read_text(f"substation,region,value\na,North,10\nb,North,20\n{row}\n")
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "\ufeffsubstation,region\na,North\n\ufeffSubstation,Region\nTotal-Refinery,South\n",
+        "Source:,SCADA export,2025\nsubstation,kV\na,110\nTotal-Refinery,220\n",
+        "name,type,value\na,Substation,1\nTotal-Refinery,Substation,2\n",
+    ],
+)
+def test_title_lines_and_repeated_headers_are_no_substations(read_text, content):
+    assert [source.name for source in read_text(content).sources] == ["a", "Total-Refinery"]

@@ -5,6 +5,7 @@ import time
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -37,7 +38,9 @@ class OutageLog:
     last_timestamp: float | None
     ignored_targets: list[str]  # names in the history that the inventory no longer has
     ignored_headers: list[str] = field(default_factory=list)
-    unobserved: list[Outage] = field(default_factory=list)  # neither uptime nor a failure: not yet added, or drained
+    unobserved: list[Outage] = field(
+        default_factory=list
+    )  # neither uptime nor a failure: not added, drained or unlogged
 
 
 class _HistoryEntry(msgspec.Struct):
@@ -46,6 +49,8 @@ class _HistoryEntry(msgspec.Struct):
     down_clusters: frozenset[str]
     drained_clusters: frozenset[str] = frozenset()
     added_clusters: frozenset[str] = frozenset()
+    digest: str = ""
+    previous_digest: str = ""
 
 
 def read_outage_csv(
@@ -93,6 +98,13 @@ def read_epoch_history(path: Path, inventory: Inventory) -> OutageLog:
     unobserved = [outage for outage in outages if outage[:2] in planned]
     unobserved += [Outage(name, -math.inf, added_time) for name, added_time in added_times.items()]
     cluster_names = {cluster.name for cluster in inventory.clusters}
+    for domain in inventory.failure_domains:
+        times = (added_times.get(item.name, -math.inf) for item in inventory.clusters if domain.name in item.domains)
+        unobserved.append(Outage(domain.name, -math.inf, min(times, default=-math.inf)))
+    names = [*cluster_names, *(domain.name for domain in inventory.failure_domains)]
+    for before, after in pairwise(entries):
+        if after.epoch > before.epoch + 1 and after.previous_digest != before.digest:  # a gap between two exports
+            unobserved += [Outage(name, before.committed_ms / 1000, after.committed_ms / 1000) for name in names]
     return OutageLog(
         outages=sorted(outage for outage in outages if outage.target in cluster_names and outage[:2] not in planned),
         first_timestamp=entries[0].committed_ms / 1000,

@@ -129,13 +129,15 @@ class _Attribution:
         """Return the name and the start time of each independent failure."""
         failures = []
         explained: set[Outage] = set()
-        for domain, members in self._members.items():
+        for domain, members in sorted(self._members.items(), key=lambda item: -len(item[1])):
             for logged in self.downtimes[domain]:
-                failures.append((domain, logged.start))
-                for name in members:
-                    outage = self._find_outage(name, logged.start)
-                    if outage and outage.start >= logged.start - self._correlation_seconds:
-                        explained.add(outage)
+                # The rows of its clusters, or of a larger domain, may have recorded the same event earlier.
+                outages = [item for name in members if (item := self._find_outage(name, logged.start))]
+                start = max((outage.start for outage in outages), default=logged.start)
+                caused = {outage for outage in outages if outage.start >= start - self._correlation_seconds}
+                if not (members and caused <= explained):
+                    failures.append((domain, start))
+                    explained |= caused
         cluster_outages = [outage for name in self._domains for outage in self.downtimes[name]]
         for outage in sorted(cluster_outages, key=attrgetter("start", "target")):
             if outage not in explained:
@@ -154,14 +156,15 @@ class _Attribution:
         return cause, effects
 
     def _find_member_outages(self, domain: str, timestamp: float) -> list[Outage]:
-        """Return the outage of each cluster of `domain` at `timestamp`, or an empty list if one stayed up."""
+        """Return the outage of each cluster of `domain` at `timestamp`, or none unless all were down at once."""
         outages = []
         for name in self._members[domain]:
             outage = self._find_outage(name, timestamp)
             if outage is None:
                 return []
             outages.append(outage)
-        return outages
+        last_start = max((outage.start for outage in outages), default=timestamp)
+        return outages if all(last_start < outage.end or last_start == outage.start for outage in outages) else []
 
     def _find_outage(self, cluster: str, timestamp: float) -> Outage | None:
         """Return the outage of `cluster` that is in progress at `timestamp` or starts within the correlation time."""

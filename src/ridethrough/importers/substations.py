@@ -13,6 +13,7 @@ from anyascii import anyascii
 
 from ridethrough.importers.conventions import DecimalMark
 from ridethrough.importers.numbers import infer_decimal_mark, parse_numbers
+from ridethrough.importers.summary_rows import reject_placeholders, reject_summary_rows, reject_summed_values
 from ridethrough.importers.table import Table, normalize_header, read_table
 from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.errors import InvalidInputError
@@ -26,7 +27,6 @@ _HEADERS = {
     "name": ("substation", "substation_name", "name", "source"),
     **{role: (role,) for role in ("value", "rate", "metrics", "hold_ms")},
 }
-_SUMMARY_NAMES = {"total", "totals", "subtotal", "grand-total", "sum"}
 _NAME_REGEX = re.compile(NAME_PATTERN)
 _CONTROL_REGEX = re.compile(r"[\x00-\x08\x0e-\x1f\x7f]")
 
@@ -57,14 +57,17 @@ def read_substations(
         table = read_table(path, headers, ["name", *(level_roles if levels else ())], column_overrides or {})
         if not table.line_numbers:
             raise InvalidInputError("the table has no rows below its header; add one row for each substation")
+        found_levels = [role for role in level_roles if role in table.columns]
+        reject_placeholders(table, ["name", *found_levels])
+        reject_summary_rows(table, found_levels)
         names = _read_names(table)
-        labels_by_level = {role: _read_labels(table, role) for role in level_roles if role in table.columns}
+        labels_by_level = {role: _read_labels(table, role) for role in found_levels}
         if levels is None:
             _check_level_order(labels_by_level)
+        sources = _read_sources(table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate", "hold_ms")))
+        reject_summed_values(table, list(labels_by_level.values()), [source.value for source in sources])
         return SubstationTable(
-            sources=_read_sources(
-                table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate", "hold_ms"))
-            ),
+            sources=sources,
             labels_by_level=labels_by_level,
             cells_by_level={role: table.columns[role] for role in labels_by_level},
             ignored_headers=table.ignored_headers,
@@ -106,8 +109,9 @@ def _read_names(table: Table) -> list[str]:
             table.reject_cell("name", row_index, f"needs a letter or digit and at most {MAX_NAME_LENGTH} characters")
         if _CONTROL_REGEX.search(table.columns["name"][row_index]):
             table.reject_cell("name", row_index, "contains a control character; remove it")
-        if key in _SUMMARY_NAMES:
-            table.reject_cell("name", row_index, "marks a summary row; remove the row or rename the substation")
+        if key.replace("-", "_") in _HEADERS["name"]:
+            cause = "is a column name; remove the lines above the header, or rename the substation"
+            table.reject_cell("name", row_index, cause)
         if row_indices.setdefault(key, row_index) != row_index:
             first_line = table.line_numbers[row_indices[key]]
             cause = f"repeats the source name {quote_value(name)} of line {first_line}; make the names distinct"

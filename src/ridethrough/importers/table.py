@@ -80,7 +80,7 @@ def read_table(
 
 def _read_lines(path: Path) -> list[str]:
     try:
-        text = read_file(path).decode("utf-8-sig")
+        text = read_file(path).decode().replace("\ufeff", "")  # concatenated files have several byte-order marks
     except UnicodeDecodeError as error:
         line_number = error.object.count(b"\n", 0, error.start) + 1
         raise InvalidInputError(f'line {line_number}: the file is not UTF-8 text; save it as "CSV UTF-8"') from None
@@ -90,11 +90,12 @@ def _read_lines(path: Path) -> list[str]:
 def _find_header(lines: list[str], expected_headers: set[str]) -> tuple[int, str]:
     """Return the header's line index and the delimiter."""
 
-    def score_candidate(candidate: tuple[int, str]) -> tuple[int, int]:
+    def score_candidate(candidate: tuple[int, str]) -> tuple[int, bool, int]:
         line_index, delimiter = candidate
         cells = lines[line_index][: csv.field_size_limit()].split(delimiter)
         headers = set(map(normalize_header, cells)) - {""}
-        return len(headers & expected_headers), len(headers)
+        is_label = cells[0].rstrip("\"' \r\n").endswith(":")  # as in the title line `Source:,SCADA export`
+        return len(headers & expected_headers), not is_label, len(headers)
 
     line_count = min(len(lines), _MAX_HEADER_LINE)
     candidates = [(line_index, delimiter) for line_index in range(line_count) for delimiter in _DELIMITERS]
@@ -125,7 +126,7 @@ def _read_rows(lines: list[str], header_index: int, delimiter: str) -> tuple[lis
             row = list(map(str.strip, raw_row))
             while row and not row[-1]:
                 row.pop()
-            if row and (not rows or row != rows[0]):
+            if row and not (rows and _repeats_header(row, rows[0])):
                 rows.append(row)
                 line_numbers.append(line_number)
                 if len(row) > len(rows[0]):
@@ -141,6 +142,10 @@ def _read_rows(lines: list[str], header_index: int, delimiter: str) -> tuple[lis
     if not rows:
         raise InvalidInputError("the file is empty")
     return rows, line_numbers
+
+
+def _repeats_header(row: list[str], header: list[str]) -> bool:
+    return row[0].casefold() == header[0].casefold() and [*map(str.casefold, row)] == [*map(str.casefold, header)]
 
 
 def _match_columns(header: list[str], headers_by_role: dict[str, list[str]], required: list[str]) -> dict[str, int]:

@@ -14,6 +14,8 @@ from ridethrough.importers.table import Table
 
 # A date that ends with its year. With hyphens, two digits at the end could as well be the day.
 _YEAR_LAST_PATTERN = re.compile(r"(?<![\d./-])(\d\d?)([./-]) ?(\d\d?)\2 ?(\d{4}|(?<!-)\d\d)(?!\d)", re.ASCII)
+_NAMED_OFFSET_PATTERN = re.compile(r"([A-Za-z][A-Za-z/_]*)\s*([-+])\s*(\d[\d:]*)")
+_PARSER_WORDS = parser.parserinfo()
 _MAX_CELL_LENGTH = 100
 
 
@@ -91,9 +93,18 @@ def _parse_datetime(cell: str, date_order: DateOrder) -> datetime:
         return _parse_free_form(text)
 
 
+def _remove_zone_name(match: re.Match[str]) -> str:
+    """After a name, dateutil inverts an offset by the POSIX rule, or ignores it."""
+    name, sign, offset = match.groups()
+    if _PARSER_WORDS.month(name) or _PARSER_WORDS.weekday(name) is not None or _PARSER_WORDS.ampm(name) is not None:
+        return match[0]
+    if name.upper() not in ("UTC", "GMT", "Z") and not re.fullmatch(r"\d\d:?\d\d", offset):
+        raise ValueError(f"the sign of the offset in {match[0]} is ambiguous")
+    return sign + offset
+
+
 def _parse_free_form(text: str) -> datetime:
-    # dateutil would read UTC+2 by the POSIX rule, as two hours behind UTC.
-    text = re.sub(r"(?:UTC|GMT)(?=[-+]\d)", "", text)
+    text = _NAMED_OFFSET_PATTERN.sub(_remove_zone_name, text)
     # dateutil takes missing fields from `default`, so two different defaults reveal an incomplete date.
     try:
         first, second = (
