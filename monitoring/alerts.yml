@@ -3,20 +3,34 @@
 groups:
   - name: ridethrough-results
     rules:
+      - record: ridethrough:removed_outputs  # that only placers with an old epoch still monitor
+        expr: >-
+          ridethrough_deadline_seconds unless on (job, pipeline, output) (
+            ridethrough_deadline_seconds
+            and on (job, instance) topk by (job) (1, ridethrough_epoch and ridethrough_monitor_up == 1)
+          )
       - alert: RidethroughNoResults
-        expr: max by (job, pipeline, output) (ridethrough_coverage_ratio) == 0
+        expr: >-
+          max by (job, pipeline, output) (ridethrough_coverage_ratio) == 0
+          unless on (job, pipeline, output) ridethrough:removed_outputs
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.pipeline }}/{{ $labels.output }} delivers no result on time"
       - alert: RidethroughCoverageCritical
-        expr: 0 < max by (job, pipeline, output) (ridethrough_coverage_ratio) < 0.9
+        # After a minute at 0, RidethroughNoResults alone remains.
+        expr: >-
+          max by (job, pipeline, output) (ridethrough_coverage_ratio) < 0.9
+          and max by (job, pipeline, output) (max_over_time(ridethrough_coverage_ratio[1m])) > 0
+          unless on (job, pipeline, output) ridethrough:removed_outputs
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.pipeline }}/{{ $labels.output }} has {{ $value | humanizePercentage }} coverage"
       - alert: RidethroughCoverageLow
-        expr: min by (job, pipeline, output) (rate(ridethrough_lost_coverage_seconds_total[5m])) > 0.02
+        expr: >-
+          min by (job, pipeline, output) (rate(ridethrough_lost_coverage_seconds_total[5m])) > 0.02
+          unless on (job, pipeline, output) ridethrough:removed_outputs
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -93,7 +107,11 @@ groups:
         annotations:
           summary: "Without its largest failure domain, the fleet would lack {{ $value }} units of capacity"
       - alert: RidethroughFrequentEpochs
-        expr: max by (job) (ridethrough_epoch) - max by (job) (ridethrough_epoch offset 10m > 0) > 30
+        # A recovery of the store skips at least 1,000 numbers, which are no epochs.
+        expr: >-
+          sum_over_time(
+            (max by (job) (ridethrough_epoch) - max by (job) (ridethrough_epoch offset 15s > 0) < 1000 >= 0)[10m:15s]
+          ) > 30
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} epochs were committed in 10 minutes"
@@ -190,7 +208,15 @@ groups:
         annotations:
           summary: "PMU {{ $labels.id_code }} at {{ $labels.address }} sends no data"
       - alert: RidethroughSinkLosesResults
-        expr: sum by (job, instance, sink) (rate(ridethrough_gateway_sink_results_total{outcome="lost"}[5m])) > 0
+        # A series that is above 0 at its first scrape has no rate.
+        expr: >-
+          sum by (job, instance, sink) (
+            rate(ridethrough_gateway_sink_results_total{outcome="lost"}[5m]) > 0
+            or (
+              ridethrough_gateway_sink_results_total{outcome="lost"}
+              unless last_over_time(ridethrough_gateway_sink_results_total[1h] offset 5m)
+            )
+          ) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write results to {{ $labels.sink }}"

@@ -297,3 +297,53 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, pipeline: grid, operator: model}
             exp_annotations: {summary: "Operator model of grid is failing"}
+
+  - name: coverage that alternates between 0 and a half
+    interval: 5s
+    input_series:
+      - {series: 'ridethrough_coverage_ratio{pipeline="grid", output="root"}', values: 1x6 0x2 0.5x2 0x2 0.5x2 0.5x2 0x2 0.5x2 0x2 0x2 0.5x2}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: RidethroughCoverageCritical
+        exp_alerts:
+          - exp_labels: {severity: critical, pipeline: grid, output: root}
+            exp_annotations: {summary: "grid/root has 50% coverage"}
+
+  - name: an output that only a placer with an old epoch monitors raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_epoch{instance="a"}', values: 6x20}
+      - {series: 'ridethrough_monitor_up{instance="a"}', values: 1x20}
+      - {series: 'ridethrough_deadline_seconds{instance="a", pipeline="grid", output="root"}', values: 1x20}
+      - {series: 'ridethrough_coverage_ratio{instance="a", pipeline="grid", output="root"}', values: 0x20}
+      - {series: 'ridethrough_epoch{instance="b"}', values: 5x20}
+      - {series: 'ridethrough_monitor_up{instance="b"}', values: 1x20}
+      - {series: 'ridethrough_deadline_seconds{instance="b", pipeline="grid", output="root"}', values: 1x20}
+      - {series: 'ridethrough_coverage_ratio{instance="b", pipeline="grid", output="root"}', values: 0x20}
+      - {series: 'ridethrough_deadline_seconds{instance="b", pipeline="removed", output="root"}', values: 1x20}
+      - {series: 'ridethrough_coverage_ratio{instance="b", pipeline="removed", output="root"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: RidethroughNoResults
+        exp_alerts:
+          - exp_labels: {severity: critical, pipeline: grid, output: root}
+            exp_annotations: {summary: "grid/root delivers no result on time"}
+
+  - name: a lost result before the first scrape of its series
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_gateway_sink_results_total{instance="a", sink="kafka", outcome="lost"}', values: _x10 1x20}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: RidethroughSinkLosesResults
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, sink: kafka}
+            exp_annotations: {summary: "a cannot write results to kafka"}
+      - {eval_time: 17m, alertname: RidethroughSinkLosesResults, exp_alerts: []}
+
+  - name: skipped epoch numbers are not a burst of epochs
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_epoch{instance="a"}', values: 5x14 1006x10}
+    alert_rule_test:
+      - {eval_time: 17m, alertname: RidethroughFrequentEpochs, exp_alerts: []}

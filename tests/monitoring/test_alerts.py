@@ -49,7 +49,7 @@ def test_every_rule_is_valid_and_has_a_firing_and_a_non_firing_case():
     run_promtool("check", "rules", "--lint-fatal", MONITORING_DIRECTORY / "alerts.yml")
     run_promtool("test", "rules", ALERT_CASES_PATH)
     cases = [case for test in yaml.safe_load(ALERT_CASES_PATH.read_text())["tests"] for case in test["alert_rule_test"]]
-    expected = {(rule["alert"], is_firing) for rule in list_rules() for is_firing in (False, True)}
+    expected = {(rule["alert"], is_firing) for rule in list_rules() if "alert" in rule for is_firing in (False, True)}
     assert {(case["alertname"], bool(case["exp_alerts"])) for case in cases} == expected
 
 

@@ -112,3 +112,25 @@ def test_missing_summary_agrees_with_the_full_list(seed, covered_count):
     assert [source.share for source in summary.sources] == pytest.approx(expected_shares)
     assert {total.reason: total.count for total in summary.totals} == Counter(result.missing_reasons.values())
     assert sum(total.share for total in summary.totals) == pytest.approx(1 - result.coverage)
+
+
+@pytest.mark.parametrize("excursion_seconds", [0.1, 3])
+def test_coverage_follows_the_results_again_after_a_clock_excursion(excursion_seconds):
+    harness = MonitorHarness()
+    harness.deliver_window(2)
+    for elapsed in np.arange(0, excursion_seconds, 0.1):
+        harness.monitor.advance(Instant(3.2 + elapsed, 3603.2 + elapsed))
+    harness.now = Instant(6.5, 6.5)
+    harness.deliver_window(6)
+    harness.advance_until(7.5)
+    assert harness.root.get_coverage(7500) == 1
+    harness.advance_until(10)
+    assert harness.root.get_coverage(10_000) == 0
+
+
+def test_coverage_is_unknown_while_the_monitor_keeps_stalling():
+    harness = MonitorHarness()
+    harness.deliver_window(2)
+    for time in range(4, 20):
+        harness.monitor.advance(Instant(time, time))
+    assert harness.root.get_coverage(19_000) is None

@@ -4,7 +4,6 @@ import asyncio
 import heapq
 import itertools
 import logging
-import time
 from collections import deque
 from functools import lru_cache
 from typing import TypeVar
@@ -84,6 +83,7 @@ class Monitor:
         self._shutdown = shutdown
         self._placer_address = config.get_own_address()
         self._trackers: dict[str, dict[str, OutputTracker]] = {}  # by pipeline and output
+        self._epoch_network = TcpNetwork(config, Role.READER)
         self._networks: dict[str, TcpNetwork] = {}  # by pipeline
         self._followers: dict[str, EpochFollower] = {}  # by pipeline
         self._record: EpochRecord | None = None
@@ -94,7 +94,7 @@ class Monitor:
 
     async def get_coverage(self, request: web.Request) -> web.Response:
         query = await _read_query(request, CoverageQuery)
-        now_ms, trackers = time.time() * 1000, self._trackers.get(query.pipeline, {})
+        now_ms, trackers = self._read_time_ms(), self._trackers.get(query.pipeline, {})
         selected = trackers.get(query.output)
         alerts = heapq.merge(
             *(tracker.alerts for tracker in trackers.values()), key=lambda alert: (-alert.end_ms, -alert.peak_score)
@@ -118,7 +118,7 @@ class Monitor:
         """Like the searches, it runs in a thread, so that a large catalog does not delay the results."""
         query = await _read_query(request, ExplanationQuery)
         view, (output, tracker) = self._get_view(query.pipeline), self._find_tracker(query.pipeline, query.output)
-        arguments = output, query.source, tracker.sources, tracker.get_coverage(time.time() * 1000) is None
+        arguments = output, query.source, tracker.sources, tracker.get_coverage(self._read_time_ms()) is None
         return create_json_response(await asyncio.to_thread(explain_source, view, *arguments))
 
     async def get_sources(self, request: web.Request) -> web.Response:
@@ -135,8 +135,12 @@ class Monitor:
         return web.Response(text=await asyncio.to_thread(export_sources, tracker.sources, query))
 
     async def get_metrics(self, request: web.Request) -> web.Response:
-        families = collect_output_metrics(self._flatten_trackers(), time.time() * 1000)
+        families = collect_output_metrics(self._flatten_trackers(), self._read_time_ms())
         return create_metrics_response(encode_metrics(families))
+
+    def _read_time_ms(self) -> float:
+        """Return fleet time, which the trackers are fed with."""
+        return self._epoch_network.read_clock().wall * 1000
 
     def _find_tracker(self, pipeline: str, output: str) -> tuple[str, OutputTracker]:
         """The placer has checked that `pipeline` is deployed."""
@@ -162,7 +166,7 @@ class Monitor:
         }
 
     async def _follow_epochs(self) -> None:
-        network = TcpNetwork(self._config, Role.READER)
+        network = self._epoch_network
         follower = EpochFollower([self._placer_address], None, network)
         with ClientDriver(network, follower, follower).run_node() as driver:
             await driver.wait_until(lambda: follower.feed.record)
@@ -183,7 +187,7 @@ class Monitor:
             for output, sample_count in monitored[deployment.name].items():
                 tracker = previous.get(deployment.name, {}).get(output)
                 if tracker is None or tracker.window_ms != layout.window_ms:
-                    tracker = OutputTracker(layout.window_ms, layout.deadline_ms, time.time() * 1000, sample_count)
+                    tracker = OutputTracker(layout.window_ms, layout.deadline_ms, self._read_time_ms(), sample_count)
                 tracker.deadline_ms, trackers[output] = layout.deadline_ms, tracker
         for pipeline, trackers in previous.items():
             if trackers != self._trackers.get(pipeline):

@@ -1,7 +1,6 @@
 """Subscribes to the deployed outputs and feeds their trackers. Performs no I/O and reads no clock."""
 
 import itertools
-import math
 from collections.abc import Mapping
 
 from ridethrough.client.subscriber.core import SubscriberCore
@@ -41,14 +40,17 @@ class PipelineMonitor(SubscriberCore):
     ) -> None:
         super().__init__([placer_address], pipeline, network)
         self._trackers = {self.add_subscription(output): tracker for output, tracker in trackers.items()}
-        self._last_wall_time = math.inf
+        self._last_wall_time: float | None = None
 
     def advance(self, now: Instant) -> float:
-        has_stalled, self._last_wall_time = now.wall - self._last_wall_time > STALL_THRESHOLD, now.wall
+        elapsed = 0.0 if self._last_wall_time is None else now.wall - self._last_wall_time
+        self._last_wall_time = now.wall
         next_time = min(now.monotonic + TICK_INTERVAL, super().advance(now))
         for subscription, tracker in self._trackers.items():
-            if has_stalled:
+            if elapsed > STALL_THRESHOLD:
                 tracker.exclude_due_windows(now.wall * 1000)
+            elif elapsed < -STALL_THRESHOLD:
+                tracker.discard_future_windows(now.wall * 1000)
             while subscription.results:
                 tracker.record_result(subscription.results.popleft())
             tracker.record_overdue_windows(now.wall * 1000)

@@ -13,6 +13,7 @@ from ridethrough.placer.dashboard.sources import SourceTable, create_source_tabl
 RETAINED_WINDOW_COUNT = 3600
 RETAINED_ALERT_COUNT = 100
 RESULT_GRACE_MS = 500  # after the deadline; until then a window may still be recorded as late instead of skipped
+MAX_STALENESS_MS = 5000  # after the next window was due; then the latest one says nothing about the present
 STARTUP_GRACE_MS = 2000  # for the subscription to connect
 
 Outcome = Literal["on_time", "late", "skipped"]
@@ -52,7 +53,7 @@ class OutputTracker:
         self.sources: SourceTable | None = None  # of the latest window; None before the first result
         self.window_counts: dict[Outcome, int] = dict.fromkeys(get_args(Outcome), 0)
         self.lost_coverage_seconds = 0.0
-        self._first_deadline_ms = now_ms + 2 * window_ms + deadline_ms + STARTUP_GRACE_MS
+        self._first_deadline_ms = self._compute_first_deadline(now_ms)
         self._last_end_ms = 0  # of the latest window that was recorded or excluded
 
     @property
@@ -60,9 +61,10 @@ class OutputTracker:
         return len(self.result.anomalies) if self.result else 0
 
     def get_coverage(self, now_ms: float) -> float | None:
-        """Return the latest window's on-time coverage, or None while the first result is not yet due."""
+        """Return the latest window's on-time coverage, or None if that is stale or no result is due yet."""
         if self.samples:
-            return self.samples[-1].coverage
+            is_stale = now_ms > self.samples[-1].end_ms + self.window_ms + self.deadline_ms + MAX_STALENESS_MS
+            return None if is_stale else self.samples[-1].coverage
         return None if now_ms < self._first_deadline_ms else 0.0
 
     def list_samples(self, since_ms: int) -> list[WindowSample]:
@@ -82,6 +84,19 @@ class OutputTracker:
     def exclude_due_windows(self, now_ms: float) -> None:
         """Omit the windows that are due. Call it after a stall of the observer, when their outcome is unknown."""
         self._last_end_ms = max(self._last_end_ms, int(now_ms - self.deadline_ms) // self.window_ms * self.window_ms)
+
+    def discard_future_windows(self, now_ms: float) -> None:
+        """Resume at the present. Call it after the clock has stepped back."""
+        while self.samples and self.samples[-1].end_ms > now_ms + self.window_ms:
+            self.samples.pop()
+            self.result = self.sources = None
+        self.alerts = [alert for alert in self.alerts if alert.end_ms <= now_ms + self.window_ms]
+        self._first_deadline_ms = min(self._first_deadline_ms, self._compute_first_deadline(now_ms))
+        self._last_end_ms = self.samples[-1].end_ms if self.samples else 0
+        self.exclude_due_windows(now_ms)
+
+    def _compute_first_deadline(self, now_ms: float) -> float:
+        return now_ms + 2 * self.window_ms + self.deadline_ms + STARTUP_GRACE_MS
 
     def _record_skipped(self, until_ms: float) -> None:
         while self.samples and self._last_end_ms + self.window_ms <= until_ms:
