@@ -5,8 +5,10 @@ that covers nothing is no result, but it supersedes its epoch's earlier ones, ev
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
+
+from pyroaring import BitMap
 
 from ridethrough.model.data.result import OutputScope, PipelineView, Result
 from ridethrough.model.data.summary import Provenance
@@ -20,6 +22,7 @@ class _Candidate:
     view: PipelineView
     partial: Partial
     scope: OutputScope
+    _converted: tuple[OutputScope, float] | None = field(default=None, init=False)  # caches `convert_coverage`
 
     @cached_property
     def coverage(self) -> float:
@@ -29,11 +32,24 @@ class _Candidate:
     def provenance(self) -> Provenance:
         return self.partial.summary.provenance or _NO_PROVENANCE
 
-    def get_rank(self) -> tuple[float, int, bool, int]:
+    def convert_coverage(self, scope: OutputScope) -> float:
+        """Return the coverage by the sources and values of `scope`, which may be of another pipeline version."""
+        if scope is self.scope:
+            return self.coverage
+        if self._converted is None or self._converted[0] is not scope:
+            covered, names = self.partial.summary.covered, self.scope.catalog.source_names
+            if names != scope.catalog.source_names:
+                indices = scope.source_indices
+                covered = BitMap([indices[names[index]] for index in covered if names[index] in indices])
+            self._converted = scope, scope.compute_coverage(covered)
+        return self._converted[1]
+
+    def get_rank(self, scope: OutputScope) -> tuple[float, int, bool, bool, int]:
         """Among equal candidates the oldest epoch ranks highest, because delivering it excludes no other epoch."""
         return (
-            self.coverage,
+            self.convert_coverage(scope),
             len(self.partial.summary.covered),
+            self.has_coverage(1),
             not self.provenance.is_provisional,
             -self.view.record.epoch.number,
         )
@@ -49,16 +65,27 @@ class ResultSelector:
         self._output = output
         self._min_coverage = min_coverage
         self._candidates: dict[int, dict[int, _Candidate]] = {}  # by window, then epoch
-        self._last_window: int | None = None
+        self._last_window: int | None = None  # that overlaps a delivered result
+        self._last_end_ms: int | None = None
+        self._has_restarted_windows = False  # since the last result
         self._last_epoch = 0
+        self._min_deadline_ms = math.inf  # of the candidates since there were none
         self._state_start: int | None = None  # the latest that any delivered result had
         self._state_end: int | None = None  # of the last delivered result
         self._scope: OutputScope | None = None
+
+    def restart_windows(self, window_ms: int) -> None:
+        """Continue with windows of another length, from the first that starts after the last result's."""
+        self._candidates, self._has_restarted_windows = {}, True
+        self._state_start = self._state_end = None
+        if self._last_end_ms is not None:
+            self._last_window = (self._last_end_ms - 1) // window_ms
 
     def add_candidate(self, view: PipelineView, window: int, partial: Partial) -> None:
         epoch = view.record.epoch.number
         if epoch < self._last_epoch or (self._last_window is not None and window <= self._last_window):
             return
+        self._min_deadline_ms = min(self._min_deadline_ms if self._candidates else math.inf, view.layout.deadline_ms)
         candidates = self._candidates.setdefault(window, {})
         if epoch not in candidates or candidates[epoch].partial.sequence < partial.sequence:
             scope = self._scope
@@ -69,11 +96,14 @@ class ResultSelector:
     def collect_results(self, wall_time: float) -> tuple[list[Result], float]:
         """Return the results to deliver now, and the Unix time at which to call again."""
         results: list[Result] = []
+        due = (math.inf, -math.inf)
         for window in sorted(self._candidates):
-            candidates = [value for epoch, value in self._candidates[window].items() if epoch >= self._last_epoch]
-            best = candidates[0] if len(candidates) == 1 else max(candidates, key=_Candidate.get_rank, default=None)
+            best = self._select_candidate(window)
             if best is not None and best.partial.summary.covered:
                 release_time = self._find_release_time(window, best)
+                if wall_time < release_time and best.view.layout.deadline_ms > self._min_deadline_ms:
+                    due = due if due[1] > window else self._find_next_due(window)
+                    release_time = min(release_time, due[0])
                 if wall_time < release_time:
                     return results, release_time
                 results.append(self._create_result(window, best, wall_time))
@@ -81,6 +111,23 @@ class ResultSelector:
                 continue
             del self._candidates[window]
         return results, math.inf
+
+    def _select_candidate(self, window: int) -> _Candidate | None:
+        candidates = self._candidates[window]
+        if (newest_epoch := max(candidates)) < self._last_epoch:
+            return None
+        if len(candidates) == 1:
+            return candidates[newest_epoch]
+        eligible = (candidate for epoch, candidate in candidates.items() if epoch >= self._last_epoch)
+        return max(eligible, key=lambda candidate: candidate.get_rank(candidates[newest_epoch].scope))
+
+    def _find_next_due(self, window: int) -> tuple[float, float]:
+        """Return the earliest release time among the later windows, whose deadline may be shorter, and that window."""
+        later = ((other, self._select_candidate(other)) for other in self._candidates if other > window)
+        layouts = {other: best.view.layout for other, best in later if best and best.partial.summary.covered}
+        self._min_deadline_ms = min((layout.deadline_ms for layout in layouts.values()), default=math.inf)
+        times = ((layout.get_release_time(other), other) for other, layout in layouts.items())
+        return min(times, default=(math.inf, math.inf))
 
     def _find_release_time(self, window: int, candidate: _Candidate) -> float:
         layout, epoch = candidate.view.layout, candidate.view.record.epoch
@@ -93,7 +140,7 @@ class ResultSelector:
         state_end = candidate.provenance.max_last_window
         if state_end is not None and self._state_end is not None and state_end < self._state_end:
             return layout.get_release_time(window)  # the operator is evaluating it again, on the newer state
-        if self._last_window is not None and window > self._last_window + 1:
+        if self._last_window is not None and window > self._last_window + 1 and not self._has_restarted_windows:
             return layout.get_release_time(window - 1)  # a replay may still deliver the previous window
         return -math.inf
 
@@ -102,6 +149,7 @@ class ResultSelector:
         epoch, window_ms = view.record.epoch, view.layout.window_ms
         skipped_count = 0 if self._last_window is None else window - self._last_window - 1
         self._last_window, self._last_epoch = window, epoch.number
+        self._last_end_ms, self._has_restarted_windows = (window + 1) * window_ms, False
         slot = epoch.operator_slots.item(view.deployment.operator_offset + candidate.partial.operator)
         self._state_end, has_restarted = candidate.provenance.max_last_window, False
         if (start := candidate.provenance.start_window) is not None and (

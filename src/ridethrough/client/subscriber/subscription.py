@@ -12,7 +12,7 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.transport.delivery.peer import Destination
 from ridethrough.transport.messages import Partial, Partials
 
-MAX_QUEUED_RESULTS = 1000
+MAX_QUEUED_RESULTS = 1000  # results that are released together count as one until the queue is empty again
 
 
 @dataclasses.dataclass(slots=True)
@@ -33,7 +33,7 @@ class Subscription:
         self.error: InvalidInputError | None = None  # while the pipeline lacks the output
         self.spare_addresses: set[str] = set()
         self.on_change: Callable[[], None] = lambda: None  # called after a result is queued or `error` is set
-        self._min_coverage = min_coverage
+        self._max_burst_size = 1
         self._selector = ResultSelector(output, min_coverage)
         self._window_ms = 0
         self._publishers: dict[bytes, _Publisher] = {}  # by epoch digest
@@ -41,7 +41,8 @@ class Subscription:
     def adopt_view(self, view: PipelineView, now: float) -> None:
         layout, epoch = view.layout, view.record.epoch
         if layout.window_ms != self._window_ms:  # the first view, or undeployed and deployed again
-            self._selector, self._publishers = ResultSelector(self.output, self._min_coverage), {}
+            self._selector.restart_windows(layout.window_ms)
+            self._publishers = {}
         self._window_ms, self.error, self.spare_addresses = layout.window_ms, None, set()
         for publisher in self._publishers.values():
             publisher.expiry = min(publisher.expiry, now + (layout.window_ms + layout.deadline_ms) / 1000)
@@ -84,8 +85,9 @@ class Subscription:
     def release_results(self, wall_time: float) -> float:
         """Queue the results that are due, and return the Unix time at which to call again."""
         results, release_time = self._selector.collect_results(wall_time)
+        self._max_burst_size = max(self._max_burst_size if self.results else 1, len(results))
         self.results.extend(results)
-        while len(self.results) > MAX_QUEUED_RESULTS:
+        while len(self.results) >= MAX_QUEUED_RESULTS + self._max_burst_size:
             dropped = self.results.popleft()
             skipped_count = dropped.skipped_windows + 1 + self.results[0].skipped_windows
             self.results[0] = dataclasses.replace(self.results[0], skipped_windows=skipped_count)

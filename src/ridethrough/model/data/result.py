@@ -91,6 +91,10 @@ class OutputScope:
     def total_value(self) -> float:
         return float(self.catalog.source_values[convert_bitmap(self.sources)].sum())
 
+    @cached_property
+    def source_indices(self) -> dict[str, int]:
+        return {name: index for index, name in enumerate(self.catalog.source_names)}
+
     def compute_coverage(self, covered: AbstractBitMap) -> float:
         if self.sources <= covered:
             return 1.0
