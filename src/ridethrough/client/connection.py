@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncGenerator, AsyncIterator
 from os import PathLike
 from weakref import WeakSet, WeakValueDictionary
@@ -16,11 +17,13 @@ from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.config import ClientConfig, Role
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch import EpochRecord
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS
 from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.node import Node
 from ridethrough.transport.tcp import TcpNetwork, read_clock
+
+logger = logging.getLogger(__name__)
 
 
 class Client:
@@ -42,7 +45,10 @@ class Client:
         allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
     ) -> AsyncIterator[Producer]:
-        """Open a producer. Leaving the block delivers the sealed windows and discards the unsealed readings."""
+        """Open a producer. Leaving the block in any way calls `wait_until_received`, and discards unsealed readings.
+
+        If the block has raised or was cancelled, a failed delivery is logged instead of raised.
+        """
         if allowed_lateness_ms < 0 or not 0 <= max_lead_ms <= MAX_LEAD_MS // 2:
             raise InvalidInputError(
                 f"allowed_lateness_ms ({allowed_lateness_ms}) must not be negative, and max_lead_ms ({max_lead_ms}) "
@@ -53,10 +59,19 @@ class Client:
 
         network = self._create_network(Role.PRODUCER)
         core = ProducerCore(self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms)
+        core.follower.request_confirmation()  # the first version determines the source indices
         with self._create_driver(network, core, core.follower).run_node() as driver:
-            await driver.wait_until_connected(lambda: core.view)
+            await driver.wait_until_connected(lambda: core.follower.has_current_view)
+            core.reset_source_indices(network.read_clock())
             producer = Producer(core, driver, network)
-            yield producer
+            try:
+                yield producer
+            except BaseException:
+                try:
+                    await producer.wait_until_received()
+                except RidethroughError as error:
+                    logger.error("closing a producer failed: %s", error)
+                raise
             await producer.wait_until_received()
 
     async def subscribe(self, pipeline: str, output: str, min_coverage: float = 1.0) -> AsyncGenerator[Result]:

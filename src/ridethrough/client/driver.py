@@ -96,5 +96,10 @@ class ClientDriver:
             async with asyncio.timeout(CONNECT_TIMEOUT):
                 await self.wait_until(condition)
         except TimeoutError:
+            if self._follower.view is not None:
+                raise RidethroughError(
+                    f"epoch {self._follower.feed.number} may be obsolete: neither a majority of the placers nor a "
+                    f"relay confirmed it within {CONNECT_TIMEOUT:g} s"
+                ) from None
             addresses = ", ".join(placer.address for placer in self._network.config.placers)
             raise RidethroughError(f"no placer answered within {CONNECT_TIMEOUT:g} s (tried {addresses})") from None

@@ -5,13 +5,23 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from ridethrough.client.confirmation import EpochConfirmation
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Catalog
 from ridethrough.transport.feed import EpochFeed
-from ridethrough.transport.messages import CatalogReply, CatalogRequest, EpochUpdate, Message, Refusal, Watch
+from ridethrough.transport.messages import (
+    CatalogReply,
+    CatalogRequest,
+    EpochUpdate,
+    Message,
+    Ping,
+    Pong,
+    Refusal,
+    Watch,
+)
 from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import LinkPool
 
@@ -30,7 +40,9 @@ class EpochFollower:
         self.view: PipelineView | None = None
         self.error: RidethroughError | None = None
         self.placer_links = LinkPool(network, self.send_watch)
-        self._relay_links = LinkPool(network, self.send_watch)
+        self._relay_links = LinkPool(network, self._watch_relay)
+        self._relay_addresses: set[str] = set()
+        self._confirmation: EpochConfirmation | None = None
         self._relay_slots: set[int] = set()
         self._placer_addresses = self._seeds = placer_addresses
         self._keychain = network.keychain
@@ -44,13 +56,26 @@ class EpochFollower:
         self._retry_interval = CATALOG_RETRY_INTERVAL
         self._next_request_time = math.inf
 
+    def request_confirmation(self) -> None:
+        """Make `has_current_view` wait for an `EpochConfirmation`. Call this before `advance`."""
+        self._confirmation = EpochConfirmation()
+
+    @property
+    def has_current_view(self) -> bool:
+        """Whether `view` is of the latest pipeline version that the client can know of."""
+        return self.view is not None and not (self._confirmation or self._requested_digest or self.error)
+
     def send_watch(self, address: str, link: Link) -> None:
         link.send(Watch(self.feed.number))
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         placer_address = self.placer_links.get_address(link)
         match message:
+            case Pong() if self._confirmation and (relay_address := self._relay_links.get_address(link)):
+                self._confirmation.record_relay_answer(relay_address, now.monotonic)
             case EpochUpdate():
+                if self._confirmation and placer_address:
+                    self._confirmation.record_placer_answer(placer_address)
                 if record := self.feed.receive_update(link, message):
                     self._placer_addresses = record.epoch.placers.merge_seeds(self._seeds)
                     self._keychain.placer_addresses = set(self._placer_addresses)
@@ -83,9 +108,19 @@ class EpochFollower:
             self._request_count += 1
             self._request_catalog(address, now)
             self._next_request_time = self._reply_deadlines[address]
-        return min(
-            self._next_request_time, self.placer_links.advance(now.monotonic), self._relay_links.advance(now.monotonic)
-        )
+        next_time = self._next_request_time
+        if confirmation := self._confirmation:
+            timeout_time = confirmation.advance(self._placer_addresses, self._relay_addresses, now.monotonic)
+            next_time, self._confirmation = (
+                min(next_time, timeout_time),
+                None if confirmation.is_confirmed else confirmation,
+            )
+        return min(next_time, self.placer_links.advance(now.monotonic), self._relay_links.advance(now.monotonic))
+
+    def _watch_relay(self, address: str, link: Link) -> None:
+        self.send_watch(address, link)
+        if self._confirmation:
+            link.send(Ping())
 
     def _request_catalog(self, address: str, now: Instant) -> None:
         """Ask the placer at `address`, unless its reply may still be in transit."""
@@ -108,7 +143,8 @@ class EpochFollower:
             min(self._relay_slots.intersection(part), default=part[int(self.relay_position * len(part))])
             for part in parts
         }
-        self._relay_links.set_addresses(set(map(record.epoch.get_address, self._relay_slots)), now.monotonic)
+        self._relay_addresses = set(map(record.epoch.get_address, self._relay_slots))
+        self._relay_links.set_addresses(self._relay_addresses, now.monotonic)
 
     def _update_view(self, record: EpochRecord, now: Instant) -> None:
         self._requested_digest, self._next_request_time = b"", math.inf

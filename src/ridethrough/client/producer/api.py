@@ -5,7 +5,7 @@ import operator
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Sequence, Set
 from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
@@ -16,7 +16,7 @@ from ridethrough.client.driver import ClientDriver
 from ridethrough.client.producer.reports import ProducerCounters, SendReport
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
 from ridethrough.model.data.result import PipelineView
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.transport.tcp import TcpNetwork
 
 if TYPE_CHECKING:
@@ -28,8 +28,8 @@ DEFAULT_ALLOWED_LATENESS_MS = 100
 DEFAULT_MAX_LEAD_MS = 5000
 FLUSH_POLL_INTERVAL = 0.005
 BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
-# Seconds that calls wait for their output in total, after the producer opens or the caller has blocked the event loop.
-# It is short because the connection to an unreachable worker always has queued output.
+# Seconds that calls wait for acknowledgements in total, after the producer opens or the caller has blocked the event
+# loop. It is short because a worker may be unreachable.
 IMPLICIT_FLUSH_BUDGET = 0.05
 
 _loading_lock = threading.Lock()
@@ -48,6 +48,7 @@ def load_kernels() -> None:
 
 
 def _convert_column(name: str, column: ArrayLike, kinds: str, description: str) -> NDArray[Any]:
+    """A masked element becomes NaN if `kinds` includes floats, and is an error otherwise."""
     try:
         array = np.asarray(column)
     except ValueError as error:
@@ -56,13 +57,11 @@ def _convert_column(name: str, column: ArrayLike, kinds: str, description: str) 
         raise InvalidInputError(
             f"{name} must be a flat sequence of {description}, got dtype {array.dtype} and shape {array.shape}"
         )
+    if np.ma.is_masked(column):
+        if "f" not in kinds:
+            raise InvalidInputError(f"{name} has masked elements; remove those readings, or mask their values instead")
+        return np.where(np.ma.getmaskarray(column), np.nan, array)
     return array
-
-
-async def _wait_while(condition: Callable[[], bool], timeout: float) -> None:
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline and condition():
-        await asyncio.sleep(FLUSH_POLL_INTERVAL)
 
 
 class Producer:
@@ -163,18 +162,35 @@ class Producer:
         return int(self._network.read_clock().wall * 1e9)
 
     async def flush(self) -> None:
-        """Wait until the sealed windows are written to their connections, or for at most the pipeline's deadline."""
-        await self._wait_until_written(self._core.sealer.layout.deadline_ms / 1000)
+        """Like `wait_until_received`: only an acknowledgement shows that a window has left every buffer."""
+        await self.wait_until_received()
 
     async def wait_until_received(self) -> None:
-        """Like `flush`, and also wait until the workers have read the windows.
+        """Wait until the current worker of each sealed window has acknowledged it, for at most `deadline_ms`.
 
-        A reply to a closed socket resets the connection, which discards whatever the worker has not read by then.
+        Raise `RidethroughError` otherwise. Windows that were already due or shed are only counted, in `counters`.
         """
-        await _wait_while(lambda: self._core.has_unacknowledged_windows, self._core.sealer.layout.deadline_ms / 1000)
+        deadline_ms = self._core.sealer.layout.deadline_ms
+        if undelivered := await self._wait_for_delivery(deadline_ms / 1000):
+            windows, counts = zip(*undelivered, strict=True)
+            limit = "before the client was closed" if self._driver.is_stopped else f"within deadline_ms ({deadline_ms})"
+            raise RidethroughError(
+                f"the workers of {self.view.deployment.name!r} did not acknowledge {sum(counts)} sealed source-windows "
+                f"{limit}; the first starts at {min(windows) * self.window_ms} ms"
+            )
 
-    async def _wait_until_written(self, timeout: float) -> None:
-        await _wait_while(lambda: self._core.has_unsent_windows or self._network.has_queued_output, timeout)
+    async def _wait_for_delivery(self, timeout: float) -> list[tuple[int, int]]:
+        """Return as `DeliveryCheck.list_undelivered` does."""
+        start = now = self._network.read_clock()
+        check = self._core.check_delivery(now) if self._driver.is_stopped else self._core.flush_windows(now)
+        self._network.schedule_advance()
+        while (undelivered := check.list_undelivered()) and not self._driver.is_stopped:
+            deadline = self._core.sealer.layout.get_deadline(max(undelivered)[0])
+            if now.monotonic >= start.monotonic + timeout or now.wall >= deadline:
+                break
+            now = self._network.read_clock()  # before the sleep, so that input is read after the timeout too
+            await asyncio.sleep(FLUSH_POLL_INTERVAL)
+        return undelivered
 
     async def _yield_to_network(self) -> None:
         """Run one loop iteration. A new connection needs several, so wait longer if the caller may block the loop."""
@@ -184,7 +200,7 @@ class Producer:
         await asyncio.sleep(0)
         if has_sealed_windows and self._flush_budget > 0:
             start = time.monotonic()
-            await self._wait_until_written(self._flush_budget)
+            await self._wait_for_delivery(self._flush_budget)
             self._flush_budget -= time.monotonic() - start
 
     def _resolve_sources(self, sources: Sources) -> IntArray:

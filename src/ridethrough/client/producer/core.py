@@ -8,6 +8,7 @@ import numpy as np
 from ridethrough.client.follower import EpochFollower
 from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
 from ridethrough.client.producer.reports import ProducerCounters
+from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
 from ridethrough.client.producer.router import Router
 from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.model.arrays import NO_INDICES, IntArray
@@ -15,6 +16,7 @@ from ridethrough.model.data.result import PipelineView
 from ridethrough.model.layout import Layout
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
+from ridethrough.transport.delivery.peer import Frame
 from ridethrough.transport.messages import CopyConflict, DeliveryMessage, Message
 from ridethrough.transport.node import Instant, Link, Network
 
@@ -31,6 +33,11 @@ SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge a
 
 def _get_row_format(layout: Layout) -> object:
     return layout.metrics, layout.angle_metrics, layout.window_ms
+
+
+def _record_acknowledgement(frame: Frame, now: float) -> None:
+    if isinstance(frame.key, SentBatch):
+        frame.key.record_acknowledgement()
 
 
 class ProducerCore:
@@ -51,8 +58,9 @@ class ProducerCore:
         self.counters = ProducerCounters()
         self.source_indices: dict[str, int] = {}
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
-        self._endpoint = Endpoint(network, self.handle_message)
-        self._router = Router(self._endpoint, network.keychain.incarnation)
+        self._endpoint = Endpoint(network, self.handle_message, _record_acknowledgement)
+        self._incarnation = network.keychain.incarnation
+        self._router = Router(self._endpoint, self._incarnation)
         self._pipeline_indices = np.zeros(0, dtype=np.int64)
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
         self._hold_delay = 0.0
@@ -62,14 +70,23 @@ class ProducerCore:
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
         self._next_hold_time = self._next_silence_time = -math.inf
 
-    @property
-    def has_unsent_windows(self) -> bool:
-        return self.sealer.has_sealed_windows or self._router.has_unsent_windows
+    def reset_source_indices(self, now: Instant) -> None:
+        """Number the sources as the current version does. Call this before the first reading."""
+        if (view := self.view) is not None and tuple(self.source_indices) != view.catalog.source_names:
+            self.view, self.source_indices = None, {}
+            self._router = Router(self._endpoint, self._incarnation)
+            self._adopt_view(view, now)
 
-    @property
-    def has_unacknowledged_windows(self) -> bool:
-        is_replaying = self._router.replay_pacer.has_tasks
-        return is_replaying or self.has_unsent_windows or self._endpoint.has_unacknowledged_frames
+    def flush_windows(self, now: Instant) -> DeliveryCheck:
+        """Send the sealed windows at once, and return a check of their delivery. Call `advance` afterwards."""
+        self._route_sealed(now)
+        self._router.send_windows(now)
+        return self.check_delivery(now)
+
+    def check_delivery(self, now: Instant) -> DeliveryCheck:
+        """Like `flush_windows`, but sends nothing."""
+        self._route_sealed(now)
+        return self._router.create_delivery_check(now)
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, DeliveryMessage):
@@ -121,13 +138,19 @@ class ProducerCore:
             self.sealer.seal_hold_sources(now.wall + SEAL_INTERVAL - self._hold_delay)  # a timer may fire early
         if self.sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
             self._next_seal_time = now.monotonic + SEAL_INTERVAL
-            for sealed in self.sealer.collect_sealed(now.wall):
-                self._router.add_window(sealed, now)
+            self._route_sealed(now)
         return min(
             self._next_hold_time,
             self._next_seal_time if self.sealer.has_sealed_windows else math.inf,
             max(self._next_future_time, now.monotonic + self.sealer.clock_seal_time - now.wall),
         )
+
+    def _route_sealed(self, now: Instant) -> None:
+        for sealed in self.sealer.collect_sealed(now.wall) if self.sealer.has_sealed_windows else ():
+            self._router.add_window(sealed, now)
+
+    def _discard_windows(self, first_open_window: float, now: Instant) -> None:
+        self.counters.undelivered_source_windows += self._router.discard_windows(first_open_window, now)
 
     def _handle_clock_step(self, view: PipelineView, step: float, now: Instant) -> None:
         """Give up the windows that had expired, that began before the sealer, or that span a long `step`."""
@@ -146,7 +169,7 @@ class ProducerCore:
 
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
-        self._router.discard_windows(view.layout.find_first_open_window(now.wall), now)
+        self._discard_windows(view.layout.find_first_open_window(now.wall), now)
         sources = self.sealer.list_observed_sources()
         if self._linked != (view, len(sources)):
             self._linked = (view, len(sources))
@@ -159,7 +182,7 @@ class ProducerCore:
         self._sealer_start_time = now.monotonic
         self.sealer.set_sources(view.layout, view.catalog, self._pipeline_indices, now.wall)
         self.sealer.invalidate_windows(gap_ends)
-        self._router.discard_windows(math.inf, now)
+        self._discard_windows(math.inf, now)
 
     def _adopt_view(self, view: PipelineView, now: Instant) -> None:
         previous, self.view, layout = self.view, view, view.layout

@@ -38,6 +38,7 @@ class ProducerCounters:
     unknown: int = 0
     unsealed: int = 0  # accepted readings whose window was observed only in part, or not sealed by its deadline
     incomplete_source_windows: int = 0
+    undelivered_source_windows: int = 0  # sealed, but not acknowledged by their workers before the deadline
 
 
 def describe_timestamp_unit(timestamp: int, now_ns: int) -> str:

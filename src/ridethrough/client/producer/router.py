@@ -5,7 +5,6 @@ source whose copies from several producers differ. Raw readings wait while their
 unacknowledged, and those with the most value per byte go first.
 """
 
-from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 
@@ -13,6 +12,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.client.producer.reading_log import extend_array
+from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
 from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.data.result import PipelineView, convert_bitmap
@@ -30,15 +30,6 @@ RETRY_INTERVAL = 0.01  # for raw readings that wait
 RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for a `CopyConflict`
 
 
-@dataclass(slots=True, eq=False)
-class _RetainedWindow:
-    sealed: SealedWindow
-    sealed_time: float
-    # A key is `(slot * row_count + row) * 2`, plus 1 with raw readings.
-    sent_keys: IntArray = field(default_factory=NO_INDICES.copy)
-    sent_incarnations: IntArray = field(default_factory=NO_INDICES.copy)
-
-
 class Router:
     """Source indices are the producer's own; `set_view` maps them to those of the current pipeline version."""
 
@@ -52,14 +43,15 @@ class Router:
         self._pipeline_indices = self._own_indices = NO_INDICES
         self._conflict_ends = np.zeros((0, 2), dtype=np.int64)  # by source: the first window not CONTESTED, not SPLIT
         self._last_conflict_end = 0
-        self._retained: list[_RetainedWindow] = []
-        self._send_times: dict[_RetainedWindow, float] = {}
+        self._retained: list[RetainedWindow] = []
+        self._send_times: dict[RetainedWindow, float] = {}
         self.replay_pacer = WindowPacer()
         self._last_windows: dict[str, int] = {}  # the newest that was sent to each worker of an observed source
 
-    @property
-    def has_unsent_windows(self) -> bool:
-        return bool(self._send_times)
+    def create_delivery_check(self, now: Instant) -> DeliveryCheck:
+        """Follow the retained windows whose results subscribers still wait for."""
+        layout = self._view.layout
+        return DeliveryCheck(item for item in self._retained if layout.is_window_awaited(item.sealed.window, now.wall))
 
     def set_view(self, view: PipelineView, pipeline_indices: IntArray, merge_delay: float, now: Instant) -> None:
         """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
@@ -78,12 +70,16 @@ class Router:
             is_current = (incarnations == retained.sent_incarnations) & is_same_schema
             retained.sent_keys, retained.sent_incarnations = retained.sent_keys[is_current], incarnations[is_current]
             window, replay = retained.sealed.window, partial(self._schedule_window, retained)
-            is_awaited = view.layout.is_window_awaited(window, now.wall)
-            if is_awaited and not self.replay_pacer.defer_task(view.layout, window, replay, now):
-                replay(now)
+            if view.layout.is_window_awaited(window, now.wall):
+                retained.is_routed = False
+                retained.unacknowledged = {
+                    batch for batch in retained.unacknowledged if batch.incarnation in retained.sent_incarnations
+                }
+                if not self.replay_pacer.defer_task(view.layout, window, replay, now):
+                    replay(now)
 
     def add_window(self, sealed: SealedWindow, now: Instant) -> None:
-        self._retained.append(_RetainedWindow(sealed, now.monotonic))
+        self._retained.append(RetainedWindow(sealed, now.monotonic))
         self._schedule_window(self._retained[-1], now)
 
     def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> None:
@@ -104,7 +100,10 @@ class Router:
             if retained.sealed.window >= conflict.window:  # the delay lets the conflicts of many workers share a pass
                 self._send_times.setdefault(retained, now.monotonic + RETRY_INTERVAL)
 
-    def discard_windows(self, first_open_window: float, now: Instant) -> None:
+    def discard_windows(self, first_open_window: float, now: Instant) -> int:
+        """Return the number of discarded source-windows that their workers have not acknowledged."""
+        expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
+        undelivered_count = sum(retained.count_undelivered(is_required=True) for retained in expired)
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
         self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
         self._send_times = {
@@ -115,6 +114,7 @@ class Router:
             if is_old and not self._view.layout.needs_raw_readings.any():
                 retained.sealed.rows["flags"] &= ~np.uint8(HAS_RAW)
                 retained.sealed = retained.sealed._replace(readings=np.zeros((0, 2)))
+        return undelivered_count
 
     def send_windows(self, now: Instant) -> float:
         """Send what the workers of this epoch do not have yet, and return the time of the next call."""
@@ -142,7 +142,7 @@ class Router:
         self._endpoint.set_destinations(addresses, spare_addresses, now.monotonic)
         self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
 
-    def _schedule_window(self, retained: _RetainedWindow, now: Instant) -> None:
+    def _schedule_window(self, retained: RetainedWindow, now: Instant) -> None:
         self._send_times[retained] = now.monotonic
 
     def _find_receivers(self, sources: IntArray) -> tuple[IntArray, IntArray, IntArray]:
@@ -158,7 +158,7 @@ class Router:
         is_assigned = slots != UNASSIGNED
         return known[rows[is_assigned]], leaves[is_assigned], slots[is_assigned]
 
-    def _send_retained(self, retained: _RetainedWindow, now: Instant) -> None:
+    def _send_retained(self, retained: RetainedWindow, now: Instant) -> None:
         sealed, layout = retained.sealed, self._view.layout
         row_count, sources, flags = (
             len(sealed.rows),
@@ -174,6 +174,10 @@ class Router:
         )
         keys = np.sort((slots * row_count + indices) * 2 + has_raw)
         keys = keys[np.diff(keys >> 1, append=-1) != 0]  # one for each worker and source, raw if any leaf needs that
+        retained.is_routed, retained.has_worker = True, np.bincount(indices, minlength=row_count) > 0
+        for batch in list(retained.unacknowledged):
+            if len(_subtract_keys(batch.keys, keys | 1)) == len(batch.keys):  # its leaves have moved
+                retained.forget_batch(batch)
         if has_raw.any():
             keys = self._limit_raw_readings(retained, _subtract_keys(keys, retained.sent_keys), sources, now)
         if not len(keys := _subtract_keys(keys, retained.sent_keys)):
@@ -183,10 +187,10 @@ class Router:
         retained.sent_incarnations = np.append(retained.sent_incarnations, self._view.record.epoch.incarnations[slots])
         rows = sealed.rows.take(indices)
         rows["source"], rows["flags"] = sources[indices], rows["flags"] & ~np.uint8(HAS_RAW) | (keys & 1) * HAS_RAW
-        self._send_rows(sealed, rows, sealed.reading_starts[indices], slots, now)
+        self._send_rows(retained, rows, keys, now)
 
     def _limit_raw_readings(
-        self, retained: _RetainedWindow, keys: IntArray, sources: IntArray, now: Instant
+        self, retained: RetainedWindow, keys: IntArray, sources: IntArray, now: Instant
     ) -> IntArray:
         """Return `keys` without the raw readings that exceed their worker's limit, and schedule a retry for those."""
         slots, indices = np.divmod(keys >> 1, len(sources))
@@ -200,12 +204,13 @@ class Router:
                 values = self._view.catalog.source_values[sources[indices[entries]]]
                 entries = entries[np.argsort(-values / sizes[entries], kind="stable")]
                 keys[entries[compute_offsets(sizes[entries])[:-1] >= available]] -= 1
-                self._send_times[retained] = now.monotonic + RETRY_INTERVAL
+                self._send_times[retained], retained.is_routed = now.monotonic + RETRY_INTERVAL, False
         return keys
 
-    def _send_rows(
-        self, sealed: SealedWindow, rows: SourceRows, starts: IntArray, slots: IntArray, now: Instant
-    ) -> None:
+    def _send_rows(self, retained: RetainedWindow, rows: SourceRows, keys: IntArray, now: Instant) -> None:
+        sealed, epoch = retained.sealed, self._view.record.epoch
+        slots, indices = np.divmod(keys >> 1, len(sealed.rows))
+        starts = sealed.reading_starts[indices]
         lengths = rows["counts"].sum(axis=1) * (rows["flags"] & HAS_RAW > 0)
         readings, offsets = (
             take_ranges(sealed.readings, starts[lengths > 0], lengths[lengths > 0]),
@@ -224,16 +229,18 @@ class Router:
             batch = self._create_batch(
                 sealed.window, pack_rows(data, rows.itemsize) if is_packed else data, raw, is_packed
             )
-            self._send_batch(self._view.record.epoch.get_address(slots.item(start)), batch, now)
+            sent = SentBatch(retained, epoch.incarnations.item(slots.item(start)), keys[start:stop])
+            retained.unacknowledged.add(sent)
+            self._send_batch(epoch.get_address(slots.item(start)), batch, now, sent)
 
     def _create_batch(self, window: int, rows: bytes, raw: RawReadings | None = None, is_packed: bool = False) -> Batch:
         return Batch(self._incarnation, self._schema_digest, window, self._merge_delay, rows, raw, is_packed)
 
-    def _send_batch(self, address: str, batch: Batch, now: Instant) -> None:
+    def _send_batch(self, address: str, batch: Batch, now: Instant, sent: SentBatch | None = None) -> None:
         self._last_windows[address] = max(self._last_windows.get(address, 0), batch.window)
         expiry = now.monotonic + self._view.layout.get_deadline(batch.window) - now.wall
         byte_count = len(batch.rows) + (len(batch.raw.values) + len(batch.raw.offsets) if batch.raw else 0)
-        self._endpoint.send(address, batch, now.monotonic, expiry, byte_count=byte_count)
+        self._endpoint.send(address, batch, now.monotonic, expiry, sent, byte_count)
 
 
 def _subtract_keys(keys: IntArray, sent_keys: IntArray) -> IntArray:
