@@ -8,11 +8,13 @@ from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.config import Role
 from ridethrough.operators.moments import SourceWindows, reduce_sources
+from ridethrough.placer.epochs.specification import Specification, compile_pipeline
+from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
 from ridethrough.worker.core import WorkerCore
-from tests.epochs import PlainKeychain, RecordingLink, list_identities, make_state, replace_epoch_fields
+from tests.epochs import PlainKeychain, RecordingLink, apply_change, list_identities, make_state, replace_epoch_fields
 from tests.launchers import InlineLauncher
 from tests.pipelines import make_inventory
 
@@ -95,6 +97,15 @@ class DataPlane:
         for node in self._list_nodes():
             for message in (encode_update(self.record, None), self._catalog):
                 node.handle_message(RecordingLink(), message, self.now)
+
+    def update_pipeline(self, pipeline):
+        """Deploy another version, with every operator in slot 0."""
+        version = compile_pipeline(pipeline)
+        specification = Specification(self.state.specification.inventory_blob, {pipeline.name: version}, ())
+        self.state = apply_change(self.state, MembershipChange(cause="deploy"), specification)
+        self.record = replace_epoch_fields(self.state.record, number=self.record.epoch.number)
+        self._catalog = messages.CatalogReply(version.catalog_blob.data)
+        self.assign_operators([0] * len(pipeline.operators))
 
     def send_readings(self, sources, values, metric=0, producer_index=0):
         timestamps = np.full(len(sources), WINDOW * 10**9 + int(self.now.monotonic * 1e9))

@@ -70,6 +70,7 @@ class Client:
                 try:
                     await producer.wait_until_received()
                 except RidethroughError as error:
+                    producer.close_error = error
                     logger.error("closing a producer failed: %s", error)
                 raise
             await producer.wait_until_received()

@@ -54,7 +54,8 @@ class EpochFollower:
         self._request_count = 0
         self._reply_deadlines: dict[str | None, float] = {}  # of each placer that was asked for that catalog
         self._retry_interval = CATALOG_RETRY_INTERVAL
-        self._next_request_time = math.inf
+        self._next_request_time = self._next_relay_request_time = math.inf
+        self._relay_request_count = 0
 
     def request_confirmation(self) -> None:
         """Make `has_current_view` wait for an `EpochConfirmation`. Call this before `advance`."""
@@ -108,7 +109,12 @@ class EpochFollower:
             self._request_count += 1
             self._request_catalog(address, now)
             self._next_request_time = self._reply_deadlines[address]
-        next_time = self._next_request_time
+        if now.monotonic >= self._next_relay_request_time:  # no placer has answered, and a relay may reach one
+            self._next_relay_request_time = now.monotonic + self._retry_interval
+            self._relay_request_count += 1
+            if links := list(self._relay_links.list_links()):
+                links[self._relay_request_count % len(links)].send(CatalogRequest(self._requested_digest))
+        next_time = min(self._next_request_time, self._next_relay_request_time)
         if confirmation := self._confirmation:
             timeout_time = confirmation.advance(self._placer_addresses, self._relay_addresses, now.monotonic)
             next_time, self._confirmation = (
@@ -147,7 +153,7 @@ class EpochFollower:
         self._relay_links.set_addresses(self._relay_addresses, now.monotonic)
 
     def _update_view(self, record: EpochRecord, now: Instant) -> None:
-        self._requested_digest, self._next_request_time = b"", math.inf
+        self._requested_digest, self._next_request_time, self._next_relay_request_time = b"", math.inf, math.inf
         if self._pipeline is None:
             return
         deployment = record.epoch.find_deployment(self._pipeline)
@@ -164,3 +170,4 @@ class EpochFollower:
             self._reply_deadlines = {}
             source_count = record.layouts[deployment.layout_digest].source_count
             self._retry_interval = max(CATALOG_RETRY_INTERVAL, CATALOG_SECONDS_PER_SOURCE * source_count)
+            self._next_relay_request_time = now.monotonic + self._retry_interval

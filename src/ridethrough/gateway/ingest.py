@@ -31,7 +31,7 @@ from ridethrough.gateway.overload import OverloadController
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.documents.messages import quote_value
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Layout
 
 logger = logging.getLogger(__name__)
@@ -142,6 +142,10 @@ class PipelineInput:
     @property
     def layout(self) -> Layout:
         return self._producer.view.layout
+
+    @property
+    def close_error(self) -> RidethroughError | None:
+        return self._producer.close_error
 
     def read_time_ns(self) -> int:
         return int(self._context.read_time() * 1e9)

@@ -100,7 +100,6 @@ class InputRegistry:
                 if name in self._start_times:  # the unsealed readings are lost
                     self._start_times[name] = pipeline.read_time_ns()
                 entry.opened.clear()
-                await producer.flush()
 
     def _create_adapters(
         self, name: str, pipeline: PipelineInput

@@ -49,7 +49,11 @@ class Gateway:
         finally:
             watcher.cancel()
             controller.cancel()
+            pipelines = self._inputs.list_pipelines()
             await asyncio.wait([watcher, controller, *self._inputs.update_pipelines(set())])
+        for pipeline in pipelines:
+            if pipeline.close_error is not None:
+                raise pipeline.close_error
 
     async def _follow_epochs(self) -> None:
         async for record in self._client.watch_epochs(probes_relays=True):

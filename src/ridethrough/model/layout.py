@@ -37,7 +37,7 @@ class OperatorSpec(msgspec.Struct, frozen=True):
 class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
     """The operator graph. Only the compressed source names grow with the sources."""
 
-    schema_digest: bytes  # of the pipeline name, source list, metrics and window length
+    schema_digest: bytes  # of `operator_schema_digest`, and of what makes each source's window complete
     window_ms: int
     deadline_ms: int
     metrics: tuple[str, ...]
@@ -57,6 +57,7 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
     specs: dict[int, OperatorSpec]  # of the operators whose kind is not `aggregate`
     angle_metrics: tuple[str, ...] = ()
     source_name_blob: bytes = b""  # compressed; only the processes of the operators in `specs` decode it
+    operator_schema_digest: bytes = b""  # of the pipeline name, source list, metrics and window length
 
     @property
     def conflict_window_count(self) -> int:
@@ -226,10 +227,14 @@ def build_layout(graph: PipelineGraph) -> Layout:
     run_starts, run_leaves = _encode_runs(graph)
     angle_metrics = tuple(metric for metric in pipeline.metrics if metric in pipeline.angle_metrics)
     source_names = [source.name for source in pipeline.sources]
+    schema = pipeline.name, source_names, pipeline.metrics, pipeline.window_ms, angle_metrics
+    operator_schema_digest = compute_digest(ENCODER.encode(schema))
+    completeness = [(float(source.rate or 0), source.metrics, bool(source.hold_ms)) for source in pipeline.sources]
     return Layout(
         schema_digest=compute_digest(
-            ENCODER.encode((pipeline.name, source_names, pipeline.metrics, pipeline.window_ms, angle_metrics))
+            ENCODER.encode((operator_schema_digest, float(pipeline.min_completeness), completeness))
         ),
+        operator_schema_digest=operator_schema_digest,
         window_ms=pipeline.window_ms,
         deadline_ms=pipeline.deadline_ms,
         metrics=pipeline.metrics,

@@ -53,7 +53,7 @@ def build_definition(layout: Layout, spec: OperatorSpec) -> Definition:
         spec.kind,
         spec.parameters,
         tuple(spec.input_names.values()),
-        layout.schema_digest,
+        layout.operator_schema_digest,
         layout.source_count,
         layout.source_name_blob,
         layout.metrics,

@@ -24,6 +24,7 @@ INCOMPLETE = 1
 BELOW_RATE = 2
 AT_RATE = 4  # has exactly the readings of its declared rate
 HELD = 8
+COMPLETENESS_FLAGS = INCOMPLETE | BELOW_RATE | AT_RATE | HELD  # those of `compute_flags`
 HAS_RAW = 16  # its raw readings accompany it
 CONTESTED = 32  # producers' copies of this source have recently differed
 SPLIT = 64  # and each held only a part of its readings

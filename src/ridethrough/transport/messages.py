@@ -292,6 +292,7 @@ class Batch(DataMessage, frozen=True):
     rows: bytes  # of `operators.moments.get_row_type`
     raw: RawReadings | None = None
     is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`
+    released: BitMap | None = None  # sources that this producer has recently sent, and has no reading of in `window`
 
 
 class CopyConflict(DataMessage, frozen=True):
@@ -353,7 +354,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.ADMIN: (),
     Role.PLACER: (TimeRequest, Diagnosis, PlacerHeartbeat, Watch, EpochUpdate),
     Role.WORKER: (
-        *(TimeRequest, PathProbe, PathProbeResult, WorkerLinkReport),
+        *(TimeRequest, CatalogRequest, PathProbe, PathProbeResult, WorkerLinkReport),
         *_ENDPOINT_MESSAGES,
         *(Register, Leave, Heartbeat, RelayReport, ProbeReply, OperatorReports),
         *(Watch, EpochUpdate, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),

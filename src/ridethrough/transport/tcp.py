@@ -128,10 +128,6 @@ class TcpLink(asyncio.Protocol):
         self.is_closed = True
         self.network.schedule_flush(self)
 
-    @property
-    def has_queued_output(self) -> bool:
-        return bool(self._output or (self.transport and self.transport.get_write_buffer_size()))
-
     def flush(self) -> None:
         transport = self.transport
         if transport is None or transport.is_closing():
@@ -320,10 +316,6 @@ class TcpNetwork:
     def read_clock(self) -> Instant:
         """Return the monotonic time and fleet time."""
         return self.clock.convert_time(read_clock())
-
-    @property
-    def has_queued_output(self) -> bool:
-        return any(link.has_queued_output for link in self.links)
 
     def find_first_expiry(self) -> CertificateExpiry | None:
         """Consider this process's certificates, and those of each process that is connected to it."""

@@ -14,6 +14,7 @@ from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Instant, Link, Network, NodeFailure
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
+from ridethrough.worker.catalogs import CatalogProxy
 from ridethrough.worker.dataflow import Dataflow
 from ridethrough.worker.operators.host import OperatorHost
 from ridethrough.worker.operators.instance import ProcessLauncher
@@ -47,6 +48,7 @@ class WorkerCore:
         self._traffic = TrafficMeter()
         self._prober = PathProber(identity.incarnation, network)
         self._placer_links = LinkPool(network, self._register_worker)
+        self._catalogs = CatalogProxy(self._placer_links)
         self._relay_links = LinkPool(network, lambda _, link: link.send(messages.Watch(self.feed.number)))
         self._relay_epoch = 0  # the epoch that names the relays in `_relay_links`
         self._next_heartbeat_time: float | None = None
@@ -98,10 +100,15 @@ class WorkerCore:
                         raise NodeFailure(f"cannot activate epoch {record.epoch.number}") from error
             case messages.Watch():
                 self.feed.handle_watch(link, message)
+            case messages.CatalogRequest():
+                self._catalogs.handle_request(link, message)
+            case messages.CatalogReply():
+                self._catalogs.handle_reply(message)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._work_time = -math.inf
         self.feed.handle_close(link)
+        self._catalogs.handle_close(link)
         self.operators.routes.handle_close(link, now.monotonic)
         for component in (self.endpoint, self._relay, self._prober, self._placer_links, self._relay_links):
             component.handle_close(link, now.monotonic)
@@ -114,6 +121,8 @@ class WorkerCore:
             self._send_heartbeat(now.monotonic - self._next_heartbeat_time, now)
             if now.monotonic >= self._maintenance_time or self.operators.replicas:
                 self._run_maintenance(now)
+        if now.monotonic >= self._dataflow.silence_report_time:
+            self._run_maintenance(now)
         if now.monotonic >= self._relay.next_report_time:
             self._relay.send_report(self._placer_links.list_links(), self.feed.number, now)
         if now.monotonic >= self._work_time or self.operators.replicas:  # whose processes wake this one too
@@ -124,7 +133,9 @@ class WorkerCore:
                 self._placer_links.advance(now.monotonic),
                 self._relay_links.advance(now.monotonic),
             )
-        return min(self._next_heartbeat_time, self._relay.next_report_time, self._work_time)
+        return min(
+            self._next_heartbeat_time, self._relay.next_report_time, self._dataflow.silence_report_time, self._work_time
+        )
 
     def _send_heartbeat(self, timer_delay: float, now: Instant) -> None:
         interval = IDLE_HEARTBEAT_INTERVAL if self.is_idle else HEARTBEAT_INTERVAL
@@ -166,6 +177,7 @@ class WorkerCore:
         placer_addresses = epoch.placers.merge_seeds(self._placer_addresses)
         self._keychain.placer_addresses = set(placer_addresses)
         self._placer_links.set_addresses(placer_addresses, now.monotonic)
+        self._catalogs.set_epoch(epoch)
         self._relay.set_report_interval(report_interval, now.monotonic)
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
         jitter = 1 - self._identity.incarnation % 256 / 1024

@@ -52,6 +52,7 @@ TARGET_MESSAGE_BYTES = 1 << 20
 MAX_DRAINING_EPOCHS = 2
 # A draining epoch is rarely needed, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
+MAX_SILENCE_DELAY_SHARE = 0.15  # of the deadline, for which a report of silent leaves may wait for a heartbeat
 
 
 def _remove_means(partial: Partial) -> Partial:
@@ -91,6 +92,7 @@ class Dataflow:
         self._computations: dict[tuple[Assignment, int], Computation] = {}
         self._pending: dict[Computation, float] = {}  # when each has to emit next
         self.pacer = WindowPacer()
+        self.silence_report_time = math.inf  # the latest at which to call `expire_windows`
         self._backlog: Backlog[Batch | Partials] = Backlog()
         self._operators = operators
         operators.routes.endpoint = self.endpoint
@@ -198,7 +200,7 @@ class Dataflow:
 
         Return the time at which the next window reaches half its deadline. The rest may be late.
         """
-        next_time = math.inf
+        next_time = report_time = math.inf
         for key in [key for key in self._computations if not key[0].layout.is_window_open(key[1], now.wall)]:
             del self._computations[key]
         for key_due in [key for key, value in self._readings.items() if not value.is_open(key[1], now.wall)]:
@@ -209,15 +211,19 @@ class Dataflow:
             layout = assignment.layout
             # Leaves that have nothing by half the deadline say so, which separates silent sources from cut-off ones.
             window = layout.find_first_open_window(now.wall + layout.deadline_ms / 2000) - 1
-            next_time = min(next_time, layout.get_deadline(window + 1) - layout.deadline_ms / 2000)
-            is_awaited = layout.is_window_awaited(window, now.wall) or (assignment, window) in self._computations
-            if window != assignment.last_timed_out_window and is_awaited:  # fleet time may step back
-                assignment.last_timed_out_window = window
-                if computation := self._open_computation(assignment, window, now):
+            half_time = layout.get_deadline(window + 1) - layout.deadline_ms / 2000
+            next_time = min(next_time, half_time)
+            report_time = min(report_time, half_time + MAX_SILENCE_DELAY_SHARE * layout.deadline_ms / 1000)
+            first_window = window if assignment.last_timed_out_window < 0 else assignment.last_timed_out_window + 1
+            assignment.last_timed_out_window = max(assignment.last_timed_out_window, window)
+            for due in range(max(first_window, layout.find_first_open_window(now.wall)), window + 1):
+                is_awaited = layout.is_window_awaited(due, now.wall) or (assignment, due) in self._computations
+                if is_awaited and (computation := self._open_computation(assignment, due, now)):
                     computation.mark_silent_leaves()
             if layout.find_first_open_window(now.wall) > assignment.last_window:
                 del self._assignments[assignment_key]
                 self._update_destinations(now)
+        self.silence_report_time = now.monotonic + report_time - now.wall
         return now.monotonic + next_time - now.wall
 
     @property

@@ -60,7 +60,7 @@ def _convert_column(name: str, column: ArrayLike, kinds: str, description: str) 
     if np.ma.is_masked(column):
         if "f" not in kinds:
             raise InvalidInputError(f"{name} has masked elements; remove those readings, or mask their values instead")
-        return np.where(np.ma.getmaskarray(column), np.nan, array)
+        return np.where(np.ma.getmask(column), np.nan, array)
     return array
 
 
@@ -68,6 +68,7 @@ class Producer:
     """Buffers readings, and sends each source's window to its leaf once that window is sealed."""
 
     def __init__(self, core: "ProducerCore", driver: ClientDriver, network: TcpNetwork) -> None:
+        self.close_error: RidethroughError | None = None  # that closing did not raise, because the block had raised
         self._core = core
         self._driver = driver
         self._network = network

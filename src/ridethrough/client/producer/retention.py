@@ -12,8 +12,9 @@ from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
 class RetainedWindow:
     """A key is `(slot * row_count + row) * 2`, plus 1 with raw readings."""
 
-    def __init__(self, sealed: SealedWindow, sealed_time: float) -> None:
+    def __init__(self, sealed: SealedWindow, schema_digest: bytes, sealed_time: float) -> None:
         self.sealed = sealed
+        self.schema_digest = schema_digest  # for which the rows' flags hold
         self.sealed_time = sealed_time
         self.sent_keys = self.sent_incarnations = NO_INDICES
         self.unacknowledged: set[SentBatch] = set()  # by a worker that the current epoch needs to have them

@@ -79,7 +79,7 @@ class Router:
                     replay(now)
 
     def add_window(self, sealed: SealedWindow, now: Instant) -> None:
-        self._retained.append(RetainedWindow(sealed, now.monotonic))
+        self._retained.append(RetainedWindow(sealed, self._schema_digest, now.monotonic))
         self._schedule_window(self._retained[-1], now)
 
     def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> None:
@@ -160,6 +160,9 @@ class Router:
 
     def _send_retained(self, retained: RetainedWindow, now: Instant) -> None:
         sealed, layout = retained.sealed, self._view.layout
+        if retained.schema_digest != self._schema_digest:
+            retained.schema_digest = self._schema_digest
+            sealed.update_flags(self._view.catalog, self._pipeline_indices)
         row_count, sources, flags = (
             len(sealed.rows),
             self._pipeline_indices[sealed.rows["source"]],

@@ -13,11 +13,21 @@ from ridethrough.client.producer import kernels
 from ridethrough.client.producer.kernels import NEVER, OutcomeArray
 from ridethrough.client.producer.reading_log import ReadingLog, ReducedWindow, extend_array
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
-from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray, compute_offsets
+from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray, compute_offsets
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Catalog, Layout
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
-from ridethrough.operators.moments import HAS_RAW, HELD, INCOMPLETE, SourceRows, compute_flags, create_rows
+from ridethrough.operators.moments import (
+    COMPLETENESS_FLAGS,
+    HAS_RAW,
+    HELD,
+    HELD_AGE,
+    HELD_VALUE,
+    INCOMPLETE,
+    SourceRows,
+    compute_flags,
+    create_rows,
+)
 
 _OUTCOME_NAMES = {
     kernels.ACCEPTED: "accepted",
@@ -36,6 +46,24 @@ class SealedWindow(NamedTuple):
     rows: SourceRows  # with the producer's own source indices
     readings: FloatArray  # of the rows with HAS_RAW
     reading_starts: IntArray
+
+    def update_flags(self, catalog: Catalog, pipeline_indices: IntArray) -> None:
+        """Judge the rows' completeness by another pipeline version with the same metrics."""
+        rows, sources = self.rows, pipeline_indices[self.rows["source"]]
+        is_judged = (sources >= 0) & (rows["counts"].any(axis=1) | (rows["flags"] & HELD > 0))
+        is_absent = (rows["counts"] == 0) & np.isnan(rows["moments"][..., HELD_VALUE])
+        is_expected = _mark_expected_metrics(catalog, sources, rows["counts"].shape[1])
+        rows["moments"][..., HELD_AGE][is_absent] = np.where(is_expected[is_absent], np.inf, 0)
+        flags = compute_flags(rows["counts"], rows["moments"], catalog.get_rate_counts(sources))
+        rows["flags"] = np.where(is_judged, rows["flags"] & ~np.uint8(COMPLETENESS_FLAGS) | flags, rows["flags"])
+
+
+def _mark_expected_metrics(catalog: Catalog, sources: IntArray, metric_count: int) -> BoolArray:
+    """Return a row for each of `sources`, which are indices into `catalog`, or -1."""
+    is_expected = (sources >= 0)[:, None].repeat(metric_count, axis=1)
+    if catalog.has_metrics is not None:
+        is_expected &= catalog.has_metrics.reshape(-1, metric_count)[sources]
+    return is_expected
 
 
 class WindowSealer:
@@ -62,10 +90,8 @@ class WindowSealer:
     def set_sources(self, layout: Layout, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt a pipeline version. `pipeline_indices` maps to its sources, with -1 for one that it has removed."""
         self.layout, self._is_removed = layout, pipeline_indices < 0
-        source_count, metric_count = len(pipeline_indices), len(layout.metrics)
-        is_expected = ~self._is_removed[:, None].repeat(metric_count, axis=1)
-        if catalog.has_metrics is not None:
-            is_expected &= catalog.has_metrics.reshape(-1, metric_count)[pipeline_indices]
+        source_count = len(pipeline_indices)
+        is_expected = _mark_expected_metrics(catalog, pipeline_indices, len(layout.metrics))
         self._log.set_sources(is_expected, layout.mark_sources(layout.needs_raw_readings)[pipeline_indices])
         self._rate_counts = catalog.get_rate_counts(pipeline_indices)
         self._gap_ends = extend_array(self._gap_ends, source_count)

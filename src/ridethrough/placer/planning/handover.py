@@ -68,7 +68,7 @@ def _describe_instance(state: State, operator: int) -> object:
     deployment = state.epoch.find_deployment(state.specification.operator_keys[operator][0])
     assert deployment is not None
     layout = state.record.layouts[deployment.layout_digest]
-    return layout.schema_digest, layout.specs[operator - deployment.operator_offset].parameters
+    return layout.operator_schema_digest, layout.specs[operator - deployment.operator_offset].parameters
 
 
 def plan_handover(base: State, target: State) -> Handover:
