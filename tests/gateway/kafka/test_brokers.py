@@ -126,13 +126,13 @@ async def test_an_expired_reading_shows_that_a_replayed_window_is_whole(cluster,
     start_ns = time.time_ns() // window_ns * window_ns
     for time_ns, headers in (start_ns - window_ns - 1, {}), (start_ns + 1, {"watermark_ns": str(start_ns + window_ns)}):
         body = encode_arrow(make_rows(time_ns, {"a": 1, "b": 2}))
-        producer.produce("replay", body, timestamp=time_ns // 10**6, headers=headers)
+        producer.produce("replay", body, timestamp=(time_ns + 1) // 10**6, headers=headers)
     assert producer.flush(TIMEOUT_S) == 0
     config = replace(
         configure_input(kafka, "replay"), inputs=(KafkaInput(topic="replay", pipeline="replay", format="arrow"),)
     )
     async with (
-        start_gateway(cluster, tmp_path, kafka=config, max_lead_ms=120_000) as gateway,
+        start_gateway(cluster, tmp_path, kafka=config, max_lead_ms=60_000) as gateway,
         gateway.open_stream("replay") as events,
     ):
         assert summarize_metric((await anext(events))[2]) == (2, 3)

@@ -9,6 +9,7 @@ from functools import partial
 
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException
+from confluent_kafka.admin import NewPartitions
 
 from ridethrough.gateway.config import KafkaConfig, KafkaInput, Shard
 from ridethrough.gateway.formats.readings import Schema
@@ -114,6 +115,12 @@ def compute_crc32c(data):
     return checksum ^ 0xFFFFFFFF
 
 
+def edit_last_batch(path, start, old, new):
+    with path.open("r+b") as segment:
+        content = segment.read()[start + 21 :].replace(old, new)
+        os.pwrite(segment.fileno(), compute_crc32c(content).to_bytes(4) + content, start + 17)
+
+
 async def test_a_batch_with_a_wrong_checksum_is_a_gap_and_blocks_no_later_message(kafka):
     kafka.create_topic("corrupt")
     for values in ([1], [7001] * 8, [2]):
@@ -131,9 +138,7 @@ async def test_a_header_key_that_is_not_utf_8_is_ignored(kafka):
     send_values(kafka, "headers", range(200), headers={"region": "north"})
     start = get_segment_path(kafka, "headers").stat().st_size
     send_values(kafka, "headers", [200], headers={"region": "north"})
-    with get_segment_path(kafka, "headers").open("r+b") as segment:  # the Python producer cannot send such a key
-        content = segment.read()[start + 21 :].replace(b"region", b"r\xe9gion")
-        os.pwrite(segment.fileno(), compute_crc32c(content).to_bytes(4) + content, start + 17)
+    edit_last_batch(get_segment_path(kafka, "headers"), start, b"region", b"r\xe9gion")  # no Python producer sends it
     async with run_reader(kafka, "headers") as pipeline:
         await wait_until(lambda: 200 in pipeline.values)
     assert pipeline.values == list(range(201))
@@ -164,6 +169,17 @@ async def test_an_unreachable_broker_is_reported_and_blocks_only_its_partitions(
         await wait_until(lambda: pipeline.values == [1] and "unavailable" in pipeline.problems.values())
 
 
+async def test_an_added_partition_is_read(kafka):
+    kafka.create_topic("added")
+    send_values(kafka, "added", [1])
+    async with run_reader(kafka, "added") as pipeline:
+        await wait_until(lambda: pipeline.values)
+        kafka.admin.create_partitions([NewPartitions("added", 2, [[0]])])["added"].result(TIMEOUT_S)
+        await wait_until(lambda: 1 in kafka.admin.list_topics("added", TIMEOUT_S).topics["added"].partitions)
+        send_values(kafka, "added", [2], partition=1)
+        await wait_until(lambda: 2 in pipeline.values)
+
+
 async def test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap(kafka, consumers, monkeypatch):
     monkeypatch.setattr("ridethrough.gateway.kafka.partitions._STALL_TIMEOUT_S", 1.5)
     kafka.create_topic("stalled")
@@ -176,48 +192,64 @@ async def test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap(kafka, 
     assert (pipeline.values, pipeline.get_gap_end_ns()) == ([1, 2], 0)
 
 
-async def test_truncated_and_recreated_logs_are_gaps_and_lose_no_later_message(kafka, consumers, monkeypatch):
-    """The reader of `intact` has the same leader change without a truncation."""
+@pytest.mark.parametrize("broker", [1, 0], ids=["new_epoch", "restarted_controller"])
+async def test_a_truncated_log_is_a_gap_and_an_intact_one_is_none(kafka, consumers, monkeypatch, broker):
     monkeypatch.setattr("ridethrough.gateway.kafka.partitions._STALL_TIMEOUT_S", 3600)
+    topics = f"truncated{broker}", f"intact{broker}"
+    for topic in topics:
+        kafka.create_topic(topic, [[broker]])
+        send_values(kafka, topic, [1])
+    synced_size = get_segment_path(kafka, topics[0], broker).stat().st_size
+    send_values(kafka, topics[0], [2, 3])
+    async with run_reader(kafka, topics[0]) as truncated, run_reader(kafka, topics[1]) as intact:
+        await wait_until(lambda: 3 in truncated.values and intact.values)
+        for consumer, partitions in consumers:
+            consumer.pause(partitions)
+        kafka.processes[broker].kill()
+        kafka.processes[broker].wait()
+        os.truncate(get_segment_path(kafka, topics[0], broker), synced_size)
+        restart_ns = time.time_ns()
+        kafka.start_broker(broker)
+        for topic in topics:
+            await asyncio.to_thread(send_values, kafka, topic, [4, 5, 6])
+        for consumer, partitions in consumers:
+            consumer.resume(partitions)
+        await wait_until(lambda: 6 in truncated.values and 6 in intact.values)
+    assert truncated.values[-3:] == [4, 5, 6] and truncated.get_gap_end_ns() > restart_ns
+    assert (intact.values, intact.get_gap_end_ns()) == ([1, 4, 5, 6], 0)
 
+
+async def test_an_offset_that_was_reused_in_one_leader_epoch_is_a_gap(kafka):
+    kafka.create_topic("reused")
+    send_values(kafka, "reused", [7001])
+    async with run_reader(kafka, "reused") as pipeline:
+        await wait_until(lambda: pipeline.values)
+        edit_last_batch(get_segment_path(kafka, "reused"), 0, b"7001}", b"7002}")
+        time.sleep(1.1)  # pauses the reader for as long as a broker's restart
+        await wait_until(lambda: 7002 in pipeline.values and pipeline.get_gap_end_ns())
+
+
+async def test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written(kafka):
     async def write_result(index):
         data = json.dumps({"pipeline": "grid", "output": "root", "window_start_ms": index}).encode()
         sink.enqueue_result(EncodedResult("grid", "root", index + HOUR_MS, time.time_ns() // 10**6, 1.0, data))
         await wait_until(lambda: not sink.pending_count)
 
-    for topic in ("truncated", "intact", "results"):
+    for topic in ("readings", "results"):
         kafka.create_topic(topic, [[1]])
-        send_values(kafka, topic, [1])
-    synced_size = get_segment_path(kafka, "truncated", 1).stat().st_size
-    send_values(kafka, "truncated", [2, 3])
+    kafka.processes[1].terminate()
+    kafka.processes[1].wait()
+    kafka.start_broker(1)
+    send_values(kafka, "readings", [1, 2])
     sink = KafkaSink("results", (), create_properties(kafka), GatewayMetrics())
-    async with (
-        run_reader(kafka, "truncated") as truncated,
-        run_reader(kafka, "intact") as intact,
-        run_adapter(sink.write_results),
-    ):
-        await wait_until(lambda: (truncated.values, intact.values) == ([1, 2, 3], [1]))
-        for consumer, partitions in consumers:
-            consumer.pause(partitions)
-        kafka.processes[1].kill()
-        kafka.processes[1].wait()
-        os.truncate(get_segment_path(kafka, "truncated", 1), synced_size)
-        kafka.start_broker(1)
-        restart_ns = time.time_ns()
-        for topic in ("truncated", "intact"):
-            await asyncio.to_thread(send_values, kafka, topic, [4, 5, 6])
-        for consumer, partitions in consumers:
-            consumer.resume(partitions)
-        await wait_until(lambda: 6 in truncated.values and 6 in intact.values)
-        assert truncated.values[-3:] == [4, 5, 6] and truncated.get_gap_end_ns() > restart_ns
-        assert (intact.values, intact.get_gap_end_ns()) == ([1, 4, 5, 6], 0)
-
+    async with run_reader(kafka, "readings") as pipeline, run_adapter(sink.write_results):
+        await wait_until(lambda: 2 in pipeline.values)
         await write_result(0)
         deletion_ns = time.time_ns()
-        for topic in ("truncated", "results"):
+        for topic in ("readings", "results"):
             kafka.admin.delete_topics([topic])[topic].result(TIMEOUT_S)
             kafka.create_topic(topic, [[0]])
-        await asyncio.to_thread(send_values, kafka, "truncated", [7])
+        await asyncio.to_thread(send_values, kafka, "readings", [3])
+        await wait_until(lambda: 3 in pipeline.values and pipeline.get_gap_end_ns() > deletion_ns)
         await write_result(1)
-        await wait_until(lambda: 7 in truncated.values and truncated.get_gap_end_ns() > deletion_ns)
     assert [json.loads(message.value())["window_start_ms"] for message in kafka.read_messages("results")] == [1]

@@ -6,7 +6,7 @@ from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, TopicPartition
 
-from ridethrough.gateway.kafka.clients import REQUEST_TIMEOUT_S, create_consumer
+from ridethrough.gateway.kafka.clients import REQUEST_TIMEOUT_S, create_consumer, list_partitions
 
 LATEST_TIMESTAMP, EARLIEST_TIMESTAMP = -1, -2  # in a ListOffsets request, they select the end and the start of the log
 
@@ -20,6 +20,7 @@ class OffsetClient:
     def __init__(self, topic: str, properties: dict[str, Any]) -> None:
         self._topic = topic
         self._consumer = create_consumer(properties | {"max.partition.fetch.bytes": 1, "queued.min.messages": 1})
+        self._known_partitions: set[int] = set()  # for which the client's cached metadata has worked
 
     def close(self) -> None:
         self._consumer.close()
@@ -27,11 +28,16 @@ class OffsetClient:
     def find_offsets(self, partitions: Collection[int], timestamp_ms: int) -> dict[int, TopicPartition]:
         """Return the position of each partition's first message from `timestamp_ms`; a negative one if it has none."""
         requests = [TopicPartition(self._topic, partition, timestamp_ms) for partition in partitions]
+        known, self._known_partitions = self._known_partitions, set()
         try:
+            if not known.issuperset(partitions):  # the client refreshes only the topics that it consumes
+                list_partitions(self._consumer, self._topic)
             entries = self._consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S) if requests else []
         finally:
             self._consumer.poll(0)  # runs the log and error callbacks
-        return {entry.partition: entry for entry in entries if not entry.error}
+        positions = {entry.partition: entry for entry in entries if not entry.error}
+        self._known_partitions = known.difference(partitions).union(positions)
+        return positions
 
     def read_message_time(self, partition: int, offset: int) -> int:
         """Return the timestamp of the first message from `offset`, in Unix milliseconds."""

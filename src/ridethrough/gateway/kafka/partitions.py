@@ -38,6 +38,7 @@ _MAX_POLL_BYTES = 8 * 2**20
 _POLL_TIMEOUT_S = 0.02
 _MAX_THREAD_COUNT = 256  # they start on demand: one polls, one waits for metadata, and one queries each broker
 _STALL_TIMEOUT_S = 10.0
+_MIN_BROKER_RESTART_S = 1.0
 _BISECTION_STEP = 1000  # messages
 _END_OFFSET = 2**63
 _BATCH_ERRORS = (
@@ -72,13 +73,17 @@ class _Statistics(msgspec.Struct):
 
 @dataclass
 class _Cursor:
-    """The position in one partition. An offset and a leader epoch together identify a message."""
+    """The position in one partition."""
 
     offset: int  # of the next message
     max_epoch: int  # the log had this leader epoch when the position was found or verified
-    previous_epoch: int | None = None  # of the message before `offset`, if it was read
+    previous: Message | None = None  # the message before `offset`, if it was read
     is_verifying: bool = False  # that message is being read again
     is_expired: bool = False  # that message has only readings that are past their deadline
+
+
+def _identify_message(message: Message | None) -> object:
+    return None if message is None else (message.offset(), message.leader_epoch(), message.timestamp(), message.value())
 
 
 class PartitionSet:
@@ -97,6 +102,9 @@ class PartitionSet:
         self._metrics = metrics
         self._statistics: list[str] = []
         reporting = {"statistics.interval.ms": _STATISTICS_INTERVAL_MS, "stats_cb": self._statistics.append}
+        self._connection_errors: list[KafkaError] = []  # of the consumer, during its current poll
+        reporting["error_cb"] = self._connection_errors.append
+        self._poll_time = time.monotonic()
         self._handle_client_error, self._refusal_time = properties["error_cb"], -math.inf
         properties = properties | {"error_cb": self._record_client_error}
         self._properties, self._consumer_properties = properties, properties | reporting
@@ -154,12 +162,19 @@ class PartitionSet:
             self._poll_count = min(_MAX_POLL_BYTES * len(messages) // byte_count + 1, _MAX_POLL_MESSAGES)
         while self._statistics:
             self._find_open_transactions(self._statistics.pop(0))
-        return messages
+        previous_time, self._poll_time = self._poll_time, time.monotonic()
+        if not self._connection_errors and self._poll_time < previous_time + _MIN_BROKER_RESTART_S:
+            return messages
+        while self._connection_errors:
+            self._record_client_error(self._connection_errors.pop(0))
+        self._verify_positions()
+        return []
 
     def accept_message(self, message: Message) -> InputStream | None:
         """Return the stream of `message`, unless it is an error or may not continue the messages before it.
 
-        A new leader may lack the log's tail and reuse its offsets, which librdkafka does not always notice.
+        A new or restarted leader may lack the log's tail and reuse its offsets, even within one leader epoch. So after
+        a new epoch, a connection error or a pause of this process, the previous message is read again and compared.
         """
         if (error := message.error()) is not None:
             self._handle_error(message, error)
@@ -169,14 +184,14 @@ class PartitionSet:
         cursor, offset, epoch = self._cursors[partition], message.offset() or 0, message.leader_epoch() or 0
         if cursor.is_verifying:
             cursor.is_verifying = False
-            if (offset + 1, epoch) != (cursor.offset, cursor.previous_epoch):
+            if _identify_message(message) != _identify_message(cursor.previous):
                 self._handle_error(message, KafkaError(KafkaError._LOG_TRUNCATION))
             return None
         if epoch > cursor.max_epoch:
             cursor.max_epoch = epoch
             self._verify_position(partition)
             return None
-        cursor.offset, cursor.previous_epoch = offset + 1, epoch
+        cursor.offset, cursor.previous = offset + 1, message
         return stream
 
     def release_partition(self, partition: int) -> None:
@@ -211,15 +226,18 @@ class PartitionSet:
 
     def _verify_position(self, partition: int) -> None:
         """Read the previous message again, or without one find the position again."""
-        if (cursor := self._cursors[partition]).previous_epoch is None:
+        if (cursor := self._cursors[partition]).previous is None:
             self.release_partition(partition)
         else:
             self._unassign_partition(partition)
             cursor.is_verifying, self._positions[partition] = True, (cursor, 0)
 
-    def _replace_consumer(self) -> None:
+    def _verify_positions(self) -> None:
         for partition in list(self.assigned):
             self._verify_position(partition)
+
+    def _replace_consumer(self) -> None:
+        self._verify_positions()
         self._executor.submit(self._consumer.close)
         self._consumer, self._is_stalled = create_consumer(self._consumer_properties), False
         self._stall_starts.clear()
@@ -241,7 +259,7 @@ class PartitionSet:
     def _skip_batch(self, partition: int, offset: int, error: KafkaError) -> None:
         """The count of an unreadable batch's messages is unknown, so the count of skipped ones doubles."""
         cursor = self._cursors[partition]
-        skipped_count = self._skip_counts.get(partition, 0) if cursor.previous_epoch is None else 0
+        skipped_count = self._skip_counts.get(partition, 0) if cursor.previous is None else 0
         if not skipped_count:
             self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
             fields = {"topic": self._config.topic, "partition": partition, "offset": offset, "error": error.str()}
