@@ -1,12 +1,19 @@
 """Configuration changes, absent stations and redundant streams of phasor data concentrators."""
 
+import asyncio
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from ridethrough.gateway.c37118.fields import build_field_table
 from ridethrough.gateway.c37118.frames import Command, decode_configuration
 from ridethrough.gateway.c37118.measurements import FrameDecoder
 from ridethrough.gateway.c37118.session import PmuSession
+from ridethrough.gateway.c37118.standby import StandbyMonitor
+from ridethrough.gateway.metrics import GatewayMetrics
 from tests.gateway.devices import STREAM_ID, encode_data, encode_frame, make_block, make_configuration
 from tests.gateway.test_c37118 import (
     CONFIG,
@@ -98,14 +105,15 @@ def test_an_unconfirmed_configuration_is_used_after_half_a_second_and_a_late_cor
     assert session.output.dropped == {"configuration": 1} and session.is_steady
 
 
-def track_station(frames):
+def track_station(frames, get_arrival_number=lambda number: 150):
     """`frames` has a device, a frame number and the first station's STAT. Return its gaps and watermarks."""
     decoder, configuration, gaps, watermarks = FrameDecoder(2), decode_configuration(CONFIGURATION_FRAME), [], []
     for device in range(2):
         decoder.configure_device(device, CONFIG, configuration, build_field_table(configuration, CONFIG, SCHEMA).rows)
     for device, number, status in frames:
         frame = encode_data(TWO_STATIONS, [make_block(status)] * 2, timestamp_ns=START_NS + number * PERIOD_NS)
-        decoded = decode_frame(frame, configuration, decoder=decoder, device=device)
+        now_ns = START_NS + get_arrival_number(number) * PERIOD_NS
+        decoded = decode_frame(frame, configuration, decoder=decoder, device=device, now_ns=now_ns)
         gaps += [number] * (0 in decoded.gaps[:, 0])
         watermarks += [(device, number)] * (0 in decoded.watermarks[:, 0])
     return gaps, watermarks
@@ -152,3 +160,40 @@ def test_a_key_that_is_both_a_name_and_an_idcode_maps_no_station(sources, expect
     rows, problems = build_field_table(configuration, config, SCHEMA)
     assert rows["source"].tolist() == expected_sources
     assert sum("ambiguous" in problem for problem in problems) == problem_count
+
+
+@pytest.mark.parametrize("lead_count", [5, 200])
+@pytest.mark.parametrize(("numbers", "expected_gaps"), [(range(60), [0]), ([*range(10), *range(40, 60)], [0, 40])])
+def test_a_steady_clock_lead_with_jitter_neither_causes_nor_hides_a_gap(lead_count, numbers, expected_gaps):
+    def get_arrival_number(number):
+        return (29 if 25 <= number < 29 else number) - lead_count
+
+    assert track_station([(0, number, 0) for number in numbers], get_arrival_number) == (expected_gaps, [(0, 49)])
+
+
+@pytest.mark.parametrize(("covered_source", "min_s", "max_s"), [(0, 2, 10), (1, 60, 70)], ids=["shared", "exclusive"])
+async def test_one_covered_source_does_not_keep_a_gateway_from_its_device(monkeypatch, covered_source, min_s, max_s):
+    now_ns, sleep, decoder = START_NS, asyncio.sleep, FrameDecoder(2)
+    for device, names in enumerate((NAMES[:3], NAMES[:1])):
+        configuration = decode_configuration(encode_frame(make_configuration(names)))
+        decoder.configure_device(device, CONFIG, configuration, build_field_table(configuration, CONFIG, SCHEMA).rows)
+
+    async def advance_clock(delay_s):
+        nonlocal now_ns
+        now_ns += int(delay_s * 1e9)
+        assert now_ns < START_NS + max_s * 10**9
+        await sleep(0)
+
+    async def generate_results(pipeline, output):
+        while True:
+            yield SimpleNamespace(source_names=NAMES, covered=BitMap([covered_source]), window_end_ms=now_ns // 10**6)
+            await sleep(0)
+
+    layout = SimpleNamespace(window_ms=1000, deadline_ms=1000, outputs={"root": 0}, first_consumers=[-1])
+    pipeline = SimpleNamespace(
+        name="grid", layout=layout, source_values=np.ones(16), get_schema=lambda: SCHEMA, read_time_ns=lambda: now_ns
+    )
+    monkeypatch.setattr(asyncio, "sleep", advance_clock)
+    monitor = StandbyMonitor(pipeline, generate_results, lambda: True, GatewayMetrics())
+    await monitor.wait_until_uncovered(decoder.list_sources(0), decoder.list_exclusive_sources(0), 60)
+    assert now_ns > START_NS + min_s * 10**9

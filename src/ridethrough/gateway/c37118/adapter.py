@@ -26,6 +26,7 @@ _CONNECT_BATCH_SIZE = 16  # an overloaded event loop has only a few iterations p
 # A device that closes this many consecutive connections within this time each is serving another client instead.
 _DISPLACEMENT_COUNT = 2
 _DISPLACEMENT_TIME_S = 1.5
+_MIN_STANDBY_TIMEOUT_S, _MAX_STANDBY_TIMEOUT_S = 60.0, 3600.0  # it doubles, because a needless takeover costs a window
 
 
 async def receive_pmu_streams(
@@ -52,6 +53,7 @@ class _Connector:
 
     async def maintain_connection(self, device: int, config: PmuConfig) -> None:
         delay, logged_cause, displacement_count = _MIN_RETRY_DELAY_S, None, 0
+        standby_timeout_s, decoder = _MIN_STANDBY_TIMEOUT_S, self._receiver.decoder
         up_gauge = self._metrics.pmu_up.labels(config.address, config.id_code)
         while True:
             if delay > _MIN_RETRY_DELAY_S or logged_cause is None:
@@ -74,8 +76,11 @@ class _Connector:
             is_isolated = is_displaced and not self._standby.is_connected()
             if displacement_count >= _DISPLACEMENT_COUNT or is_isolated or cause == REDIRECTED:
                 logger.info("the PMU serves another client; standing by", extra={"address": config.address})
-                await self._standby.wait_until_uncovered(self._receiver.decoder.list_sources(device))
-                displacement_count = 0
+                sources = decoder.list_sources(device), decoder.list_exclusive_sources(device)
+                await self._standby.wait_until_uncovered(*sources, standby_timeout_s)
+                displacement_count, standby_timeout_s = 0, min(2 * standby_timeout_s, _MAX_STANDBY_TIMEOUT_S)
+            elif not is_brief:
+                standby_timeout_s = _MIN_STANDBY_TIMEOUT_S
             has_worked = is_displaced or cause == REDIRECTED or (was_configured and not is_brief)
             delay = _MIN_RETRY_DELAY_S if has_worked else min(2 * delay, _MAX_RETRY_DELAY_S)
             await asyncio.sleep(delay * random.uniform(0.5, 1))

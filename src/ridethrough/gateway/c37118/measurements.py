@@ -22,7 +22,8 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 MAX_MISSING_SHARE = 0.1  # of a window; a longer run without readings is a gap, and `min_completeness` judges the rest
-MAX_TRACKED_LEAD_NS = 50_000_000  # a frame further ahead of the fleet's time says nothing about its stream's progress
+MAX_TRACKED_LEAD_NS = 50_000_000  # a jump to further ahead of the fleet's time may be a wrong timestamp
+_MAX_OUTLIER_COUNT = 2  # consecutive frames; more show that the device's clock has stepped
 _ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
 _ABSENT_INTEGER = 0x8000
 _UNUSABLE_OUTCOMES = ("invalid", "time_quality", "late", "shed")
@@ -38,7 +39,9 @@ DEVICE_DTYPE = np.dtype(
         ("reading_count", "i8"),  # in each frame
         ("instants_per_second", "i8"),
         ("period_ns", "i8"),  # rounded up; 0 if DATA_RATE is 0
-        ("previous_ns", "i8"),  # of the previous frame
+        ("previous_ns", "i8"),  # of the previous frame that was no outlier
+        ("arrival_ns", "i8"),  # the fleet's time when that frame was decoded
+        ("outlier_count", "i8"),  # since that frame
         ("is_interrupted", "i8"),  # frames before the next one may have been lost
         ("is_concentrator", "i8"),  # the time quality in FRACSEC then describes no station's clock
         ("max_time_error_s", "f8"),
@@ -111,6 +114,15 @@ class FrameDecoder:
             self.devices[index]["field_start"] : self.devices[index]["field_end"]
         ]
         return sources[sources >= 0]
+
+    def list_exclusive_sources(self, index: int) -> IndexArray:
+        """Return the sources that no other device carries."""
+        starts, ends = self.devices["field_start"], self.devices["field_end"]
+        size = len(self.fields) + 1
+        is_other = (np.bincount(starts, minlength=size) - np.bincount(ends, minlength=size)).cumsum()[:-1] > 0
+        is_other[starts[index] : ends[index]] = False
+        sources = self.list_sources(index)
+        return sources[~np.isin(sources, self.fields["source"][is_other])]
 
     def decode_frames(
         self,
@@ -237,6 +249,14 @@ def _remove_carriers(
 
 
 @compile_inline
+def _is_outlier(device: Any, timestamp: int, now_ns: int) -> bool:
+    """Whether a frame jumps ahead of both the fleet's time and its stream. A steady lead is a clock offset."""
+    max_step = 2 * max(device["period_ns"], now_ns - device["arrival_ns"])
+    is_jump = timestamp > now_ns + MAX_TRACKED_LEAD_NS and timestamp - device["previous_ns"] > max_step
+    return bool(is_jump and device["outlier_count"] < _MAX_OUTLIER_COUNT)
+
+
+@compile_inline
 def _record_reading(series: Any, progress: Any, timestamp: int, period: int, window_ns: int, is_tracked: bool) -> bool:
     """Record a usable reading, and return whether it ends a gap of its series."""
     max_step = period + period // 2 + (int(MAX_MISSING_SHARE * window_ns) if series["carrier_count"] else 0)
@@ -288,11 +308,12 @@ def _decode_frames(
         fraction_ns, is_instant = _convert_fraction(fraction, device)
         timestamp = _read_uint32(data, offset + 6) * 10**9 + fraction_ns
         frame_error = _FRAME_TIME_ERRORS[data[offset + 10] & 15] if fraction < device["time_base"] else math.inf
-        is_tracked = timestamp <= now_ns + MAX_TRACKED_LEAD_NS and period > 0
+        is_tracked = timestamp <= latest_ns and period > 0 and not _is_outlier(device, timestamp, now_ns)
         is_consecutive = is_tracked and abs(timestamp - device["previous_ns"] - period) < period // 2
         boundary = (timestamp // window_ns + 1) * window_ns
+        device["outlier_count"] += 1
         if is_tracked:
-            device["previous_ns"] = timestamp
+            device["previous_ns"], device["arrival_ns"], device["outlier_count"] = timestamp, now_ns, 0
         if device["is_interrupted"]:
             device["is_interrupted"] = 0
             _remove_carriers(devices, frames[row, 0], fields, all_progress, all_series)

@@ -36,17 +36,27 @@ class StandbyMonitor:
         self._tasks: dict[str, asyncio.Task[None]] = {}  # by output
         self._waiter_count = 0
 
-    async def wait_until_uncovered(self, sources: IndexArray) -> None:
-        """Return when a window that the other gateway could have delivered is due, and has none of `sources`."""
+    async def wait_until_uncovered(self, sources: IndexArray, exclusive_sources: IndexArray, timeout_s: float) -> None:
+        """Return when a window that the other gateway could have delivered is due without a device's `sources`.
+
+        Until `timeout_s`, one covered source shows that the device is served, if it is among `exclusive_sources` and
+        has no held value. Otherwise all must be covered, although a station may merely be absent.
+        """
+        timeout_ns = self._pipeline.read_time_ns() + timeout_s * 1e9
         self._waiter_count += 1
         try:
             start_ms = self._compute_start_ms()
             while True:
                 self._update_subscriptions()
-                layout, known = self._pipeline.layout, sources[sources < len(self._covered_until_ms)]
-                due_ms = (
-                    int(self._covered_until_ms[known].max(initial=start_ms)) + layout.window_ms + layout.deadline_ms
-                )
+                if len(has_hold := self._pipeline.get_schema().has_hold):
+                    exclusive_sources = exclusive_sources[~has_hold[exclusive_sources]]
+                self._extend_sources()
+                if len(exclusive_sources) and self._pipeline.read_time_ns() < timeout_ns:
+                    covered_ms = self._covered_until_ms[exclusive_sources].max()
+                else:
+                    covered_ms = self._covered_until_ms[sources].min() if len(sources) else 0
+                layout = self._pipeline.layout
+                due_ms = max(int(covered_ms), start_ms) + layout.window_ms + layout.deadline_ms
                 if (delay_s := due_ms / 1000 - self._pipeline.read_time_ns() / 1e9) > 0:
                     await asyncio.sleep(delay_s + 0.001)
                 elif self.is_connected():
@@ -57,6 +67,10 @@ class StandbyMonitor:
         finally:
             self._waiter_count -= 1
             self._update_subscriptions()
+
+    def _extend_sources(self) -> None:
+        if padding := len(self._pipeline.source_values) - len(self._covered_until_ms):
+            self._covered_until_ms = np.pad(self._covered_until_ms, (0, padding))
 
     def _compute_start_ms(self) -> int:
         """Return the start of the first window that a gateway which has just connected can deliver."""
@@ -75,11 +89,12 @@ class StandbyMonitor:
 
     async def _follow_output(self, output: str) -> None:
         names: tuple[str, ...] = ()
+        version = 0
         async for result in self._subscribe(self._pipeline.name, output):
             schema = self._pipeline.get_schema()
-            if result.source_names is not names or len(self._covered_until_ms) < len(self._pipeline.source_values):
-                names, indices = result.source_names, resolve_names(schema.sources, result.source_names)[0]
-                padding = len(self._pipeline.source_values) - len(self._covered_until_ms)
-                self._covered_until_ms = np.pad(self._covered_until_ms, (0, padding))
+            if result.source_names is not names or schema.version != version:
+                names, version = result.source_names, schema.version
+                indices = resolve_names(schema.sources, names)[0]
+                self._extend_sources()
             covered = indices[convert_bitmap(result.covered)]
             np.maximum.at(self._covered_until_ms, covered[covered >= 0], result.window_end_ms)
