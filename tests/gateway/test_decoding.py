@@ -198,6 +198,22 @@ def encode_shared_dictionary():
     return encode_table(replace_column("source", sources, pa.concat_tables([TABLE] * 300)), 1)
 
 
+async def test_a_shared_dictionary_is_accepted_and_only_its_used_names_are_unknown():
+    readings = await decode_arrow(encode_shared_dictionary(), SCHEMA)
+    assert (len(readings.values), readings.unknown_names) == (900, ("source-0",))
+
+
+def encode_dictionary_deltas():
+    names = pa.array([f"source-{index}" for index in range(50_000)])
+    columns = [pa.DictionaryArray.from_arrays([0] * 3, names[:size]) for size in range(49_900, 50_000)]
+    table = pa.concat_tables(replace_column("source", column) for column in columns)
+    return encode_table(table, emit_dictionary_deltas=True)
+
+
+def encode_dictionary_index(index):
+    return encode_table(replace_column("source", pa.DictionaryArray.from_arrays([index] * 3, ["a"], safe=False)))
+
+
 @pytest.mark.parametrize(
     ("make_body", "message"),
     [
@@ -223,7 +239,9 @@ def encode_shared_dictionary():
             "limit of 255 bytes",
         ),
         (lambda: encode_table(pa.concat_tables([TABLE] * 1001)), "limit of 1000 batches"),
-        (encode_shared_dictionary, "send fewer, larger batches"),
+        (encode_dictionary_deltas, "send fewer, larger batches"),
+        (lambda: encode_dictionary_index(-1), "out of bounds"),
+        (lambda: encode_dictionary_index(1), "out of bounds"),
     ],
 )
 async def test_an_unusable_arrow_stream_is_refused_with_its_cause(make_body, message):

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import struct
+from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
@@ -25,7 +26,7 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.fields import MAX_NAME_LENGTH
 
 MAX_MESSAGE_COUNT = 1000
-# Batches may share one dictionary, so the decoded size can be far above the encoded size.
+# Each delta of a dictionary creates a copy of it, so the decoded size can be far above the encoded size.
 MAX_EXPANSION_FACTOR = 16
 _RECORD_BATCH_HEADER = 3
 _REQUIRED_COLUMNS = ["source", "timestamp_ns", "value"]
@@ -125,20 +126,33 @@ def _read_table(data: bytes) -> pa.Table:
     reader = pa.ipc.open_stream(data)
     _check_columns(reader.schema)
     batches = []
-    byte_budget = MAX_EXPANSION_FACTOR * len(data)
+    byte_budget, dictionary_keys = MAX_EXPANSION_FACTOR * len(data), set()
     for batch in reader:
-        byte_budget -= batch.get_total_buffer_size()
+        batch.validate()
+        arrays = []
+        for column in batch.columns:
+            is_encoded = pa.types.is_dictionary(column.type)
+            arrays.append(column.indices if is_encoded else column)
+            if is_encoded and (key := _identify_dictionary(column)) not in dictionary_keys:
+                dictionary_keys.add(key)
+                arrays.append(column.dictionary)
+        byte_budget -= sum(array.get_total_buffer_size() for array in arrays)
         if byte_budget < 0:
             raise InvalidInputError(
                 f"the batches and their dictionaries exceed {MAX_EXPANSION_FACTOR} times the size of the stream; "
                 "send fewer, larger batches"
             )
-        batch.validate()
-        for column in batch.columns:
-            _check_view_lengths(column.dictionary if pa.types.is_dictionary(column.type) else column)
-        batch.validate(full=True)
+        for array in arrays:
+            _check_view_lengths(array)
+            array.validate(full=True)
         batches.append(batch)
     return pa.Table.from_batches(batches, reader.schema)
+
+
+def _identify_dictionary(column: pa.DictionaryArray) -> Hashable:
+    """Return a key that is equal for the batches that share a dictionary, while they exist."""
+    buffers = (buffer and (buffer.address, buffer.size) for buffer in column.dictionary.buffers())
+    return column.type, len(column.dictionary), *filter(None, buffers)
 
 
 def _check_columns(schema: pa.Schema) -> None:
@@ -182,13 +196,19 @@ def _get_column_without_nulls(table: pa.Table, name: str) -> pa.ChunkedArray:
 def _find_column_names(table: pa.Table, name: str, name_table: NameTable) -> tuple[IndexArray, tuple[str, ...]]:
     column = _get_column_without_nulls(table, name)
     parts = []
+    dictionaries: dict[Hashable, IndexArray] = {}
     for chunk in column.chunks:
         if not pa.types.is_dictionary(chunk.type):
             parts.append(_find_names(chunk, name_table))
         elif chunk.dictionary.null_count:
             raise InvalidInputError(f"the dictionary of column {name} has null values")
         else:
-            parts.append(_find_names(chunk.dictionary, name_table).take(chunk.indices.to_numpy()))
+            if (key := _identify_dictionary(chunk)) not in dictionaries:
+                dictionaries[key] = _find_names(chunk.dictionary, name_table)
+            codes = chunk.indices.to_numpy()
+            if len(codes) and not 0 <= codes.min() <= codes.max() < len(dictionaries[key]):
+                raise InvalidInputError(f"column {name} has a dictionary index that is out of bounds")
+            parts.append(dictionaries[key][codes])
     indices = parts[0] if len(parts) == 1 else np.concatenate(parts)
     return indices, list_unknown_names(indices, lambda row: column[row].as_py())
 
