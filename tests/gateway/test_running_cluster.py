@@ -531,3 +531,19 @@ async def test_a_damaged_archive_stops_no_result_and_its_losses_fail_the_stop(cl
         gateway.process.terminate()
         assert await asyncio.to_thread(gateway.process.wait, TIMEOUT_S) == 1
     assert "1 for sink archive" in (tmp_path / "gateway.log").read_text()
+
+
+async def test_the_archive_follows_a_source_that_an_update_moves_between_outputs(cluster, tmp_path):
+    pipeline = make_pipeline("moved", "abc")
+    pipeline = replace(pipeline, outputs=(*pipeline.outputs, replace(pipeline.outputs[0], operator="leaf-0")))
+    archive, start_ms = ArchiveConfig(data_directory=str(tmp_path), outputs=("moved/leaf-0",)), []
+    async with start_gateway(cluster, tmp_path, archive=archive) as gateway:
+        for groups in (("ac", "b"), ("a", "bc")):
+            leaves = [replace(pipeline.operators[index], sources=tuple(names)) for index, names in enumerate(groups)]
+            await deploy_pipeline(cluster, replace(pipeline, operators=(*leaves, pipeline.operators[2])), gateway)
+            start_ms.append(get_next_window_ns() // 10**6 + 1000 * len(start_ms))
+            await post_window(gateway, "moved", start_ms[-1] * 10**6, dict.fromkeys("abc", 1))
+            await gateway.wait_for_metric("sink_results_total", len(start_ms), outcome="written")
+        _, body = await gateway.send_request("GET", "/v1/pipelines/moved/outputs/leaf-0/results?source=c")
+    states = {entry["window_start_ms"]: entry.get("state") for entry in map(json.loads, body.splitlines())}
+    assert [states[time_ms] for time_ms in start_ms] == ["covered", "not_deployed"]

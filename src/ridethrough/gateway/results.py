@@ -17,6 +17,7 @@ from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import EncodedResult, OutputDescription
 from ridethrough.gateway.sinks.archive_sink import ArchiveSink
 from ridethrough.model.data.result import Result
+from ridethrough.model.layout import Layout
 
 MAX_BUFFERED_RESULTS = 3600
 MAX_BUFFERED_BYTES = 64 * MEBIBYTE
@@ -97,7 +98,9 @@ class _Subscription:
     window_end_ms: int = 0
     coverage: float = 0.0
     expiry_time: float = 0.0  # monotonic; the next window's deadline
-    source_names: tuple[str, ...] = ()  # the source list that the archive's description is based on
+    # The archive's description of the output is based on these two.
+    source_names: tuple[str, ...] = ()
+    layout: Layout | None = None
 
 
 class ResultHub:
@@ -201,8 +204,8 @@ class ResultHub:
         if subscription.archive is None:
             self._publish_result(encoded)
             return
-        if subscription.source_names is not result.source_names:
-            subscription.source_names = result.source_names
+        if subscription.source_names is not result.source_names or subscription.layout is not result.layout:
+            subscription.source_names, subscription.layout = result.source_names, result.layout
             sources = sorted([*map(result.source_names.__getitem__, result.covered), *result.missing])
             subscription.archive.enqueue_description(encoded, OutputDescription(sources, result.layout.angle_metrics))
         subscription.archive.enqueue_result(encoded)
