@@ -53,7 +53,10 @@ class StoreClient:
 
     async def put(self, key, value):
         validate_write(key, value)
-        await self._call_store("put", lambda: self._store.values.update({key: value}))
+        await self.put_all({key: value})
+
+    async def put_all(self, values):
+        await self._call_store("put", lambda: self._store.values.update(values))
 
     async def compare_and_swap(self, key, expected, value, puts=None, deletes=(), guards=None):
         def swap_value():

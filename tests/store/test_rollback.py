@@ -10,7 +10,7 @@ import pytest
 import ridethrough
 from ridethrough.model.errors import RidethroughError
 from ridethrough.placer.epochs.log import EpochLog
-from ridethrough.store.replica import STORE_FILE
+from ridethrough.store.replica import STORE_FILE, mark_bootstrap
 from ridethrough.store.sqlite import SqliteStore
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from tests.faults.harness import make_workload
@@ -46,10 +46,10 @@ def roll_back_disk(cluster, index):
     path.with_suffix(".snapshot").rename(path)
 
 
-async def wait_for_status_error(admin, expected):
+async def wait_for_status_error(admin, expected, placer=2):
     async def has_expected_error():
         with pytest.raises(RidethroughError) as error:
-            await admin.get_status(placer=2)
+            await admin.get_status(placer=placer)
         return expected in str(error.value)
 
     await wait_until(has_expected_error)
@@ -149,14 +149,15 @@ async def test_change_that_too_few_relays_could_hold_is_refused_until_the_overri
         assert (await client.admin.undeploy(PIPELINE.name)).committed
 
 
-async def test_single_placer_with_an_empty_disk_is_never_ready_below_an_acknowledged_epoch():
-    async def get_ready_health():
-        (health,) = await client.admin.get_health()
-        return health if health and health.is_ready else None
-
+async def test_single_placer_with_an_empty_disk_founds_no_store_until_it_is_bootstrapped():
     async with start_cluster(1) as (cluster, client):
         acknowledged = await client.admin.drain(FIRST_CLUSTER)
         await cluster.inject_fault("crash", "placer:0")
         shutil.rmtree(cluster.directory.get_placer_path(0))
         await cluster.inject_fault("restart", "placer:0")
-        assert (await wait_until(get_ready_health)).epoch > acknowledged.epoch
+        await wait_for_status_error(client.admin, "a worker or client holds epoch", placer=0)
+        await asyncio.sleep(6)  # longer than any timeout of a starting placer
+        await wait_for_status_error(client.admin, "restore a backup", placer=0)
+        mark_bootstrap(cluster.directory.get_placer_path(0))
+        await cluster.wait_until_ready(60)
+        assert (await client.admin.get_status()).epoch > acknowledged.epoch

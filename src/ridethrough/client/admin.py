@@ -223,9 +223,9 @@ class AdminClient:
 
         def rank_placer(url: str) -> tuple[int, ...]:
             health = answers[url]
-            currency = health.is_ready if is_change else health.epoch
+            epoch = 0 if is_change else health.epoch
             is_follower = health.leader != health.index
-            return health.has_majority, -failure_counts[url], currency, is_follower, -health.index
+            return health.has_majority, -failure_counts[url], health.is_ready, epoch, is_follower, -health.index
 
         async def fetch_health(url: str) -> None:
             if health := await self._get_placer_health(url):

@@ -84,6 +84,7 @@ class PlacerCore:
         self.detours = DetourTable()
         self._peer_diagnoses: dict[Link, messages.Diagnosis] = {}
         self._prepared_epoch = self._scanned_epoch = 0
+        self._watched_number = 0  # the highest epoch that a client or a peer has reported, without proof
         self._last_tick_time = self._next_tick_time = self._stall_end_time = -math.inf
         # These are on the observer clock.
         self._next_slow_tick_time = self._next_diagnosis_time = 0.0
@@ -104,6 +105,10 @@ class PlacerCore:
             or not self.evidence.is_verified
             or self.controller.state.epoch.number < self.controller.highest_seen_epoch
         )
+
+    @property
+    def can_commit(self) -> bool:
+        return self.has_caught_up and self.evidence.report.has_quorum and self.controller.is_stored
 
     def publish_record(self, record: EpochRecord) -> None:
         if self.feed.publish_record(record):
@@ -181,6 +186,8 @@ class PlacerCore:
                 self.reconciler.verifier.record_result(link, message)
             case messages.Watch():
                 self.feed.handle_watch(link, message)
+                self._watched_number = max(self._watched_number, message.epoch)
+                self.evidence.claimed_number = max(self.evidence.claimed_number, message.epoch)
             case messages.EpochUpdate() if record := self.feed.receive_update(link, message):
                 self._distribute_epoch(record, now)
             case messages.CatalogRequest() if state := self.controller.state:
@@ -248,11 +255,13 @@ class PlacerCore:
             self._leadership.resign_if_exposed(self.feed.number)
             self.detector.end_grace_period(now.monotonic)
         is_busy = self._tasks.is_running("load") or self._tasks.is_running("prepare")
+        self._leadership.can_repair = number > 0 and self._startup.permits_repairs and self.evidence.report.has_quorum
         self._leadership.update_leader(number, self.detector.probe_timeout, is_busy, now.monotonic)
         heartbeat = self._leadership.create_heartbeat(number, self.is_store_leader)
         heartbeat = replace(
             heartbeat,
             cluster=self.config.cluster,
+            can_repair=self._leadership.can_repair,
             store=self.evidence.report,
             is_verified=self.evidence.is_verified,
             min_number=self.evidence.min_number,
@@ -279,21 +288,29 @@ class PlacerCore:
         self.detours.remove_expired(now.monotonic)
         state = self.controller.state
         is_behind = state is not None and state.epoch.number < self.controller.highest_seen_epoch
+        is_behind |= not self.controller.is_stored
         needs_poll = state is None or self.election.is_leader or is_behind or self._startup.claims
         if needs_poll and not self._tasks.is_running("load"):  # both would read the same blobs
             self._tasks.start_task("poll", self._poll_store, now, HEAD_POLL_INTERVAL if state else TASK_RETRY_DELAY)
-        if state is None or not (is_behind or self.evidence.is_unsaved(state.epoch)):
+        # A client of an earlier store ignores a new one's numbers. They are skipped once, whatever it claims.
+        has_skipped = 0 < self.evidence.min_number < self.feed.number
+        is_client_ahead = self._watched_number > self.feed.number and not has_skipped
+        if state is None or not (is_behind or is_client_ahead):
             self._adoption_deadline = now.monotonic + ADOPTION_TIMEOUT
         elif (
             now.monotonic > self._adoption_deadline
             and self.election.is_leader
             and self.evidence.permits_supersession(state.epoch)
+            and (is_behind or self._startup.permits_changes)
         ):
+            if is_client_ahead and not self.evidence.min_number:
+                self.evidence.skip_numbers(self.feed.number, now.wall)
             self.reconciler.supersede_epoch(now)
-        self._check_heard_workers(state, now.monotonic)
+        self._check_heard_workers(state, now)
+        if state is not None or self.evidence.report.is_restoring:
+            self._request_claimed_epoch(now.monotonic)
         if state is None:
             return
-        self._request_claimed_epoch(now.monotonic)
         if self.election.is_leader and self.members.is_configured_set_due(now.monotonic):
             with contextlib.suppress(InvalidInputError):  # `placers apply` reports it
                 self.change_placers(self.members.configured.members)
@@ -317,10 +334,10 @@ class PlacerCore:
             return f"epoch {self.controller.highest_seen_epoch} is not loaded yet"
         return None if has_started else "this placer has just started and awaits the workers' epochs"
 
-    def _check_heard_workers(self, state: State | None, now: float) -> None:
+    def _check_heard_workers(self, state: State | None, now: Instant) -> None:
         controller, evidence = self.controller, self.evidence
         is_new_cluster = state is not None and state.epoch.number == 1 and evidence.report.is_bootstrapped
-        self._startup.update_permissions(self.detector.members, is_new_cluster, now)
+        self._startup.update_permissions(self.detector.members, is_new_cluster, now.monotonic)
         controller.has_heard_workers = self._startup.permits_changes
         if state is not None:
             if not evidence.is_verified:
@@ -353,12 +370,13 @@ class PlacerCore:
         self.publish_record(state.record)
         self.reconciler.record_state(state, now.monotonic)
         self._leadership.is_beside_main_output = state.shares_domain_with_main_output(self.config.cluster)
-        self._check_heard_workers(state, now.monotonic)
+        self._check_heard_workers(state, now)
 
     def _distribute_epoch(self, record: EpochRecord, now: Instant) -> None:
         self._epoch_time = now.monotonic
         self._startup.claims = {link: item for link, item in self._startup.claims.items() if item[1] > self.feed.number}
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
+        self.controller.latest_record = record
         self._updates.enqueue_epoch(record.epoch, self.election)
         self.reconciler.record_epoch(record.epoch, now)
         placers = record.epoch.placers.merge_configured(self.members.configured)
@@ -380,6 +398,7 @@ class PlacerCore:
         """React to a worker whose epoch differs from this placer's."""
         if held_number > self.feed.number:
             self._startup.claims.setdefault(link, (now.monotonic, held_number))
+            self.evidence.claimed_number = max(self.evidence.claimed_number, held_number)
         elif is_relay or self.detector.get_incarnation(link) in self.detector.members:
             rank = 1 if self.election.is_leader else 2 + self.election.rank
             is_overdue = now.monotonic >= self._epoch_time + rank * LARGE_UPDATE_DELAY

@@ -9,8 +9,10 @@ from typing import Any, NoReturn, cast
 from msgspec.structs import replace
 
 from ridethrough.model.documents.loading import load_inventory, read_file
+from ridethrough.model.encoding import compute_digest
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.inventory import Inventory
 from ridethrough.model.placers import PlacerSet, StoreReport
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.core import PlacerCore
@@ -27,7 +29,16 @@ logger = logging.getLogger(__name__)
 
 POLL_INTERVAL = 0.05
 SLOW_POLL_INTERVAL = 1.0
+WRITE_CHECK_INTERVAL = 0.25
 STORE_LEADERSHIP_DELAY = 2.0  # a placer leads for this long before it moves etcd's leadership to itself
+
+
+async def initialize_empty_store(controller: Controller, inventory: Inventory, backup: bytes | None) -> None:
+    """Commit the first epoch of an empty store, unless it may be empty because disks are lost or absent."""
+    if backup is not None and controller.evidence.permits_restore:
+        await controller.restore_backup(backup)
+    elif controller.evidence.permits_first_epoch(controller.has_heard_workers):
+        await controller.create_first_epoch(inventory)
 
 
 class _StoreProxy:
@@ -46,6 +57,7 @@ class PlacerStorage:
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._inventory = load_inventory(config.inventory_file)
         self._backup = None if config.restore_file is None else read_file(config.restore_file)
+        self._backup_digest = b"" if self._backup is None else compute_digest(self._backup)
         self._replica = SqliteStore(self._directory / STORE_FILE)
         self._proxy = _StoreProxy(self._replica)
         self.store = cast(Store, self._proxy)
@@ -66,23 +78,26 @@ class PlacerStorage:
         await self._replica.close()
 
     async def initialize_store(self, controller: Controller) -> None:
-        """Commit the first epoch of an empty store, unless it may be empty because disks are lost or absent."""
-        evidence = controller.evidence
-        is_first_single_placer = self._is_embedded and self._config.index == 0
-        if self.supervisor is None or is_first_single_placer or evidence.is_bootstrapped:
-            if self._backup is not None:
-                await controller.restore_backup(self._backup)
-            elif not evidence.highest_saved_epoch:
-                await controller.create_first_epoch(self._inventory)
+        # A single placer with a later index starts empty to succeed another, and must not found a second store.
+        is_successor = self.supervisor is not None and self._is_embedded and self._config.index > 0
+        if not is_successor or controller.evidence.is_bootstrapped:
+            await initialize_empty_store(controller, self._inventory, self._backup)
 
     async def attach_core(self, core: PlacerCore) -> None:
         """Give `core` the state of the disk, before it sends a heartbeat."""
         is_external = not self._is_embedded
         record = None if is_external else await self._read_replica()
         placers = (record.epoch.placers if record else PlacerSet()).merge_configured(core.members.configured)
-        is_bootstrapped = record is None and (self._directory / BOOTSTRAP_FILE).exists()
-        report = StoreReport("external" if is_external else "sqlite", not is_external, is_bootstrapped=is_bootstrapped)
-        core.evidence.set_report(replace(report, is_restoring=record is None and self._backup is not None))
+        has_mark = (self._directory / BOOTSTRAP_FILE).exists()
+        core.evidence.set_report(
+            StoreReport(
+                "external" if is_external else "sqlite",
+                has_quorum=not is_external,
+                is_bootstrapped=record is None and has_mark,
+                is_restoring=record is None and self._backup is not None,
+                backup_digest=self._backup_digest if has_mark or is_external else b"",
+            )
+        )
         has_peers = placers.indices != (self._config.index,)
         if self.supervisor and (has_peers or (record is None and has_first_format(self._directory))):
             await self._select_etcd(core, self.supervisor)
@@ -100,6 +115,8 @@ class PlacerStorage:
             services.append(self._run_etcd(core, self.supervisor))
         elif not self._is_embedded:
             services.append(self._poll_external_store(core))
+        if self._is_embedded:
+            services.append(self._poll_embedded_store(core))
         await race_coroutines(*services)
 
     async def _run_etcd(self, core: PlacerCore, supervisor: EtcdSupervisor) -> None:
@@ -126,6 +143,7 @@ class PlacerStorage:
             saved_epoch=saved_epoch,
             is_bootstrapped=report.is_bootstrapped,
             is_restoring=report.is_bootstrapped and report.is_restoring,
+            backup_digest=report.backup_digest,
         )
 
     def _update_report(self, core: PlacerCore, **fields: Any) -> None:
@@ -152,10 +170,26 @@ class PlacerStorage:
         while not core.has_caught_up:
             is_empty = core.controller.state is None and not core.evidence.report.saved_epoch
             if is_empty and (self._directory / BOOTSTRAP_FILE).exists():
-                self._update_report(core, is_bootstrapped=True, is_restoring=self._backup is not None)
+                self._update_report(
+                    core, is_bootstrapped=True, is_restoring=self._backup is not None, backup_digest=self._backup_digest
+                )
             await asyncio.sleep(POLL_INTERVAL)
         (self._directory / BOOTSTRAP_FILE).unlink(missing_ok=True)
-        self._update_report(core, is_bootstrapped=False, is_restoring=False)
+        self._update_report(core, is_bootstrapped=False, is_restoring=False, backup_digest=b"")
+        await asyncio.Event().wait()
+
+    async def _poll_embedded_store(self, core: PlacerCore) -> None:
+        is_writable = True
+        while self._is_embedded:
+            self._update_report(core, has_quorum=is_writable)
+            await asyncio.sleep(WRITE_CHECK_INTERVAL)
+            try:
+                await self._replica.check_writable()
+                is_writable = True
+            except StoreUnavailableError as error:
+                if is_writable:
+                    logger.warning("the store is not writable: %s", error)
+                is_writable = False
         await asyncio.Event().wait()
 
     async def _poll_external_store(self, core: PlacerCore) -> NoReturn:

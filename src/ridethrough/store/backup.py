@@ -21,21 +21,22 @@ async def export_backup(store: Store) -> bytes:
     values: dict[str, bytes] = {}
     for _ in range(_MAX_EXPORT_PASSES):
         listing = await store.read_listing()
+        if HEAD_KEY not in listing:
+            raise StoreUnavailableError("the store holds no epoch yet, so there is nothing to back up")
         keys = sorted(key for key in listing if key == HEAD_KEY or key.startswith(_KEY_PREFIXES))
         # A repeated pass reads only the new keys, so it is far less likely to overlap a deletion.
         found, is_complete = await read_values(store, listing, [k for k in keys if k == HEAD_KEY or k not in values])
         values |= found
         if is_complete:
             history = await read_history(store, None, listing.get(HEAD_KEY))
-            payload = msgspec.msgpack.encode({key: values[key] for key in keys} | history)
-            return _MAGIC + bytes([_VERSION]) + hashlib.sha256(payload).digest() + payload
+            return encode_backup({key: values[key] for key in keys} | history)
     raise StoreUnavailableError(f"the store changed during each of {_MAX_EXPORT_PASSES} backup passes; try again")
 
 
-async def restore_entries(store: Store, data: bytes) -> bytes | None:
+async def restore_entries(store: Store, data: bytes) -> bytes:
     """Write a backup into an empty store, except for its head, which is returned. An interrupted call is resumed."""
     entries = decode_backup(data)
-    head = entries.pop(HEAD_KEY, None)
+    head = entries.pop(HEAD_KEY)
     if await store.get(HEAD_KEY) is not None:
         raise InvalidInputError("the store already holds an epoch; restore into a new store")
     existing_keys = sorted(entries.keys() & await store.list_keys(""))
@@ -49,6 +50,11 @@ async def restore_entries(store: Store, data: bytes) -> bytes | None:
     return head
 
 
+def encode_backup(entries: dict[str, bytes]) -> bytes:
+    payload = msgspec.msgpack.encode(entries)
+    return _MAGIC + bytes([_VERSION]) + hashlib.sha256(payload).digest() + payload
+
+
 def decode_backup(data: bytes) -> dict[str, bytes]:
     if not data.startswith(_MAGIC) or len(data) == len(_MAGIC):
         raise InvalidInputError("the file is not a ridethrough backup")
@@ -59,6 +65,9 @@ def decode_backup(data: bytes) -> dict[str, bytes]:
     if hashlib.sha256(payload).digest() != digest:
         raise InvalidInputError("the backup's checksum does not match: the file is truncated or corrupt")
     try:
-        return msgspec.msgpack.decode(payload, type=dict[str, bytes])
+        entries = msgspec.msgpack.decode(payload, type=dict[str, bytes])
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"the backup's payload is invalid: {error}") from error
+    if HEAD_KEY not in entries:
+        raise InvalidInputError("the backup holds no epoch, because it was taken from an empty store; use another one")
+    return entries

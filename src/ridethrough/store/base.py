@@ -1,7 +1,7 @@
 """The store interface that every back end implements."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Protocol
 
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -101,11 +101,14 @@ async def read_values(store: Store, listing: Listing, keys: Sequence[str]) -> tu
 async def read_history(store: Store, previous_head: bytes | None, head: bytes | None) -> dict[str, bytes]:
     """Return the history's entries after `previous_head`, up to and including `head`."""
     start, end = (format_history_key(decode_epoch_number(item) + 1) for item in (previous_head, head))
-    entries: dict[str, bytes] = {}
+    return {key: value async for page in read_pages(store, start, end) for key, value in page.items()}
+
+
+async def read_pages(store: Store, start: str, end: str) -> AsyncIterator[dict[str, bytes]]:
+    """Yield the entries with `start` <= key < `end`, one request's at a time."""
     while start < end:
-        entries |= (page := await store.read_range(start, end, _HISTORY_PAGE_KEYS))
+        yield (page := await store.read_range(start, end, _HISTORY_PAGE_KEYS))
         start = max(page) + "\0" if len(page) == _HISTORY_PAGE_KEYS else end
-    return entries
 
 
 def split_batches(values: Mapping[str, bytes]) -> list[dict[str, bytes]]:

@@ -52,6 +52,9 @@ async def synchronize_replica(replica: Store, store: Store, expects_change: bool
     saved_head = await replica.get(HEAD_KEY)
     if expects_change or await store.get(HEAD_KEY) != saved_head:
         saved, listing = await replica.read_listing(), await store.read_listing()
+        if listing.get(HEAD_KEY) == saved_head:
+            # Any new immutable key is of an unfinished commit. It may have filled etcd's quota, and would do so again.
+            listing = {key: value for key, value in listing.items() if value is not None or key in saved}
         if decode_epoch_number(saved_head) > decode_epoch_number(listing.get(HEAD_KEY)):
             await _copy_store(replica, saved, store, listing, [])
         elif listing.get(HEAD_KEY) is not None and not listing.items() <= saved.items():

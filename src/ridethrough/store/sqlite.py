@@ -33,7 +33,7 @@ class SqliteStore:
         self._timeout = timeout
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite-store")
         self._connection: sqlite3.Connection | None = None
-        self._is_closed = False
+        self._is_closed = self._has_failed = False
 
     async def get(self, key: str) -> bytes | None:
         return await self._submit_transaction(lambda connection: _select_value(connection, key))
@@ -97,6 +97,12 @@ class SqliteStore:
         if result != "ok":
             raise CorruptFileError(f"{self._path}: {result}")
 
+    async def check_writable(self) -> None:
+        """Raise `StoreUnavailableError` if a call has failed, and a write still does."""
+        if self._has_failed:
+            await self._submit_transaction(lambda connection: connection.execute("PRAGMA user_version = 0"))
+            self._has_failed = False
+
     async def rename_files(self, suffix: str) -> None:
         """Continue with an empty store."""
 
@@ -124,8 +130,10 @@ class SqliteStore:
             async with asyncio.timeout(self._timeout):
                 return await asyncio.wrap_future(self._executor.submit(self._run_transaction, operation))
         except TimeoutError as error:
+            self._has_failed = True
             raise StoreUnavailableError(f"{self._path}: no response within {self._timeout} s") from error
         except (sqlite3.Error, OSError) as error:
+            self._has_failed = True
             error_type = CorruptFileError if type(error) is sqlite3.DatabaseError else StoreUnavailableError
             raise error_type(f"{self._path}: {error}") from error
 

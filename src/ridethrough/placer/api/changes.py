@@ -25,7 +25,6 @@ from ridethrough.placer.api.requests import AdminObject, ChangeRequest, Draft
 from ridethrough.placer.api.resources import list_measured_demands
 from ridethrough.placer.api.versions import ObjectVersion, RequestRecord, compute_version, format_version_key
 from ridethrough.placer.epochs.controller import Controller, Runtime
-from ridethrough.placer.epochs.evidence import RESTORE_NUMBER_GAP
 from ridethrough.placer.epochs.log import Transaction
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
@@ -78,10 +77,7 @@ class ChangeApplier:
         """The keys are read first, so an object is as in the returned state for as long as its key is unchanged."""
         stored = {target: await self._store.get(format_version_key(target)) for target in targets}
         state = await self._controller.load_current_state()
-        # A restore or an override continues at the next multiple of RESTORE_NUMBER_GAP.
-        number = max(state.epoch.number, self._controller.evidence.min_number)
-        rollback_number = await self._controller.log.read_rollback_number(state)
-        restore_number, draft = max(number - number % RESTORE_NUMBER_GAP, rollback_number), Draft(state)
+        restore_number, draft = await self._controller.log.read_rollback_number(state), Draft(state)
         return [
             ObjectVersion(target, value, compute_version(value, draft.get_content(target), restore_number))
             for target, value in stored.items()

@@ -12,7 +12,7 @@ from ridethrough.placer.api.requests import AdminObject
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.state import State
 
-MAX_BATCH_SIZE = 50  # etcd's default limit is 128 operations in a transaction
+MAX_BATCH_SIZE = 25  # each update replaces three blobs, and a commit must delete more keys than it adds
 TICK_INTERVAL = 0.05
 STALL_THRESHOLD = 1.0  # below any timeout that a client would use
 RECOVERY_TICK_COUNT = 5  # in which the requests that were in socket buffers during a stall are read

@@ -254,7 +254,9 @@ class AdminApi:
         audit = AdminChange(
             change.cause, request_id=request_id or secrets.token_hex(16), **self._identify_client(request)
         )
-        return Submission(change, audit, version, RETRY_HEADER in request.headers, is_abandoned)
+        if (retry := request.headers.get(RETRY_HEADER, "false").lower()) not in ("true", "false"):
+            raise InvalidInputError(f"{RETRY_HEADER} must be true or false, got {retry!r}")
+        return Submission(change, audit, version, retry == "true", is_abandoned)
 
     def _identify_client(self, request: web.Request) -> dict[str, str]:
         token_name = self._core.config.find_token_name(get_bearer_token(request))

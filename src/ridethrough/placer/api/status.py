@@ -17,7 +17,7 @@ def build_health(core: PlacerCore, now: float) -> Health:
     state = state if core.has_caught_up else None
     has_majority = core.election.has_majority and core.is_view_current(now)
     leader = core.election.leader if has_majority else None
-    is_ready = state is not None and leader is not None and core.evidence.report.has_quorum
+    is_ready = state is not None and leader is not None and core.can_commit
     return Health(
         core.config.index, state.epoch.number if state else 0, leader, has_majority, is_ready, core.is_store_leader
     )

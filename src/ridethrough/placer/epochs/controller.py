@@ -19,10 +19,11 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.epochs.evidence import RESTORE_NUMBER_GAP, StoreEvidence, skip_numbers
+from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
 from ridethrough.placer.epochs.planned import prepare_replicas
+from ridethrough.placer.epochs.restoration import adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.liveness.evacuation import is_worthwhile
@@ -74,9 +75,11 @@ class Controller:
         self.evidence = evidence
         self._store, self._configured_placers = store, configured_placers
         self.state: State | None = None
+        self.latest_record: EpochRecord | None = None  # from any node; it may be impossible to load
         self.highest_seen_epoch = 0  # on any placer or worker; the next epoch's number is above it
         # After a start, only the workers can reveal that the store was restored to an earlier epoch.
         self.has_heard_workers = False
+        self.is_stored = True  # False if the store's head was behind `state` when it was last read
         self.last_commit_seconds: float | None = None  # from detection to commit, for this placer's latest repair
         self._runtime = runtime
         self.settings = settings
@@ -96,22 +99,28 @@ class Controller:
         """Adopt a committed epoch that another node sent."""
         self._adopt_state(State(record, await self._load_specification(record.epoch, record.layout_blobs)))
 
-    async def load_head(self) -> None:
+    async def load_head(self) -> bool:
+        """Return False if the store is behind the epoch that was loaded before the call."""
+        number = self.state.epoch.number if self.state else 0
         head = await self.log.read_head()
+        is_stored = self.is_stored = (head.number if head else 0) >= number
         if head is not None and (self.state is None or head.number > self.state.epoch.number):
             self._adopt_state(await self._read_state(head))
+        return is_stored
 
     async def restore_backup(self, backup: bytes) -> None:
-        """Commit a backup's pipelines and inventory to an empty store, under a number above the workers'."""
-        if self.has_heard_workers and (head := await restore_entries(self._store, backup)):
-            base = await self._read_state(decode_head(head))
-            change = MembershipChange(cause=CauseKind.RESTORE, placers=self._configured_placers)
-            proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self.settings))
-            placement = await self._runtime.compute(proposal.repair_placement)
-            number = skip_numbers(max(base.epoch.number, self.highest_seen_epoch), RESTORE_NUMBER_GAP)
-            await self._commit_state(
-                None, lambda _: proposal.build_state(placement, number, self._runtime.read_clock().wall)
-            )
+        """Commit a backup's documents to an empty store, with the workers of `latest_record`."""
+        if not self.has_heard_workers:
+            return
+        compute, workers_per_cluster = self._runtime.compute, self.settings.workers_per_cluster
+        saved = await self._read_state(decode_head(await restore_entries(self._store, backup)))
+        base = await compute(partial(adopt_running_workers, saved, self.latest_record, workers_per_cluster))
+        change = MembershipChange(cause=CauseKind.RESTORE, placers=self._configured_placers)
+        proposal = await compute(partial(Proposal, base, base.specification, change, self.settings))
+        placement = await compute(proposal.repair_placement)
+        wall_time = self._runtime.read_clock().wall
+        self.evidence.skip_numbers(max(base.epoch.number, self.highest_seen_epoch), wall_time)
+        await self._commit_state(None, partial(proposal.build_state, placement, wall_time=wall_time))
 
     async def confirm_epoch(self, base: State, number: int) -> None:
         """Return once no recovery can lose epoch `number`, which follows or is `base`. It may then be acknowledged."""
@@ -133,6 +142,8 @@ class Controller:
 
     async def create_first_epoch(self, inventory: Inventory) -> None:
         specification = await self._runtime.compute(partial(Specification, encode_document(inventory), {}, ()))
+        if self.evidence.claimed_number:
+            self.evidence.skip_numbers(self.highest_seen_epoch, self._runtime.read_clock().wall)
         await self.commit_repair(None, specification, MembershipChange(cause=CauseKind.START))
 
     async def apply_membership(self, change: MembershipChange) -> None:
@@ -193,9 +204,9 @@ class Controller:
         return self._runtime.compute(partial(Proposal, base, specification, change, self.settings, measurements))
 
     async def load_current_state(self) -> State:
-        """Return a state with every change that was acknowledged before the call."""
+        """Return a stored state with every change that was acknowledged before the call."""
         has_heard_workers, seen_number = self.has_heard_workers, self.highest_seen_epoch
-        await self.load_head()
+        is_stored = await self.load_head()
         if self.get_state().epoch.number < seen_number:
             raise RidethroughError(
                 self.describe_wait() or f"the store is behind epoch {seen_number}, which is being recovered; try again"
@@ -204,6 +215,10 @@ class Controller:
             raise RidethroughError(
                 self.describe_wait() or "this placer has just started and is waiting for the workers' epochs; try again"
             )
+        if not is_stored or self.evidence.precedes_override(self.get_state().epoch):
+            await self.apply_membership(MembershipChange(cause=CauseKind.RESTORE))
+            if not await self.load_head():
+                raise RidethroughError("the store is behind this placer's epoch, and is being recovered; try again")
         return self.get_state()
 
     async def commit_repair(self, base: State | None, specification: Specification, change: MembershipChange) -> None:
@@ -236,6 +251,8 @@ class Controller:
         """Return the committed state, or None if another epoch superseded `base`."""
         if self.state is not base:
             return None
+        if transaction.changes and self.evidence.may_follow_earlier_store:
+            self.evidence.skip_numbers(self.highest_seen_epoch, self._runtime.read_clock().wall)
         number = max(base.epoch.number if base else 0, self.highest_seen_epoch, self.evidence.min_number) + 1
         state, entry = build_state(number) if is_inline else await self._runtime.compute(partial(build_state, number))
         evidence, generation = self.evidence, self.evidence.report.generation
@@ -248,10 +265,13 @@ class Controller:
                 self._require_copies(base)
             return transaction.is_cancelled()
 
-        if not await self.log.commit_epoch(base, state, entry, transaction._replace(is_cancelled=check_swap)):
+        checked = transaction._replace(is_cancelled=check_swap)
+        is_rollback = base is not None and evidence.precedes_override(base.epoch)
+        saved_number = 0 if evidence.is_overridden else evidence.highest_reachable_epoch
+        if not await self.log.commit_epoch(base, state, entry, checked, is_rollback, saved_number):
             await self.load_head()
             return None
-        commit_seconds = None
+        commit_seconds, self.is_stored = None, True
         if entry.detected_ms is not None:
             commit_seconds = self.last_commit_seconds = self._runtime.read_clock().wall - entry.detected_ms / 1000
         self._adopt_state(state)

@@ -6,21 +6,17 @@ every placer's disk, or from relays in more than half of the clusters. A restart
 replaces that evidence. See journal/store-generations.md.
 """
 
+import math
 from enum import StrEnum
 from typing import NamedTuple
 
 from ridethrough.model.epoch import CauseKind, Epoch
 from ridethrough.model.placers import StoreReport
 from ridethrough.placer.liveness.election import Election
+from ridethrough.transport.node import Instant
 
 RELAY_REPORT_LIFETIME = 2.0
-# An absent process may hold epochs that nobody else has seen. A new generation skips at least this many numbers.
-RECOVERY_NUMBER_GAP = 1000
-RESTORE_NUMBER_GAP = 1_000_000  # after a restore or an override, which may have missed whole generations
-
-
-def skip_numbers(number: int, gap: int) -> int:
-    return (number + 2 * gap - 1) // gap * gap
+MIN_NUMBER_GAP = 1000  # applies if the clock is behind the epoch numbers
 
 
 class Evidence(StrEnum):
@@ -44,6 +40,8 @@ class StoreEvidence:
         self.is_verified = False  # there is evidence, and the latest epoch that it shows is loaded
         self.is_overridden = False
         self.min_number = 0  # the next epoch's number is above this
+        self.claimed_number = 0  # the highest epoch that any process has reported, without proof
+        self._is_founder = False  # was bootstrapped, and some placer or worker has not been heard since
         self._index, self._election = index, election
         self._relays: dict[int, _RelayState] = {}  # by incarnation
         # By placer, as last heard in this generation. An absent placer can save no epoch that this generation lacks.
@@ -53,7 +51,21 @@ class StoreEvidence:
         if report.generation != self.report.generation:
             self.evidence, self.is_verified, self.is_overridden = Evidence.AWAITED, False, False
             self._relays, self._saved_epochs = {}, {}
+        self._is_founder |= report.is_bootstrapped
         self.report = report
+
+    def skip_numbers(self, known_number: int, wall_time: float) -> None:
+        """Continue above `known_number`, and above any epoch that only an absent process or disk holds.
+
+        Nothing stored can bound such an epoch, because a backup may be restored twice. Unix time in milliseconds does:
+        no history commits 1,000 epochs a second.
+        """
+        self.min_number = max(self.min_number, known_number + MIN_NUMBER_GAP, 1000 * math.ceil(wall_time))
+
+    @property
+    def may_follow_earlier_store(self) -> bool:
+        """Whether this store counts from 1, although an absent host may hold an epoch of a store that it replaces."""
+        return self._is_founder and not self.min_number
 
     def record_relay(self, incarnation: int | None, epoch: int, now: float) -> None:
         if incarnation is not None:
@@ -71,38 +83,54 @@ class StoreEvidence:
         return max(self._list_saved_epochs().values())
 
     @property
+    def highest_reachable_epoch(self) -> int:
+        return max(report.saved_epoch for report in self.get_reports().values())
+
+    @property
     def is_bootstrapped(self) -> bool:
         return self._election.is_majority(sum(report.is_bootstrapped for report in self.get_reports().values()))
+
+    @property
+    def permits_restore(self) -> bool:
+        """Whether this placer is to restore a backup: that of a majority, or of every reachable placer with one."""
+        matches = [report.backup_digest == self.report.backup_digest for report in self._list_restoring_reports()]
+        is_agreed = all(matches) or self._election.is_majority(sum(matches))
+        return self.report.is_restoring and is_agreed and (self.is_bootstrapped or not self._is_supervised)
+
+    def permits_first_epoch(self, has_heard_workers: bool) -> bool:
+        """Return whether an empty store is new, and has not lost its content."""
+        is_new = self.is_bootstrapped or (has_heard_workers and not self.claimed_number and not self._is_supervised)
+        return is_new and not self.highest_saved_epoch and not self._list_restoring_reports()
 
     @property
     def permits_commits(self) -> bool:
         """Also true while an epoch is missing, which a higher number may then supersede."""
         return self.is_verified or self.evidence in (Evidence.DISKS, Evidence.RELAYS, Evidence.OVERRIDE)
 
-    def is_unsaved(self, epoch: Epoch) -> bool:
-        """Return whether `epoch` precedes this generation and is on no disk, so that only a commit can save it."""
-        return self.highest_saved_epoch < epoch.number <= self.min_number
+    def precedes_override(self, epoch: Epoch) -> bool:
+        """Return whether an override may have lost successors of `epoch`, and no epoch has been committed since."""
+        return self.evidence is Evidence.OVERRIDE and epoch.number <= self.min_number
 
     def permits_supersession(self, epoch: Epoch) -> bool:
         """Return whether no disk has a later epoch than `epoch`, or only an absent one, unacknowledged."""
-        saved_epochs = [report.saved_epoch for report in self.get_reports().values()]
-        number = max(saved_epochs) if self._has_relay_majority(epoch) else self.highest_saved_epoch
+        number = self.highest_reachable_epoch if self._has_relay_majority(epoch) else self.highest_saved_epoch
         return self.permits_commits and (self.is_overridden or number <= epoch.number)
 
-    def update_evidence(self, epoch: Epoch, highest_seen_epoch: int, now: float) -> None:
+    def update_evidence(self, epoch: Epoch, highest_seen_epoch: int, now: Instant) -> None:
         """`epoch` is the loaded one."""
-        self._relays = {
-            key: item for key, item in self._relays.items() if now < item.report_time + RELAY_REPORT_LIFETIME
-        }
+        oldest_time = now.monotonic - RELAY_REPORT_LIFETIME
+        self._relays = {key: item for key, item in self._relays.items() if item.report_time > oldest_time}
         self.min_number = max([self.min_number, *(peer.heartbeat.min_number for peer in self._election.peers.values())])
         self._saved_epochs = self._list_saved_epochs() if self.report.state == "voter" else {}
+        self._is_founder |= epoch.number == 1
+        if self._is_founder and self._election.member_indices <= self._list_saved_epochs().keys():
+            self._is_founder = bool((epoch.get_address_table() == b"").any())
         if not self.is_verified:
             had_permission, self.evidence = self.permits_commits, self._find_evidence(epoch, highest_seen_epoch)
             self.is_verified = self.evidence is not Evidence.AWAITED and epoch.number >= highest_seen_epoch
-            needs_gap = self.report.generation and self.evidence not in (Evidence.PEER, Evidence.BOOTSTRAP)
+            needs_gap = self.evidence not in (Evidence.PEER, Evidence.BOOTSTRAP)
             if needs_gap and self.permits_commits and not had_permission:
-                gap = RESTORE_NUMBER_GAP if self.evidence is Evidence.OVERRIDE else RECOVERY_NUMBER_GAP
-                self.min_number = max(self.min_number, skip_numbers(highest_seen_epoch, gap))
+                self.skip_numbers(highest_seen_epoch, now.wall)
         elif self.is_overridden and self._describe_missing_relays(epoch, epoch, 0) is None:
             self.is_overridden = False
 
@@ -114,10 +142,13 @@ class StoreEvidence:
         absent = ", ".join(map(str, sorted(self._election.member_indices - self.get_reports().keys())))
         if not self._election.is_majority(len(self.get_reports())):
             return f"waiting for a majority of the placers; placers {absent} are unreachable"
+        if self.report.awaits_restore:
+            return (
+                "waiting until a majority of the placers have restored the same backup, for which they need a worker; "
+                "to cancel the restore, remove `restore_file` and restart the placers that have it"
+            )
         if epoch is None:
-            if self.report.has_quorum and not self.highest_saved_epoch and not self.is_bootstrapped:
-                return "no reachable placer has saved an epoch; start one that has, or bootstrap or restore the placers"
-            return f"this placer has not loaded an epoch yet (store: {self.report.state})"
+            return self._describe_empty_store()
         if self.permits_supersession(epoch) or not absent:
             return f"this placer is catching up with epoch {highest_seen_epoch}"
         remedy = "If they are lost for good, run `ridethrough placers proceed`, which may lose acknowledged changes"
@@ -134,6 +165,27 @@ class StoreEvidence:
         if not self._election.is_majority(saved_count):
             return f"only {saved_count} of {len(self._election.member_indices)} placers can save it"
         return None if self.is_overridden else self._describe_missing_relays(base, current, number)
+
+    @property
+    def _is_supervised(self) -> bool:
+        return self.report.state not in ("sqlite", "external")
+
+    def _list_restoring_reports(self) -> list[StoreReport]:
+        return [report for report in self.get_reports().values() if report.is_restoring]
+
+    def _describe_empty_store(self) -> str:
+        if self._list_restoring_reports():
+            return "the backup is not restored yet; that needs a worker, and the same `restore_file` on the placers"
+        if not self.report.has_quorum or self.highest_saved_epoch or self.is_bootstrapped:
+            return f"this placer has not loaded an epoch yet (store: {self.report.state})"
+        if self._is_supervised:
+            return "no reachable placer has saved an epoch; start one that has, or bootstrap or restore the placers"
+        if not self.claimed_number:
+            return "this placer has no epoch yet, and is waiting for the workers"
+        return (
+            f"this placer has no epoch, but a worker or client holds epoch {self.claimed_number}. If the store is "
+            "lost, restore a backup, or run `ridethrough placer CONFIG --bootstrap` to start without any pipeline"
+        )
 
     def _list_saved_epochs(self) -> dict[int, int]:
         return self._saved_epochs | {index: report.saved_epoch for index, report in self.get_reports().items()}
@@ -164,13 +216,15 @@ class StoreEvidence:
         return 2 * self._count_clusters(epoch) > len(epoch.cluster_names)
 
     def _find_evidence(self, epoch: Epoch, highest_seen_epoch: int) -> Evidence:
-        if not self.report.generation:
-            return Evidence.DISKS
         for heartbeat in (peer.heartbeat for peer in self._election.peers.values()):
             is_in_generation = heartbeat.store and heartbeat.store.generation == self.report.generation
             if heartbeat.is_verified and is_in_generation and max(heartbeat.epoch, highest_seen_epoch) <= epoch.number:
                 return Evidence.PEER
-        if self.is_bootstrapped and (epoch.number == 1 or epoch.cause_kind is CauseKind.RESTORE):
+        if not self.report.generation:  # SQLite or external etcd, whose one copy may have been rolled back
+            return Evidence.BOOTSTRAP if self.report.is_bootstrapped or epoch.number == 1 else Evidence.DISKS
+        if self.report.awaits_restore:
+            return Evidence.AWAITED
+        if self.is_bootstrapped and epoch.cause_kind in (CauseKind.START, CauseKind.RESTORE):
             return Evidence.BOOTSTRAP
         if self.is_overridden:
             return Evidence.OVERRIDE

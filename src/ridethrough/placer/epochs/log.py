@@ -22,14 +22,22 @@ from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
 from ridethrough.placer.epochs.specification import Blob
 from ridethrough.placer.epochs.state import State
-from ridethrough.store.base import HEAD_KEY, HISTORY_PREFIX, RETAINED_HISTORY_COUNT, Store, format_history_key
+from ridethrough.store.base import (
+    HEAD_KEY,
+    HISTORY_PREFIX,
+    RETAINED_HISTORY_COUNT,
+    Store,
+    decode_epoch_number,
+    format_history_key,
+    read_pages,
+)
 
 logger = logging.getLogger(__name__)
 
 ROLLBACK_KEY = "versions/rollback"  # the latest epoch at which the store was restored, or found to be behind
 CHUNK_BYTES = 400_000
 RETAINED_EPOCH_COUNT = 16
-MAX_DELETES_PER_COMMIT = 75  # with 3 puts and 50 admin requests, etcd's default limit of 128 operations
+MAX_DELETES_PER_COMMIT = 99  # with 4 puts and 25 admin requests, etcd's default limit of 128 operations
 
 
 class MissingDataError(RidethroughError):
@@ -131,9 +139,10 @@ class EpochLog:
         all_keys = await self._store.list_keys(HISTORY_PREFIX)
         history = self._history = {key: self._history[key] for key in all_keys if key in self._history}
         keys = all_keys[-limit:]
-        for key in keys:
-            if key not in history and (value := await self._store.get(key)) is not None:
-                history[key] = msgspec.json.decode(decompress(value), type=StoredHistoryEntry)
+        if missing_keys := [key for key in keys if key not in history]:
+            async for page in read_pages(self._store, missing_keys[0], missing_keys[-1] + "\0"):
+                for key, value in page.items():
+                    history[key] = msgspec.json.decode(decompress(value), type=StoredHistoryEntry)
         return [history[key] for key in keys if key in history]
 
     async def commit_epoch(
@@ -142,18 +151,26 @@ class EpochLog:
         state: State,
         entry: StoredHistoryEntry,
         transaction: Transaction = NO_TRANSACTION,
+        is_rollback: bool = False,
+        saved_number: int = 0,
     ) -> bool:
-        """Return whether `state` became the head. After `StoreUnavailableError` the outcome is unknown."""
+        """Return whether `state` became the head. After `StoreUnavailableError` the outcome is unknown.
+
+        With `is_rollback`, successors of `base` may have been lost. `saved_number` is the latest epoch of a reachable
+        replica. A store that is behind it is being filled, and a commit would discard the history and the versions.
+        """
         stored_blobs = base.specification.blobs if base else {}
         expected = _get_head(base.record).encode() if base else None
         head = _get_head(state.record).encode()
         puts = await transaction.prepare_puts(state) if transaction.prepare_puts else {}
-        if state.epoch.cause_kind is CauseKind.RESTORE:
+        if is_rollback or state.epoch.cause_kind is CauseKind.RESTORE:
             puts[ROLLBACK_KEY] = b"%d" % state.epoch.number
         actual = await self._swap_head(expected, state, entry, stored_blobs, transaction, puts)
         if actual == expected:  # `transaction` prevented the swap
             return False
-        if actual != head and base is not None and (actual is None or decode_head(actual).number <= base.epoch.number):
+        if actual != head and base is not None and decode_epoch_number(actual) <= base.epoch.number:
+            if decode_epoch_number(actual) < saved_number:
+                raise RidethroughError(f"the store is being filled from a replica of epoch {saved_number}; try again")
             # `base` was committed, so a store that is behind it has been restored from a backup.
             logger.warning("the store is behind a committed epoch", extra={"epoch": base.epoch.number})
             puts[ROLLBACK_KEY] = b"%d" % base.epoch.number

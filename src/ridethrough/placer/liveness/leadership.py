@@ -17,13 +17,14 @@ DEMOTION_PERIOD = 10.0  # and is preferred for this long, so that two placers th
 class Candidacy(Enum):
     PREFERRED = auto()
     EXPOSED = auto()  # leads only if no preferred placer can
-    INELIGIBLE = auto()  # has just failed to commit, or has not loaded an epoch although a peer has
+    INELIGIBLE = auto()  # has just failed to commit, or lacks an epoch or `can_repair` although a peer has it
 
 
 class Leadership:
     def __init__(self, election: Election) -> None:
         self.candidacy = Candidacy.PREFERRED
         self.is_beside_main_output = False
+        self.can_repair = False  # as in `PlacerHeartbeat`
         self._election = election
         self._eligible_time = self._demotion_end_time = self._busy_time = -math.inf
 
@@ -49,7 +50,9 @@ class Leadership:
 
     def update_leader(self, epoch: int, probe_timeout: float, is_busy: bool, now: float) -> None:
         """`epoch` is the loaded one. With `is_busy`, this placer computes something that delays the peers too."""
-        if now < self._eligible_time or (not epoch and self._has_loaded_peer()):
+        heartbeats = (peer.heartbeat for peer in self._election.peers.values())
+        has_better_peer = not self.can_repair and any(item.is_eligible and item.can_repair for item in heartbeats)
+        if now < self._eligible_time or has_better_peer or (not epoch and self._has_loaded_peer()):
             self.candidacy = Candidacy.INELIGIBLE
         elif self.is_beside_main_output or now < self._demotion_end_time:
             self.candidacy = Candidacy.EXPOSED

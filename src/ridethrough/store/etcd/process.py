@@ -76,11 +76,12 @@ class EtcdProcess:
 
         `cluster` has the peer URLs by name. With a `token` they found a cluster, and otherwise it already exists.
         """
-        # etcd reads any option from an ETCD_ variable, including ones that bypass the supervisor.
+        # etcd reads any option from an ETCD_ variable, including ones that bypass the supervisor. It would also send
+        # its peer traffic through `https_proxy`, whereas placers connect directly.
         environment = {
             name: value
             for name, value in os.environ.items()
-            if not name.startswith("ETCD_") or name == "ETCD_UNSUPPORTED_ARCH"
+            if not (name.startswith("ETCD_") or name.lower().endswith("_proxy")) or name == "ETCD_UNSUPPORTED_ARCH"
         }
         with await asyncio.to_thread(lambda: self._output_path.open("ab")) as output:
             process = subprocess.Popen(

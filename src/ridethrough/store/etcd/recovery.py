@@ -10,6 +10,7 @@ journal/store-generations.md.
 """
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from ridethrough.model.placers import Founder, StoreReport
@@ -54,11 +55,19 @@ class ClusterView:
         ]
         return tuple(sorted(founders, key=lambda item: item.peer_url)) if self.is_majority(len(founders)) else ()
 
-    def is_restore_pending(self) -> bool:
-        """Return whether a majority of other placers are about to restore a backup."""
-        restoring = [report for report in self.reports.values() if report.is_restoring]
-        is_pending = self.is_majority(len(restoring)) and not any(report.saved_epoch for report in restoring)
-        return is_pending and not self.local.is_restoring
+    def is_restore_pending(self, last_reports: Mapping[int, StoreReport]) -> bool:
+        """Return whether a majority may still restore a backup. `last_reports` includes placers that are absent now.
+
+        A restore starts the placers one at a time, so any absent placer may return with the same backup.
+        """
+        reports = [report for index, report in last_reports.items() if index in self.local.member_indices]
+        pending_digests = {report.backup_digest for report in reports if report.is_restoring}
+        pending_digests -= {report.backup_digest for report in (*reports, self.local) if report.saved_epoch}
+        absent_count = len(self.local.member_indices) - len(self.reports)
+        return any(
+            self.is_majority(absent_count + sum(report.backup_digest == digest for report in self.reports.values()))
+            for digest in pending_digests
+        )
 
     def is_generation_lost(self) -> bool:
         """For a running member without a quorum: whether the placers that it hears can have one only in another."""

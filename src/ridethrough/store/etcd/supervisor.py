@@ -16,7 +16,7 @@ import msgspec
 
 from ridethrough.model.placers import Founder, PlacerSet, StoreReport, StoreState
 from ridethrough.process.tasks import race_coroutines
-from ridethrough.store.base import Store, StoreUnavailableError
+from ridethrough.store.base import HEAD_KEY, Store, StoreUnavailableError
 from ridethrough.store.etcd.api import EtcdApi, MemberStatus, fetch_status, retry_call
 from ridethrough.store.etcd.client import GENERATION_KEY, EtcdStore
 from ridethrough.store.etcd.config import EtcdConfig
@@ -80,6 +80,9 @@ class EtcdSupervisor:
 
     def record_report(self, index: int, report: StoreReport) -> None:
         self._peer_reports[index] = (report, time.monotonic())
+        last_reports = {key: item for key, (item, _) in self._peer_reports.items()}
+        if (awaits_restore := self._get_view().is_restore_pending(last_reports)) != self.report.awaits_restore:
+            self.update_report(awaits_restore=awaits_restore)
 
     def set_placers(self, placers: PlacerSet, epoch_number: int = 0) -> None:
         """Call this for each new epoch, which is then saved at once."""
@@ -280,12 +283,12 @@ class EtcdSupervisor:
             expects_change, is_current = self._commit_event.is_set(), False
             self._commit_event.clear()
             view = self._get_view()
-            if view.is_restore_pending():
-                continue  # this replica must not take the backup's place
             peers = [peer for peer in view.list_live_peers() if peer.generation == self.report.generation]
             if peers or self.report.has_quorum:
                 self.store.endpoints = [self.report.client_url, *(peer.client_url for peer in peers)]
                 try:
+                    if self.report.awaits_restore and await self.store.get(HEAD_KEY) is None:
+                        continue  # this replica must not replace the backup
                     saved_epoch = await synchronize_replica(self._replica, self.store, expects_change)
                     self.update_report(saved_epoch=saved_epoch)
                     previous_error, is_current = "", not expects_change and 0 < saved_epoch == self._epoch_number

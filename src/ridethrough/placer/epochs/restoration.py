@@ -1,0 +1,61 @@
+"""Combines a backup's documents with the workers that run now."""
+
+import dataclasses
+
+import numpy as np
+from msgspec.structs import replace
+
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.epoch import UNASSIGNED, EpochRecord
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.fleet import build_fleet
+from ridethrough.placer.planning.replicas import read_replicas
+
+
+def adopt_running_workers(backup: State, running: EpochRecord | None, workers_per_cluster: int | None) -> State:
+    """Return `backup` with the workers and replicas of `running`, as the base of the `restore` epoch.
+
+    `running` is the epoch that the workers hold. If it is None, no worker of the backup is alive.
+    """
+    specification, epoch = backup.specification, running.epoch if running else None
+    fleet = build_fleet(epoch, specification.inventory, specification.drained, MembershipChange(), workers_per_cluster)
+    mapping = _map_operators(backup.record, running)
+    replicas = read_replicas(epoch, fleet, mapping, mapping != UNASSIGNED)
+    replica_fields = replicas.build_epoch_fields(
+        epoch.number if epoch else 0, fleet, replicas.slots, replicas.is_warm, specification.is_aggregate
+    )
+    merged = replace(
+        backup.epoch,
+        **dict.fromkeys(("standby_slots", "learner_slots", "running_replicas")) | replica_fields,
+        capacities=fleet.capacities,
+        slot_offsets=fleet.slot_offsets.astype(np.int32),
+        machine_indices=fleet.machine_indices,
+        incarnations=fleet.incarnations,
+        addresses=fleet.addresses,
+        schedulable=fleet.schedulable,
+        relay_slots=fleet.relay_slots.astype(np.int32),
+        evacuations=epoch.evacuations if epoch else (),
+        planned_clusters=backup.clusters.astype(np.int32),
+        fallback_slots=None,
+    )
+    return State(dataclasses.replace(backup.record, epoch=merged), specification)
+
+
+def _map_operators(backup: EpochRecord, running: EpochRecord | None) -> IntArray:
+    """Return the index that each operator of `backup` has in `running`, or UNASSIGNED.
+
+    A layout does not name its aggregates. They have no state, so they are matched by position.
+    """
+    mapping = np.full(len(backup.epoch.operator_slots), UNASSIGNED)
+    for deployment in backup.epoch.deployments:
+        if running is None or (current := running.epoch.find_deployment(deployment.name)) is None:
+            continue
+        targets = np.flatnonzero(backup.is_aggregate[deployment.operators]) + deployment.operator_offset
+        sources = np.flatnonzero(running.is_aggregate[current.operators]) + current.operator_offset
+        mapping[targets[: len(sources)]] = sources[: len(targets)]
+        indices = {(spec.name, spec.kind): key for key, spec in running.layouts[current.layout_digest].specs.items()}
+        for operator, spec in backup.layouts[deployment.layout_digest].specs.items():
+            if (index := indices.get((spec.name, spec.kind))) is not None:
+                mapping[deployment.operator_offset + operator] = current.operator_offset + index
+    return mapping

@@ -1,0 +1,136 @@
+"""A single placer whose disk is emptied, rolled back or restored, through the production start of an empty store."""
+
+from itertools import product
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.model.epoch import CauseKind
+from ridethrough.model.placers import StoreReport
+from ridethrough.placer.api import requests
+from ridethrough.placer.storage import initialize_empty_store
+from ridethrough.store.backup import encode_backup
+from tests.simulation import workload
+from tests.simulation.cluster import VirtualCluster
+from tests.simulation.generations import get_number
+from tests.simulation.runner import run_schedule
+from tests.simulation.schedule import Schedule
+from tests.simulation.test_lost_disks import list_violations
+
+
+class SinglePlacerCluster(VirtualCluster):
+    backup, is_bootstrapped = None, False
+
+    async def initialize_store(self, controller):
+        await initialize_empty_store(controller, self.inventory, self.backup)
+
+    def _create_placer(self, *arguments):
+        core = super()._create_placer(*arguments)
+        fields = {"is_bootstrapped": self.is_bootstrapped, "is_restoring": self.backup is not None}
+        core.evidence.set_report(StoreReport("sqlite", has_quorum=True, **fields))
+        return core
+
+    def replace_disk(self, values, restarted_workers=(), backup=None, is_bootstrapped=False):
+        for host in (*self.placers, *restarted_workers):
+            self.network.crash_process(host, loses_power=False)
+        self.store.values = dict(values)
+        self.backup, self.is_bootstrapped = backup and encode_backup(backup), is_bootstrapped
+        for host in (*self.placers, *restarted_workers):
+            self.network.start_process(host)
+        self.scheduler.run_for(12.0)
+
+    def deploy_pipeline(self, pipeline):
+        self.administrator.deploy_pipeline(pipeline)
+        self.scheduler.run_for(1.0)
+
+    def update_pipeline(self, count=1):
+        for index in range(count):
+            self.deploy_pipeline(replace(workload.build_main_pipeline(self.schedule, 0), weight=index + 2.0))
+
+
+def run_script(script, **fields):
+    """The monitor requires rising numbers, and at the end, complete results at the first subscriber."""
+    schedule = Schedule(1, placer_count=1, utilization=0.2, **fields)
+    outcome = run_schedule(schedule, script, SinglePlacerCluster)
+    assert list_violations(outcome) == [], "\n".join(line for line in outcome.trace if "coverage" not in line)
+
+
+@pytest.mark.parametrize("holder", ["workers", "clients"])
+def test_an_empty_store_is_not_founded_while_a_process_holds_an_epoch(holder):
+    def lose_disk(cluster):
+        backup, number = dict(cluster.store.values), cluster.monitor.head.number
+        cluster.scheduler.run_for(1.0)
+        cluster.replace_disk({}, cluster.workers if holder == "clients" else ())
+        core = cluster.placers[0].process.node
+        assert cluster.store.values == {} and not core.can_commit
+        assert f"holds epoch {number}" in core.controller.describe_wait()
+        cluster.replace_disk({}, backup=backup)
+
+    run_script(lose_disk)
+
+
+@pytest.mark.parametrize("method", ["backup", "old disk"])
+def test_clients_follow_a_store_that_returns_to_one_epoch_twice_without_any_worker_of_the_last(method):
+    def restore_twice(cluster):
+        saved = dict(cluster.store.values)
+        for _ in range(2):
+            cluster.update_pipeline(6)
+            if method == "backup":
+                cluster.replace_disk({}, cluster.workers, backup=saved)
+            else:
+                cluster.replace_disk(saved, cluster.workers)
+
+    run_script(restore_twice)
+
+
+@pytest.mark.parametrize("holder", ["worker", "clients"])
+def test_a_new_store_overtakes_the_epoch_that_a_process_holds_from_the_previous_one(holder):
+    def bootstrap_again(cluster):
+        network, absent = cluster.network, cluster.workers[:1] if holder == "worker" else []
+        cluster.update_pipeline(10)
+        isolated = [*absent, *cluster.producers, *cluster.subscribers]
+        others = [host for host in network.hosts.values() if host not in isolated]
+        network.block_routes(routes := [*product(isolated, others), *product(others, isolated)])
+        previous, cluster.monitor.head = cluster.monitor.head, None  # a new store may count from 1
+        cluster.replace_disk({}, cluster.workers[len(absent) :], is_bootstrapped=True)
+        cluster.deploy_pipeline(replace(workload.build_main_pipeline(cluster.schedule, 0), weight=11.0))
+        cluster.deploy_pipeline(workload.build_second_pipeline(cluster.schedule))
+        network.unblock_routes(routes)
+        cluster.scheduler.run_for(12.0)
+        assert cluster.monitor.head.number > previous.number
+        assert cluster.monitor.head.find_deployment(workload.SECOND_PIPELINE)
+
+    run_script(bootstrap_again)
+
+
+def test_an_epoch_that_is_recovered_from_the_workers_is_stored_without_a_further_change():
+    def roll_back_disk(cluster):
+        saved, target = dict(cluster.store.values), f"worker:{cluster.workers[0].name}"
+        cluster.administrator.submit_request(requests.create_drain_request(target))
+        cluster.scheduler.run_for(5.0)
+        number = cluster.monitor.head.number
+        cluster.replace_disk(saved)
+        assert get_number(cluster.store.values) > number and cluster.monitor.head.drained_targets == (target,)
+
+    run_script(roll_back_disk, rebalance_delay=600.0)
+
+
+def test_a_restore_keeps_the_running_workers_and_their_operators():
+    def restore_after_failure(cluster):
+        backup, epoch = dict(cluster.store.values), cluster.monitor.head
+        failed = cluster.network.hosts[epoch.format_worker_name(epoch.operator_slots.item(0))]
+        cluster.administrator.apply_inventory(replace(cluster.inventory, clusters=cluster.inventory.clusters[::-1]))
+        cluster.update_pipeline()
+        cluster.network.crash_process(failed, loses_power=False)
+        cluster.scheduler.run_for(5.0)
+        running = cluster.monitor.head
+        cluster.replace_disk({}, backup=backup)
+        restored = next(item for item in cluster.monitor.epochs.values() if item.cause_kind is CauseKind.RESTORE)
+        assert (restored.inventory_digest, restored.deployments) == (epoch.inventory_digest, epoch.deployments)
+        assert set(restored.incarnations) == set(running.incarnations)
+        assert np.array_equal(*(item.incarnations[item.operator_slots] for item in (restored, running)))
+        assert np.array_equal(restored.primary_starts, running.primary_starts)  # so each state is kept
+        cluster.network.start_process(failed)
+
+    run_script(restore_after_failure, rebalance_delay=600.0)
