@@ -197,3 +197,11 @@ async def test_one_covered_source_does_not_keep_a_gateway_from_its_device(monkey
     monitor = StandbyMonitor(pipeline, generate_results, lambda: True, GatewayMetrics())
     await monitor.wait_until_uncovered(decoder.list_sources(0), decoder.list_exclusive_sources(0), 60)
     assert now_ns > START_NS + min_s * 10**9
+
+
+def test_a_stream_of_one_frame_per_second_seals_each_window_with_its_frame():
+    decoder, configuration = FrameDecoder(1), decode_configuration(CONFIGURATION_FRAME)._replace(data_rate=1)
+    for second in range(2):
+        frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=START_NS + second * 10**9)
+        watermarks = decode_frame(frame, configuration, decoder=decoder).watermarks
+    assert watermarks.tolist() == [[source, START_NS + 2 * 10**9] for source in range(2)]

@@ -43,6 +43,15 @@ def test_a_sender_that_falls_behind_by_itself_is_not_shed():
     assert (simulate_gateway([1.2] * 20, max_utilization=0.6)[0] == 1).all()
 
 
+def test_each_lag_is_compared_with_its_own_pipeline_s_deadline():
+    controller = OverloadController(0, 0)
+    for index in range(1, 20):
+        controller.record_batch(10, lag_s=10, deadline_s=40)
+        controller.record_batch(10, lag_s=0.1, deadline_s=1)
+        controller.close_interval(index * INTERVAL_S, index * INTERVAL_S, 1)
+    assert controller.budget == 1
+
+
 def test_one_stream_keeps_the_sources_with_the_most_value_per_reading():
     values, rates = np.array([1.0, 8, 9, 2]), np.array([1.0, 1, 7, 1])
     is_admitted, share = SourceRanking(values, rates, np.zeros(4, np.int64), np.array([0.2])).select_sources(0.5)

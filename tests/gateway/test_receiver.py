@@ -36,3 +36,21 @@ async def test_a_device_is_closed_only_while_all_of_its_sources_are_shed():
         await asyncio.wait_for(admission, TIMEOUT_S)
         task.cancel()
         await asyncio.wait([task])
+
+
+async def test_a_silent_device_is_closed_after_exactly_its_timeout(monkeypatch):
+    load_kernels()
+    now, schema = 100.0, Schema()
+    monkeypatch.setattr("ridethrough.gateway.c37118.receiver.time", SimpleNamespace(monotonic=lambda: now))
+    pipeline = SimpleNamespace(streams=StreamTable(lambda *_: None, int), get_schema=lambda: schema, read_time_ns=int)
+    config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels={}, timeout_s=10)
+    receiver, (device, gateway) = FrameReceiver(pipeline, [config], GatewayMetrics()), socket.socketpair()
+    with device, gateway:
+        connection, task = receiver.add_connection(0, [gateway]), asyncio.create_task(receiver.receive_frames())
+        now = 109.9
+        await asyncio.sleep(0.1)
+        assert not connection.closed.done()
+        now = 110.1
+        assert "no data frame for 10 s" in await asyncio.wait_for(connection.closed, TIMEOUT_S)
+        task.cancel()
+        await asyncio.wait([task])

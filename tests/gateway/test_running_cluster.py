@@ -547,3 +547,18 @@ async def test_the_archive_follows_a_source_that_an_update_moves_between_outputs
         _, body = await gateway.send_request("GET", "/v1/pipelines/moved/outputs/leaf-0/results?source=c")
     states = {entry["window_start_ms"]: entry.get("state") for entry in map(json.loads, body.splitlines())}
     assert [states[time_ms] for time_ms in start_ms] == ["covered", "not_deployed"]
+
+
+async def test_a_first_reader_gets_results_while_no_placer_answers(cluster, tmp_path):
+    await deploy_pipeline(cluster, replace(make_pipeline("unplaced", "ab"), deadline_ms=60_000))
+    async with start_gateway(cluster, tmp_path) as gateway:
+        await post_window(gateway, "unplaced", start_ns := get_next_window_ns(), {"a": 1})
+        # This request waits for the output process's source list, and subscribes to nothing.
+        assert (await gateway.send_request("GET", "/v1/pipelines/unplaced/outputs/none/stream"))[0] == 404
+        await cluster.inject_fault("pause", "placer:all")
+        try:
+            async with gateway.open_stream("unplaced") as events:
+                await post_window(gateway, "unplaced", start_ns, {"b": 2})
+                assert summarize_metric((await anext(events))[2]) == (2, 3)
+        finally:
+            await cluster.inject_fault("resume", "placer:all")

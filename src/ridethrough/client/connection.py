@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 from os import PathLike
 from weakref import WeakSet, WeakValueDictionary
 
@@ -79,16 +79,18 @@ class Client:
         """Yield at most one result per window: on reaching `min_coverage`, or else shortly before the deadline."""
         if not 0 <= min_coverage <= 1:
             raise InvalidInputError(f"min_coverage must be between 0 and 1, got {min_coverage}")
-        subscriber = self._subscribers.get(pipeline)
-        if subscriber is None or not subscriber.accepts_subscriptions:
-            network = self._create_network(Role.READER)
-            core = SubscriberCore(self._placer_addresses, pipeline, network)
-            subscriber = Subscriber(core, self._create_driver(network, core, core.follower), network)
-            self._subscribers[pipeline] = subscriber
+        subscriber = self._open_subscriber(pipeline)
         with subscriber.open_subscription(output, min_coverage) as subscription:
             await subscriber.wait_until_connected()
             while True:
                 yield await subscriber.receive_result(subscription)
+
+    @contextlib.contextmanager
+    def prepare_subscriptions(self, pipeline: str) -> Iterator[Subscriber]:
+        """Follow `pipeline` during the block, so that a subscription to it can start while no placer is reachable."""
+        subscriber = self._open_subscriber(pipeline)
+        with subscriber.keep_open():
+            yield subscriber
 
     async def watch_epochs(self, probes_relays: bool = False) -> AsyncGenerator[EpochRecord]:
         """Yield the current epoch and each later one. Epochs that are superseded before they are read are skipped.
@@ -119,6 +121,15 @@ class Client:
         for driver in self._drivers:
             driver.stop_node()
         await self.admin.close()
+
+    def _open_subscriber(self, pipeline: str) -> Subscriber:
+        subscriber = self._subscribers.get(pipeline)
+        if subscriber is None or not subscriber.accepts_subscriptions:
+            network = self._create_network(Role.READER)
+            core = SubscriberCore(self._placer_addresses, pipeline, network)
+            subscriber = Subscriber(core, self._create_driver(network, core, core.follower), network)
+            self._subscribers[pipeline] = subscriber
+        return subscriber
 
     def _create_network(self, role: Role | None) -> TcpNetwork:
         network = TcpNetwork(self.config, role)

@@ -6,6 +6,7 @@ The gateway forwards requests for results to that process over loopback. See jou
 import asyncio
 import logging
 import signal
+from contextlib import ExitStack
 from functools import partial
 
 import msgspec
@@ -23,6 +24,7 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive_sink import MAX_COMMIT_DELAY_S, ArchiveSink
+from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import RidethroughError
 from ridethrough.transport.http import Handler
 
@@ -62,6 +64,7 @@ class _OutputServer:
         self._sinks: list[ResultSink] = [archive, *sinks] if archive else sinks
         subscribe = partial(client.subscribe, min_coverage=config.min_coverage)
         self._hub = ResultHub(subscribe, sinks, self._metrics, archive)
+        self._followers: dict[str, asyncio.Task[None]] = {}  # by pipeline
         self._epoch_number = 0
         self._epoch_changed = asyncio.Event()
         self._stops = [asyncio.Event() for _ in self._sinks]
@@ -97,16 +100,39 @@ class _OutputServer:
         async for record in self._client.watch_epochs(probes_relays=True):
             layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
             self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
+            for name in self._followers.keys() - layouts.keys():
+                self._followers.pop(name).cancel()
+            for name in layouts.keys() - self._followers.keys():
+                self._followers[name] = asyncio.create_task(self._follow_pipeline(name))
             self._epoch_number = record.epoch.number
             self._epoch_changed.set()
             self._epoch_changed.clear()
+
+    async def _follow_pipeline(self, name: str) -> None:
+        """Keep a subscriber ready for the first reader, and replace it after an error such as a refused token."""
+        with ExitStack() as stack:
+            while True:
+                with stack.pop_all():  # the previous block ends after the next has begun
+                    stack.enter_context(self._client.prepare_subscriptions(name))
+                await asyncio.sleep(_REOPEN_DELAY_S)
+
+    async def _handle_if_subscribed(self, handler: Handler, request: web.Request) -> web.StreamResponse:
+        if (name := request.match_info["pipeline"]) in self._followers:
+            try:
+                with self._client.prepare_subscriptions(name) as subscriber:
+                    await asyncio.wait_for(subscriber.wait_until_connected(), OPEN_TIMEOUT_S)
+            except (RidethroughError, TimeoutError) as error:
+                cause = str(error) or f"no placer sent its source list within {OPEN_TIMEOUT_S:g} s"
+                raise HttpError(503, f"the gateway cannot subscribe to pipeline {quote_value(name)}: {cause}") from None
+        return await handler(request)
 
     def create_application(self) -> web.Application:
         results = ResultHandlers(self._hub, self._config.archive, self._metrics, self._client.read_time)
         application = web.Application()
         application.add_routes([web.post(START_PATH, self._confirm_start), web.post(STOP_PATH, self._flush_sinks)])
         application.router.add_get("/metrics", self._get_metrics)
-        for path, handler in ((STREAM_PATH, results.stream_results), (ARCHIVE_PATH, results.query_archive)):
+        stream_results = partial(self._handle_if_subscribed, results.stream_results)
+        for path, handler in ((STREAM_PATH, stream_results), (ARCHIVE_PATH, results.query_archive)):
             application.router.add_get(path, partial(self._handle_in_epoch, handler))
         return application
 

@@ -20,6 +20,7 @@ from confluent_kafka.admin import (
 )
 from msgspec.structs import replace
 
+import ridethrough
 from ridethrough.gateway.config import KafkaConfig, KafkaInput, KafkaOutput, Shard
 from tests.gateway.encoding import encode_arrow, encode_json
 from tests.gateway.kafka.brokers import PASSWORD
@@ -136,6 +137,21 @@ async def test_an_expired_reading_shows_that_a_replayed_window_is_whole(cluster,
         gateway.open_stream("replay") as events,
     ):
         assert summarize_metric((await anext(events))[2]) == (2, 3)
+
+
+async def test_a_redeployed_pipeline_reads_its_open_window_again(cluster, kafka, tmp_path):
+    await deploy_pipeline(cluster, pipeline := replace(make_pipeline("redeployed", "ab"), deadline_ms=60_000))
+    kafka.create_topic("redeployed")
+    producer, values = kafka.create_producer(), {"a": 1, "b": 2}
+    async with start_gateway(cluster, tmp_path, kafka=configure_input(kafka, "redeployed")) as gateway:
+        send_readings(producer, "redeployed", start_ns := get_next_window_ns(), values, start_ns)
+        await gateway.wait_for_metric("readings_total", 2)
+        async with ridethrough.connect(cluster.client_config) as client:
+            await gateway.wait_for_metric("epoch", (await client.admin.undeploy("redeployed")).epoch)
+        await deploy_pipeline(cluster, pipeline, gateway)
+        async with gateway.open_stream("redeployed") as events:
+            send_readings(producer, "redeployed", start_ns + 1, values, start_ns + WINDOW_NS)
+            assert summarize_metric((await anext(events))[2]) == (4, 6)
 
 
 async def test_a_window_that_the_replay_skips_in_part_is_not_covered(cluster, kafka, tmp_path):

@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import time
+import zlib
 from functools import partial
 
 import pytest
@@ -169,6 +170,16 @@ async def test_an_unreachable_broker_is_reported_and_blocks_only_its_partitions(
         await wait_until(lambda: pipeline.values == [1] and "unavailable" in pipeline.problems.values())
 
 
+async def test_an_unreachable_broker_blocks_no_output_of_another_partition(kafka, consumers):
+    kafka.create_topic("spread", [[0], [1]])
+    output = next(name for name in "abcdefgh" if zlib.crc32(f"grid/{name}".encode()) % 2 == 0)
+    sink = KafkaSink("spread", [("grid", output)], create_properties(kafka), GatewayMetrics())
+    sink.enqueue_result(EncodedResult("grid", output, HOUR_MS, time.time_ns() // 10**6, 1.0, b"{}"))
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: not sink.pending_count)
+    assert [message.value() for message in kafka.read_messages("spread")] == [b"{}"]
+
+
 async def test_an_added_partition_is_read(kafka):
     kafka.create_topic("added")
     send_values(kafka, "added", [1])
@@ -241,7 +252,7 @@ async def test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written(k
     kafka.processes[1].wait()
     kafka.start_broker(1)
     send_values(kafka, "readings", [1, 2])
-    sink = KafkaSink("results", (), create_properties(kafka), GatewayMetrics())
+    sink = KafkaSink("results", [("grid", "root")], create_properties(kafka), GatewayMetrics())
     async with run_reader(kafka, "readings") as pipeline, run_adapter(sink.write_results):
         await wait_until(lambda: 2 in pipeline.values)
         await write_result(0)

@@ -13,12 +13,13 @@ from ridethrough.transport.tcp import TcpNetwork
 
 
 class Subscriber:
-    """Its connections close when its last subscription ends."""
+    """Its connections close when its last subscription and its last `keep_open` block have ended."""
 
     def __init__(self, core: SubscriberCore, driver: ClientDriver, network: TcpNetwork) -> None:
         self._core = core
         self._driver = driver
         self._network = network
+        self._user_count = 0
         network.start(driver)
 
     @property
@@ -27,17 +28,26 @@ class Subscriber:
         return not (self._driver.is_stopped or self._driver.has_error)
 
     @contextlib.contextmanager
-    def open_subscription(self, output: str, min_coverage: float) -> Iterator[Subscription]:
-        subscription = self._core.add_subscription(output, min_coverage)
-        self._network.schedule_advance()
+    def keep_open(self) -> Iterator[None]:
+        self._user_count += 1
         try:
-            yield subscription
+            yield
         finally:
-            self._core.remove_subscription(subscription)
-            if self._core.subscriptions:
+            self._user_count -= 1
+            if self._user_count:
                 self._network.schedule_advance()
             else:
                 self._driver.stop_node()
+
+    @contextlib.contextmanager
+    def open_subscription(self, output: str, min_coverage: float) -> Iterator[Subscription]:
+        subscription = self._core.add_subscription(output, min_coverage)
+        self._network.schedule_advance()
+        with self.keep_open():
+            try:
+                yield subscription
+            finally:
+                self._core.remove_subscription(subscription)
 
     async def wait_until_connected(self) -> None:
         await self._driver.wait_until_connected(lambda: self._core.follower.view)

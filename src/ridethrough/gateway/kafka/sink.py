@@ -3,13 +3,14 @@
 import asyncio
 import logging
 import time
+import zlib
 from collections.abc import Collection
 from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
 import msgspec
-from confluent_kafka import KafkaError, KafkaException, Message, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
 from ridethrough.gateway.config import MEBIBYTE
 from ridethrough.gateway.kafka.clients import (
@@ -142,13 +143,25 @@ class KafkaSink:
         for key in self._written & self._pending.keys():
             self._remove_result(key)
 
+    def _find_offsets(self, consumer: Consumer, since_ms: int) -> list[TopicPartition]:
+        """Omit the unavailable partitions to which the default partitioner, CRC-32 of the key, sends no output."""
+        leaders, offsets = list_partitions(consumer, self._topic), []
+        used = {zlib.crc32("/".join(key).encode()) % max(len(leaders), 1) for key in self._outputs}
+        for broker in set(leaders.values()):
+            partitions = {partition for partition, leader in leaders.items() if leader == broker}
+            requests = [TopicPartition(self._topic, partition, since_ms) for partition in partitions]
+            try:
+                offsets += consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S)
+            except KafkaException:
+                if partitions & used or "partitioner" in self._properties:
+                    raise
+        return [entry for entry in offsets if entry.offset >= 0]
+
     def _read_windows(self, since_ms: int) -> set[_WindowKey]:
         windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
         overrides = {"enable.partition.eof": True, "isolation.level": "read_uncommitted"}
         with closing(create_consumer(self._properties | overrides)) as consumer:
-            partitions = [index for index, leader in list_partitions(consumer, self._topic).items() if leader >= 0]
-            requests = [TopicPartition(self._topic, partition, since_ms) for partition in partitions]
-            offsets = [entry for entry in consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S) if entry.offset >= 0]
+            offsets = self._find_offsets(consumer, since_ms)
             consumer.assign(offsets)
             remaining = {entry.partition for entry in offsets}
             while remaining:
