@@ -1,0 +1,13 @@
+# W6: Kafka offset reset
+
+**Found by:** An earlier acceptance check or one of the project's own runs.
+
+**Symptom:** An out-of-range offset gave 3 of 10 readings at coverage 1.0.
+
+**Cause:** librdkafka silently moved to the partition's end.
+
+**Fix:** `auto.offset.reset` is `error`, and a consumer error declares a gap.
+
+**Tests:**
+
+- `tests/gateway/kafka/test_brokers.py::test_a_window_with_deleted_messages_is_not_covered`
