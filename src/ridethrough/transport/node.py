@@ -1,6 +1,6 @@
 """The interface between a sans-I/O core and whatever drives it: real sockets or a simulator."""
 
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from ridethrough.model.config import Role
 from ridethrough.transport.messages import Message, Proof
@@ -36,6 +36,14 @@ class Link(Protocol):
 
     def close(self) -> None:
         """Close after the queued messages. Only the remote node receives `handle_close`."""
+
+
+@runtime_checkable
+class MeteredLink(Protocol):
+    """A link that can tell a lack of bandwidth from a cut."""
+
+    def measure_progress_age(self) -> float:
+        """Return the seconds since the peer's host acknowledged a packet, or infinity if no output is in transit."""
 
 
 class Signer(Protocol):

@@ -6,6 +6,7 @@ import logging
 import math
 import os
 import socket
+import struct
 import sys
 import time
 from collections.abc import Coroutine
@@ -58,6 +59,8 @@ MAX_RELEASE_DELAY = 3.0
 UNACKNOWLEDGED_TIMEOUT_MS = 3000
 KEEPALIVE_IDLE_S = 3
 ACCEPTED_KEEPALIVE_IDLE_S = 30  # only the connecting end has to notice a lost link quickly, because it reconnects
+# `tcpi_unacked`, `tcpi_last_ack_recv` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`
+_TCP_INFO = struct.Struct("=24xI28xI84xI")
 
 
 def read_clock() -> Instant:
@@ -127,6 +130,16 @@ class TcpLink(asyncio.Protocol):
     def close(self) -> None:
         self.is_closed = True
         self.network.schedule_flush(self)
+
+    def measure_progress_age(self) -> float:
+        if sys.platform == "linux" and self.transport is not None and not self.transport.is_closing():
+            with contextlib.suppress(OSError, struct.error):
+                connection = self.transport.get_extra_info("socket")
+                data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size) if connection else b""
+                packet_count, age_ms, unsent_bytes = _TCP_INFO.unpack(data)
+                if packet_count or unsent_bytes:
+                    return float(age_ms / 1000)
+        return math.inf
 
     def flush(self) -> None:
         transport = self.transport

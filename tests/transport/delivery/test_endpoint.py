@@ -37,6 +37,9 @@ class MeshLink:
     def close(self):
         pass
 
+    def measure_progress_age(self):
+        return self.mesh.progress_age
+
 
 class MeshNode:
     def __init__(self, mesh, index):
@@ -62,6 +65,7 @@ class Mesh:
 
     def __init__(self, sender=0):
         self.time, self.events, self.order, self.delays, self.sent_counts = 0.0, [], itertools.count(), {}, Counter()
+        self.progress_age = math.inf
         self.nodes = [MeshNode(self, index) for index in range(WORKER_COUNT + 1)]
         self.sender, self.receiver = self.nodes[sender], self.nodes[1]
         epoch = make_state(inventory=make_inventory(WORKER_COUNT, 1)).epoch
@@ -202,3 +206,20 @@ def test_only_an_authentic_envelope_is_delivered_and_none_closes_the_forwarders_
     receiver, link = Mesh().receiver, RecordingLink()
     receiver.handle_message(link, ENVELOPES[name], Instant(0, 0))
     assert (receiver.windows, link.is_closed) == ([1] if name == "valid" else [], False)
+
+
+@pytest.mark.parametrize(("byte_count", "lifetime"), [(400_000, 1.0), (10_000, 10.0)])
+def test_a_client_on_a_slow_uplink_neither_copies_its_frames_nor_reports_their_receiver(byte_count, lifetime):
+    mesh = Mesh(CLIENT)
+    mesh.delays, mesh.progress_age = {(CLIENT, worker): 0.7 * lifetime for worker in range(WORKER_COUNT)}, 0.01
+    mesh.send_window(1, 0.8 * lifetime, lifetime, byte_count=byte_count)
+    assert mesh.receiver.windows == [1] and not mesh.sent_counts[CLIENT, Envelope]
+    assert mesh.sender.endpoint.collect_report(mesh.time) is None
+
+
+@pytest.mark.parametrize(("byte_count", "progress_age"), [(400_000, 0.5), (10_000, 0.01)], ids=["cut", "lossy"])
+def test_a_frame_is_copied_without_progress_since_its_start_or_if_it_is_small_and_urgent(byte_count, progress_age):
+    mesh = Mesh(CLIENT)
+    mesh.delays, mesh.progress_age = {(CLIENT, 1): math.inf}, progress_age
+    mesh.send_window(1, 0.2, byte_count=byte_count)
+    assert set(mesh.receiver.windows) == {1}

@@ -32,6 +32,9 @@ class TimeoutMargin:
     def get_seconds(self, now: float) -> float:
         return max(MIN_MARGIN, self._seconds.get_value(now))
 
+    def are_copies_needless(self, now: float) -> bool:
+        return self._needless_bytes.get_value(now) > MAX_NEEDLESS_SHARE * self._original_bytes.get_value(now)
+
     def record_timely_original(self, byte_count: int, now: float) -> None:
         self._original_bytes.add_amount(byte_count, now)
 
@@ -39,7 +42,7 @@ class TimeoutMargin:
         """Record an original that was acknowledged after its timeout, but before its copy."""
         self._original_bytes.add_amount(byte_count, now)
         self._needless_bytes.add_amount(byte_count, now)
-        if self._needless_bytes.value > MAX_NEEDLESS_SHARE * self._original_bytes.value:
+        if self.are_copies_needless(now):
             self._seconds.record_peak(min(1.25 * excess_delay, self._max_seconds), now)
 
     def record_useful_copy(self, now: float) -> None:

@@ -61,6 +61,7 @@ class Peer:
     unacknowledged_bytes: int = 0
     queue: list[Frame] = field(default_factory=list)  # those of `frames` that need a transmission
     longest_delay: float = 0.0  # until a frame was acknowledged, since the last report
+    progress_time: float = -math.inf  # when a client last postponed a timeout because its link was moving bytes
     probe_interval: float = 0.0  # while every route has failed
     next_probe_time: float = -math.inf
     _detours: list[Route] = field(default_factory=list)
@@ -107,10 +108,14 @@ class Peer:
                 self.remove_frame(frame)
         return [frame for frame in frames if self.frames.get(frame.key) is frame]
 
+    def measure_delay(self, sent_at: float, now: float) -> float:
+        """Omit the time in which a client was transferring: its own uplink may be the bottleneck."""
+        return now - max(sent_at, self.progress_time)
+
     def collect_delay(self, now: float) -> float:
         """Return the longest time for which a frame has been unacknowledged since the last call."""
         oldest_time = next(iter(self.frames.values())).sent_at if self.frames else now
-        delay, self.longest_delay = max(self.longest_delay, now - oldest_time), 0.0
+        delay, self.longest_delay = max(self.longest_delay, self.measure_delay(oldest_time, now)), 0.0
         return delay
 
     def is_detoured(self, now: float) -> bool:

@@ -3,6 +3,7 @@
 - A frame takes the direct route unless that has failed, and otherwise the first detour that has not.
 - After a timeout it takes the next two routes at once, because the first of them may be cut or lossy too.
 - A route fails when a transmission on it times out, and recovers with any acknowledgement that it carries.
+- A link that is moving bytes does not time out, if copies would probably only take its bandwidth.
 - While every route has failed, frames wait, and empty transmissions probe the routes in rotation.
 - Most failures are of the receiver itself, and work for it would delay its repair. So at first no further forwarder is
   connected, and no detour is taken if the link was closed.
@@ -20,12 +21,18 @@ from ridethrough.transport.delivery.limits import MAX_CLIENT_MARGIN, MAX_WORKER_
 from ridethrough.transport.delivery.links import DataLinks
 from ridethrough.transport.delivery.peer import Destination, Frame, Peer, Route
 from ridethrough.transport.messages import AcknowledgementRequest, Message
-from ridethrough.transport.node import Signer
+from ridethrough.transport.node import Link, MeteredLink, Signer
 
 FRAME_OVERHEAD_BYTES = 2000  # the budget's equivalent of the CPU time of a small forwarded frame
 MAX_TRANSMISSION_BYTES = 1 << 20  # unless it is a single frame
 MIN_BYTES_PER_SECOND = 5e6  # that a timeout allows for
 STALL_THRESHOLD = 0.01  # seconds; a timer that is later shows that the sender itself was busy
+MAX_PROGRESS_AGE = 0.7  # seconds; a link that shares a full queue may wait for two retransmissions by TCP
+PROGRESS_CHECK_INTERVAL = 0.05
+MAX_STARVATION_SECONDS = 2.0  # without progress, while another link is congested; TCP repeats a handshake after 1 s
+MAX_TRANSFER_SECONDS = 10.0  # of a transmission without open frames, whose timeout would only mark its route as failed
+# A smaller backlog that expires sooner is copied although its link moves bytes, because lost packets may be the cause.
+MIN_BULK_BYTES, MIN_BULK_LIFETIME = 64 << 10, 1.0
 MIN_PROBE_INTERVAL = 0.05
 MAX_PROBE_INTERVAL = 0.5
 LATE_ACKNOWLEDGEMENT_TIMEOUT = 3.0  # seconds for which a transmission is remembered after its timeout
@@ -35,6 +42,7 @@ LATE_ACKNOWLEDGEMENT_TIMEOUT = 3.0  # seconds for which a transmission is rememb
 class _Transmission:
     peer: Peer
     route: Route
+    link: Link
     frames: list[Frame]
     sent_at: float
     is_copy: bool
@@ -64,6 +72,7 @@ class FrameSender:
         self._ready_peers: dict[Peer, None] = {}
         self._waiting_peers: dict[Peer, None] = {}  # whose queue is retried at `_retry_time`
         self._retry_time = math.inf
+        self._congestion_end_time = -math.inf
 
     def schedule_peer(self, peer: Peer) -> None:
         """Transmit the queue of `peer` in the next call of `advance`."""
@@ -92,7 +101,7 @@ class FrameSender:
                 margin.record_timely_original(size, now)
             route.record_round_trip(elapsed)
         for frame in frames:
-            peer.longest_delay = max(peer.longest_delay, now - frame.sent_at)
+            peer.longest_delay = max(peer.longest_delay, peer.measure_delay(frame.sent_at, now))
             if self._on_acknowledged is not None:
                 self._on_acknowledged(frame, now)
 
@@ -141,6 +150,10 @@ class FrameSender:
             transmission.is_extended = True  # the frames may have left this process only now
             extension = min(now - due_time, due_time - transmission.sent_at) + transmission.route.round_trip
             heapq.heappush(self._timeouts, (now + extension, sequence))
+        elif self._check_congestion(transmission, now):
+            heapq.heappush(self._timeouts, (now + PROGRESS_CHECK_INTERVAL, sequence))
+            if self.forwarder_map is not None and self.forwarder_map.own_slot is None:
+                transmission.peer.progress_time = now
         else:
             transmission.has_timed_out, peer = True, transmission.peer
             heapq.heappush(self._timeouts, (now + LATE_ACKNOWLEDGEMENT_TIMEOUT, sequence))
@@ -149,6 +162,23 @@ class FrameSender:
                 frame.in_flight_count -= 1
             peer.queue += [frame for frame in transmission.frames if not frame.in_flight_count]
             self.schedule_peer(peer)
+
+    def _check_congestion(self, transmission: _Transmission, now: float) -> bool:
+        """Return whether the overdue `transmission` waits for bandwidth, on its own link or behind another one."""
+        peer, link = transmission.peer, transmission.link
+        if link is not self._links.get_link(transmission.route.forwarder or peer.destination):
+            return False
+        lifetime = min((frame.expiry for frame in transmission.frames), default=now) - now
+        is_bulk = peer.unacknowledged_bytes >= MIN_BULK_BYTES or lifetime > MIN_BULK_LIFETIME
+        if not (is_bulk or self._margins[type(peer.destination)].are_copies_needless(now)):
+            return False
+        if not peer.select_pending(transmission.frames, now) and now > transmission.sent_at + MAX_TRANSFER_SECONDS:
+            return False
+        max_age = min(now - transmission.sent_at, MAX_PROGRESS_AGE)
+        if isinstance(link, MeteredLink) and link.measure_progress_age() < max_age:
+            self._congestion_end_time = now + 2 * PROGRESS_CHECK_INTERVAL
+            return True
+        return now < min(self._congestion_end_time, transmission.sent_at + MAX_STARVATION_SECONDS)
 
     def _iterate_routes(self, peer: Peer, frame: Frame, now: float) -> Iterator[Route]:
         """Yield the routes that have a link: first those that have not failed, then the longest unused."""
@@ -203,7 +233,7 @@ class FrameSender:
             link.send(message)
         route.used_at = now
         self.duplicate_count += copy_count
-        self._transmissions[request.sequence] = _Transmission(peer, route, frames, now, copy_count > 0)
+        self._transmissions[request.sequence] = _Transmission(peer, route, link, frames, now, copy_count > 0)
         timeout = peer.estimate_round_trip(route) + self._margins[type(peer.destination)].get_seconds(now)
         timeout += peer.unacknowledged_bytes / MIN_BYTES_PER_SECOND
         heapq.heappush(self._timeouts, (now + timeout, request.sequence))
