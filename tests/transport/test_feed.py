@@ -3,7 +3,7 @@ import pytest
 from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.transport.feed import EpochFeed, encode_update
 from ridethrough.transport.messages import Watch
-from tests.epochs import RecordingLink, apply_change, make_state
+from tests.epochs import RecordingLink, apply_change, make_state, replace_epoch_fields
 from tests.pipelines import make_inventory, make_pipeline
 
 
@@ -37,3 +37,17 @@ def test_a_delta_without_its_base_requests_a_snapshot(records):
     link = RecordingLink()
     assert EpochFeed().receive_update(link, encode_update(records[1], records[0])) is None
     assert link.messages == [Watch(0)]
+
+
+def test_a_watcher_that_skipped_an_epoch_receives_no_layout_again(records):
+    upstream, downstream, link = EpochFeed(), EpochFeed(), RecordingLink()
+    latest = replace_epoch_fields(records[1], number=records[1].epoch.number + 1)
+    downstream.publish_record(records[0])
+    for record in (*records[:2], latest):
+        upstream.publish_record(record)
+    upstream.handle_watch(link, Watch(downstream.number))
+    update = link.messages.pop()
+    assert not update.layout_blobs and downstream.receive_update(link, update).layout_blobs == latest.layout_blobs
+    assert EpochFeed().receive_update(link, update) is None
+    downstream.handle_watch(link, link.messages.pop())
+    assert EpochFeed().receive_update(link, link.messages.pop()).data == latest.data

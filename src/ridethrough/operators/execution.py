@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import cache, cached_property, lru_cache
 from itertools import chain
 from typing import Any
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -39,15 +40,23 @@ class Definition(msgspec.Struct, frozen=True, eq=False, dict=True):
     angle_metrics: tuple[str, ...]
     window_ms: int
     deadline_ms: int = 1000  # in no digest, because the instance does not see it
+    parameter_digest: bytes = b""  # of `parameters`, if it is known
 
     @cached_property
     def digest(self) -> bytes:
         """Starts with the schema digest."""
-        fields = (self.kind, self.parameters, self.input_names)
+        fields = (self.kind, self.parameter_digest or self.parameters, self.input_names)
         return self.schema_digest + compute_digest(msgspec.msgpack.encode(fields))
 
 
+# By operator name. Hashing large parameters again for each epoch would stall the worker.
+_parameter_digests: WeakKeyDictionary[Layout, dict[str, bytes]] = WeakKeyDictionary()
+
+
 def build_definition(layout: Layout, spec: OperatorSpec) -> Definition:
+    digests = _parameter_digests.setdefault(layout, {})
+    if spec.name not in digests:
+        digests[spec.name] = compute_digest(msgspec.msgpack.encode(spec.parameters))
     return Definition(
         spec.name,
         spec.kind,
@@ -60,6 +69,7 @@ def build_definition(layout: Layout, spec: OperatorSpec) -> Definition:
         layout.angle_metrics,
         layout.window_ms,
         layout.deadline_ms,
+        digests[spec.name],
     )
 
 

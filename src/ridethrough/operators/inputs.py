@@ -47,7 +47,9 @@ def unite_summaries(summaries: Sequence[Summary], keep_source_means: bool) -> Su
     )
 
 
-def compute_input_key(definition_digest: bytes, inputs: Mapping[str, Summary]) -> bytes:
+def compute_input_key(
+    definition_digest: bytes, inputs: Mapping[str, Summary], payload_digests: Mapping[str, bytes]
+) -> bytes:
     """Return a digest that is equal for two epochs' `inputs` of one window if they summarize the same readings."""
     summaries = sorted(inputs.items())
     moments = [row for _, summary in summaries for row in summary.moments]
@@ -55,7 +57,7 @@ def compute_input_key(definition_digest: bytes, inputs: Mapping[str, Summary]) -
     rounded = (rounded + (1 << IGNORED_MANTISSA_BITS - 1)) >> IGNORED_MANTISSA_BITS
     # The serialized form of a bitmap depends on how it was built; its array does not.
     fields = [
-        (name, memoryview(summary.covered.to_array()), summary.payload, summary.anomalies, summary.warming_up)
+        (name, memoryview(summary.covered.to_array()), payload_digests.get(name), summary.anomalies, summary.warming_up)
         for name, summary in summaries
     ]
     return compute_digest(ENCODER.encode((definition_digest, fields, [row[0] for row in moments], rounded)))

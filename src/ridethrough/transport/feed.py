@@ -3,6 +3,8 @@
 import logging
 import math
 
+from msgspec.structs import replace
+
 from ridethrough.model.encoding import compress, compute_digest, decompress
 from ridethrough.model.epoch import EpochRecord, decode_record
 from ridethrough.transport.messages import EpochUpdate, Watch
@@ -36,6 +38,7 @@ class EpochFeed:
         self._delta_base_number = 0
         self._signature = b""
         self._snapshot: EpochUpdate | None = None
+        self._layout_numbers: dict[bytes, int] = {}  # by digest: the epoch since which every adopted one has the layout
         self._held_numbers: dict[Link, int] = {}
         self.watchers: dict[Link, None] = {}
 
@@ -56,7 +59,11 @@ class EpochFeed:
         data = decompress(update.payload, base)
         if compute_digest(data) != update.digest:  # only the number and the digest are signed
             raise ProtocolError(f"the payload of epoch {update.epoch} does not match its digest")
-        record = decode_record(data, blobs, current)
+        try:
+            record = decode_record(data, blobs, current)
+        except KeyError:  # the sender has omitted a layout that this feed no longer holds
+            link.send(Watch(0))
+            return None
         self._adopt_record(record, update)
         return record
 
@@ -85,6 +92,8 @@ class EpochFeed:
             update = self._delta
         else:
             update = self._snapshot = self._snapshot or encode_update(self.record, None, self._signature)
+            blobs = [blob for key, blob in self.record.layout_blobs.items() if self._layout_numbers[key] > held_number]
+            update = replace(update, layout_blobs=tuple(blobs))
         size = len(update.payload) + sum(map(len, update.layout_blobs))
         if size > max_bytes:
             return 0
@@ -100,6 +109,7 @@ class EpochFeed:
         if self._defers_updates:  # so that no watcher skips the previous epoch
             self._update_watchers()
         self._delta_base_number = self.number
+        self._layout_numbers = {key: self._layout_numbers.get(key, record.epoch.number) for key in record.layout_blobs}
         self._delta, self._snapshot = (update, None) if update.base_digest else (None, update)
         self.record, self.number, self._signature = record, record.epoch.number, update.signature
         if not self._defers_updates:

@@ -51,6 +51,7 @@ logger = logging.getLogger(__name__)
 EARLY_FLUSH_BYTES = 4096
 LATE_TIMER_DELAY = 0.005  # after a longer stall, input is read before any timeout expires
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
+MAX_BURST_BYTES, MAX_BURST_SECONDS = 8 * MAX_QUEUED_BYTES, 3.0  # one window's payloads may briefly exceed that limit
 # Freeing a TLS connection's state takes as long as handling its loss, so it waits until a failover is over.
 RELEASE_DELAY = 1.0
 RELEASE_SPACING = 0.0003
@@ -100,6 +101,7 @@ class TcpLink(asyncio.Protocol):
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
         self._output = bytearray()
+        self._overflow_time = math.inf  # since which over MAX_QUEUED_BYTES are queued
         self._codec = DeltaCodec()
         # Only the connecting end compresses. On loopback, bytes cost less than compression.
         self._is_compressing = address is not None and network.is_remote
@@ -145,7 +147,7 @@ class TcpLink(asyncio.Protocol):
         transport = self.transport
         if transport is None or transport.is_closing():
             return
-        if transport.get_write_buffer_size() > MAX_QUEUED_BYTES:
+        if self._check_overflow(transport.get_write_buffer_size()):
             logger.warning("closed a link whose peer does not read", extra={"address": self.address})
             transport.abort()
             return
@@ -215,6 +217,13 @@ class TcpLink(asyncio.Protocol):
         """Close an accepted link whose token has lost a role since its `Hello`."""
         if self._peer_roles and not self._peer_roles <= self.network.keychain.find_roles(self._peer_token_digest):
             self._refuse_peer("the token is no longer valid for this cluster")
+
+    def _check_overflow(self, queued_bytes: int) -> bool:
+        if queued_bytes <= MAX_QUEUED_BYTES:
+            self._overflow_time = math.inf
+            return False
+        self._overflow_time = min(self._overflow_time, now := time.monotonic())
+        return queued_bytes > MAX_BURST_BYTES or now > self._overflow_time + MAX_BURST_SECONDS
 
     def _refuse_peer(self, reason: str) -> None:
         host = get_peer_host(self.transport)

@@ -10,6 +10,7 @@ import msgspec
 from pyroaring import BitMap
 
 from ridethrough.model.data.summary import Summary
+from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.layout import OperatorSpec
 from ridethrough.operators import aggregate
 from ridethrough.operators.inputs import compute_input_key, encode_input, unite_summaries
@@ -35,6 +36,7 @@ class _OperatorState:
     sequence: int = 0
     stage: Stage = Stage.PARTIAL
     emit_time: float = math.inf  # of the pending change, unless its stage rises first
+    payload_digests: dict[int, bytes] = field(default_factory=dict)  # of those `inputs` that have a payload
     silent_leaves: BitMap | None = None  # as annotations
 
 
@@ -135,7 +137,8 @@ class Computation:
         inputs = {spec.input_names[child]: state.inputs[child].summary for child in sorted(state.inputs)}
         inputs = {name: value for name, value in inputs.items() if value.covered} or {spec.name: summary}
         digest = assignment.operators[index].definition_digest
-        key = compute_input_key(digest, inputs)
+        payload_digests = {spec.input_names[child]: value for child, value in state.payload_digests.items()}
+        key = compute_input_key(digest, inputs, payload_digests)
         raw = self._readings.list_leaf_readings(index, layout) if layout.needs_raw_readings.item(index) else []
         encode = functools.partial(encode_input, self.window, summary.covered, {} if raw else inputs, raw)
         item = WindowInput(self.window, digest, key, len(summary.covered), encode)
@@ -185,6 +188,11 @@ class Computation:
                 state.stage_counts[previous.stage] -= previous.operator_count
             state.inputs[partial.operator] = self._share_source_means(partial)
             state.stage_counts[partial.stage] += partial.operator_count
+            # Hashing every payload again for each arriving one would stall the worker.
+            if partial.summary.payload is None:
+                state.payload_digests.pop(partial.operator, None)
+            elif self.assignment.operators[consumer].spec is not None:
+                state.payload_digests[partial.operator] = compute_digest(ENCODER.encode(partial.summary.payload))
 
     def _share_source_means(self, partial: Partial) -> Partial:
         """Return `partial` with another epoch's copy of its source means, if they are equal."""

@@ -1,3 +1,5 @@
+import dataclasses
+
 import pytest
 
 from ridethrough.placer.config import PlacerSettings
@@ -138,3 +140,11 @@ def test_startup_grace_period_elapses_while_the_store_has_no_quorum(epoch_time, 
     detector = make_restarted_detector(epoch_time)
     detector.advance(Instant(epoch_time, 0))
     assert (4 in detector.get_votes().failed) == is_failure_expected
+
+
+def test_a_large_layout_postpones_the_probe_timeout_for_a_limited_time():
+    cluster, record, failed = ObservedCluster(), make_state(inventory=INVENTORY).record, []
+    for digest in (b"first", b"second", b"third"):
+        cluster.detector.record_layouts(dataclasses.replace(record, layout_blobs={digest: bytes(10**7)}), cluster.now)
+        failed.append(cluster.run_workers(2.0, running=()))
+    assert failed == [set(), set(), {1, 2, 3, 4}]

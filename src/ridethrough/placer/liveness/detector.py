@@ -10,9 +10,10 @@ import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from ridethrough.model.epoch import CauseKind, Epoch
+from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.liveness.latency import OUTAGE_ROUND_TRIP, FleetLatency, WorkerLatency
+from ridethrough.placer.liveness.loading import MAX_LOADING_SECONDS, LoadingPeriods
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Probe, ProbeReply, Register, RelayReport, Votes
 from ridethrough.transport.node import Instant, Link
 
@@ -69,6 +70,7 @@ class FailureDetector:
         self.latency = FleetLatency(settings)
         self.report_time = 0.0  # of the latest report
         self._epoch: Epoch | None = None
+        self._loading = LoadingPeriods()
         self._workers: dict[int, _Worker] = {}
         self._workers_by_link: dict[Link, _Worker] = {}
         self._reports: dict[Link, frozenset[int]] = {}
@@ -147,6 +149,10 @@ class FailureDetector:
         identities = [item.identity for item in workers if item.identity and not item.latency.score]
         return [identity for identity in identities if identity.incarnation in self.members] or identities
 
+    def record_layouts(self, record: EpochRecord, now: Instant) -> None:
+        """Call this before `set_epoch`."""
+        self._loading.record_epoch(record, self.members, now.monotonic)
+
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, self.members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
         self._epoch, self._relay_addresses, self._cluster_members = epoch, {}, {}
@@ -210,7 +216,9 @@ class FailureDetector:
         if worker is None or worker.probe is None or worker.probe[0] != reply.sequence:
             return
         sent_time, worker.probe, worker.byte_rate = worker.probe[1], None, reply.byte_rate
-        if now.monotonic - sent_time < OUTAGE_ROUND_TRIP:
+        if now.monotonic - sent_time < OUTAGE_ROUND_TRIP and sent_time >= self._loading.get_end_time(
+            worker.incarnation
+        ):
             self._record_round_trip(worker, sent_time, reply.timer_delay, now.monotonic)
         self._set_cluster_silent(worker, False)
         if not worker.report_count or worker.latency.score:
@@ -325,7 +333,8 @@ class FailureDetector:
         if worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + PROBE_RETRY_INTERVAL):
             self._send_probe(worker, now)
             sent_time = now.monotonic
-        deadline = sent_time + self._compute_timeout(worker, sent_time)
+        loading_end_time = min(self._loading.get_end_time(worker.incarnation), sent_time + MAX_LOADING_SECONDS)
+        deadline = max(sent_time + self._compute_timeout(worker, sent_time), loading_end_time)
         if worker.is_alive and now.monotonic < deadline:
             worker.liveness = Liveness.SUSPECT
             if worker.incarnation in self.members:
