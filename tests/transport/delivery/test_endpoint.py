@@ -223,3 +223,13 @@ def test_a_frame_is_copied_without_progress_since_its_start_or_if_it_is_small_an
     mesh.delays, mesh.progress_age = {(CLIENT, 1): math.inf}, progress_age
     mesh.send_window(1, 0.2, byte_count=byte_count)
     assert set(mesh.receiver.windows) == {1}
+
+
+def test_small_frames_to_many_workers_are_not_copied_while_they_share_a_slow_uplink():
+    mesh, addresses = Mesh(CLIENT), {f"localhost:{worker}" for worker in range(WORKER_COUNT)}
+    mesh.delays, mesh.progress_age = {(CLIENT, worker): 0.4 + worker / 20 for worker in range(WORKER_COUNT)}, 0.01
+    mesh.sender.endpoint.set_destinations(addresses, (), mesh.time)
+    for address in sorted(addresses):
+        mesh.sender.endpoint.send(address, make_partials(CLIENT + 1), mesh.time, mesh.time + 1, byte_count=40_000)
+    mesh.run_for(0.8)
+    assert not mesh.sender.endpoint.has_unacknowledged_frames and not mesh.sent_counts[CLIENT, Envelope]

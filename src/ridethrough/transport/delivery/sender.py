@@ -27,11 +27,12 @@ FRAME_OVERHEAD_BYTES = 2000  # the budget's equivalent of the CPU time of a smal
 MAX_TRANSMISSION_BYTES = 1 << 20  # unless it is a single frame
 MIN_BYTES_PER_SECOND = 5e6  # that a timeout allows for
 STALL_THRESHOLD = 0.01  # seconds; a timer that is later shows that the sender itself was busy
-MAX_PROGRESS_AGE = 0.7  # seconds; a link that shares a full queue may wait for two retransmissions by TCP
+MAX_PROGRESS_AGE = 0.05  # seconds since a link's last acknowledged packet
+MAX_BULK_PROGRESS_AGE = 0.7  # a link that shares a full queue may wait for two retransmissions by TCP
 PROGRESS_CHECK_INTERVAL = 0.05
 MAX_STARVATION_SECONDS = 2.0  # without progress, while another link is congested; TCP repeats a handshake after 1 s
 MAX_TRANSFER_SECONDS = 10.0  # of a transmission without open frames, whose timeout would only mark its route as failed
-# A smaller backlog that expires sooner is copied although its link moves bytes, because lost packets may be the cause.
+# A smaller backlog that expires sooner may be due to lost packets, which a copy avoids, unless most peers have one.
 MIN_BULK_BYTES, MIN_BULK_LIFETIME = 64 << 10, 1.0
 MIN_PROBE_INTERVAL = 0.05
 MAX_PROBE_INTERVAL = 0.5
@@ -47,20 +48,29 @@ class _Transmission:
     sent_at: float
     is_copy: bool
     is_extended: bool = False
+    is_postponed: bool = False  # its timeout, by congestion
     has_timed_out: bool = False
 
 
 class FrameSender:
-    """`on_acknowledged(frame, now)` is called once for each frame that its receiver acknowledges."""
+    """`on_acknowledged(frame, now)` is called once for each frame that its receiver acknowledges.
+
+    `is_backlog_shared()` returns whether most peers have unacknowledged frames.
+    """
 
     def __init__(
-        self, signer: Signer, links: DataLinks, on_acknowledged: Callable[[Frame, float], None] | None
+        self,
+        signer: Signer,
+        links: DataLinks,
+        on_acknowledged: Callable[[Frame, float], None] | None,
+        is_backlog_shared: Callable[[], bool],
     ) -> None:
         self.forwarder_map: ForwarderMap | None = None
         self.duplicate_count = 0
         self._signer = signer
         self._links = links
         self._on_acknowledged = on_acknowledged
+        self._is_backlog_shared = is_backlog_shared
         self._margins = {
             str: TimeoutMargin(MAX_WORKER_MARGIN),
             int: TimeoutMargin(MAX_CLIENT_MARGIN),
@@ -168,17 +178,20 @@ class FrameSender:
         peer, link = transmission.peer, transmission.link
         if link is not self._links.get_link(transmission.route.forwarder or peer.destination):
             return False
+        elapsed = now - transmission.sent_at
+        if elapsed > MAX_TRANSFER_SECONDS and not peer.select_pending(transmission.frames, now):
+            return False
         lifetime = min((frame.expiry for frame in transmission.frames), default=now) - now
         is_bulk = peer.unacknowledged_bytes >= MIN_BULK_BYTES or lifetime > MIN_BULK_LIFETIME
-        if not (is_bulk or self._margins[type(peer.destination)].are_copies_needless(now)):
+        age = link.measure_progress_age() if isinstance(link, MeteredLink) else math.inf
+        has_progress = age < min(elapsed, MAX_BULK_PROGRESS_AGE if is_bulk else MAX_PROGRESS_AGE)
+        if not (has_progress or (now < self._congestion_end_time and elapsed < MAX_STARVATION_SECONDS)):
             return False
-        if not peer.select_pending(transmission.frames, now) and now > transmission.sent_at + MAX_TRANSFER_SECONDS:
-            return False
-        max_age = min(now - transmission.sent_at, MAX_PROGRESS_AGE)
-        if isinstance(link, MeteredLink) and link.measure_progress_age() < max_age:
+        transmission.is_postponed |= is_bulk or self._margins[type(peer.destination)].are_copies_needless(now)
+        transmission.is_postponed = transmission.is_postponed or self._is_backlog_shared()
+        if has_progress and transmission.is_postponed:
             self._congestion_end_time = now + 2 * PROGRESS_CHECK_INTERVAL
-            return True
-        return now < min(self._congestion_end_time, transmission.sent_at + MAX_STARVATION_SECONDS)
+        return transmission.is_postponed
 
     def _iterate_routes(self, peer: Peer, frame: Frame, now: float) -> Iterator[Route]:
         """Yield the routes that have a link: first those that have not failed, then the longest unused."""
