@@ -148,3 +148,13 @@ def test_a_large_layout_postpones_the_probe_timeout_for_a_limited_time():
         cluster.detector.record_layouts(dataclasses.replace(record, layout_blobs={digest: bytes(10**7)}), cluster.now)
         failed.append(cluster.run_workers(2.0, running=()))
     assert failed == [set(), set(), {1, 2, 3, 4}]
+
+
+def test_a_worker_that_stalls_in_every_window_fails_once_and_delays_no_other_detection():
+    cluster, failed = ObservedCluster(), []
+    for _ in range(10):
+        failed.append(cluster.run_workers(0.25, running=(1, 2, 3)))
+        cluster.run_workers(20.0)
+    assert failed == [{4}, *[set()] * 9]
+    assert cluster.run_workers(0.15, running=(1, 2)) == {3}
+    assert cluster.run_workers(0.6, running=(1, 2)) == {3, 4}

@@ -12,7 +12,7 @@ from enum import Enum, auto
 
 from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.liveness.latency import OUTAGE_ROUND_TRIP, FleetLatency, WorkerLatency
+from ridethrough.placer.liveness.latency import OUTAGE_ROUND_TRIP, STALL_FACTOR, FleetLatency, WorkerLatency
 from ridethrough.placer.liveness.loading import MAX_LOADING_SECONDS, LoadingPeriods
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Probe, ProbeReply, Register, RelayReport, Votes
 from ridethrough.transport.node import Instant, Link
@@ -52,6 +52,7 @@ class _Worker:
     report_count: int = 0  # of the current reports that name it
     probe: tuple[int, float] | None = None  # the unanswered probe's sequence number and time
     is_outage_probe: bool = False  # `probe` was sent after its failure, so the reply measures only the outage
+    has_timed_out: bool = False  # `probe` has caused its failure
     is_sampled: bool = False  # its next reply counts towards the fleet's median
     check_time: float = math.inf
 
@@ -261,6 +262,7 @@ class FailureDetector:
         return self._cluster_members.get(incarnation, frozenset())
 
     def _record_round_trip(self, worker: _Worker, sent_time: float, timer_delay: float, now: float) -> None:
+        self._record_stall(worker, now - sent_time, now)
         sample = worker.latency.measure_delay(now - sent_time, timer_delay)
         if worker.is_sampled:
             worker.is_sampled = False
@@ -272,6 +274,13 @@ class FailureDetector:
             self._late_workers[worker.incarnation] = worker
             if not worker.is_alive:  # the vote for its return must not precede the vote that it is late
                 self._next_lateness_time = now
+
+    def _record_stall(self, worker: _Worker, round_trip: float, now: float) -> None:
+        """A worker that stalls briefly in every window would otherwise be removed and readmitted each time."""
+        min_timeout, limit = worker.latency.min_timeout, 2 * self.latency.max_timeout
+        is_repeated = self.probe_timeout < min(round_trip, min_timeout.get_value(now))
+        if (worker.has_timed_out or is_repeated) and round_trip < limit:
+            min_timeout.record_peak(min(STALL_FACTOR * round_trip, limit), now)
 
     def _update_lateness_votes(self) -> None:
         workers = self._late_workers = {
@@ -341,6 +350,7 @@ class FailureDetector:
                 self.suspects.add(worker.incarnation)
             self._schedule_check(worker, deadline)
         else:
+            worker.has_timed_out |= worker.is_alive
             self._set_alive(worker, False)
             self._schedule_check(worker, max(sent_time + PROBE_RETRY_INTERVAL, now.monotonic))
 
@@ -351,7 +361,8 @@ class FailureDetector:
         if worker.latency.score > 1:  # an evacuation removes its whole group, whereas timeouts would take many epochs
             return 2 * self.latency.max_timeout
         is_urgent = worker.incarnation in self.members and not (worker.latency.score or self._is_activating(sent_time))
-        return self.probe_timeout if is_urgent else self.latency.max_timeout
+        timeout = self.probe_timeout if is_urgent else self.latency.max_timeout
+        return max(timeout, worker.latency.min_timeout.get_value(self._time))
 
     def _send_probe(self, worker: _Worker, now: Instant) -> None:
         if worker.link is None or worker.identity is None:
@@ -360,6 +371,7 @@ class FailureDetector:
         if cluster not in self._relay_addresses:
             self._relay_addresses[cluster] = epoch.list_relay_addresses(cluster) if epoch else ()
         self._probe_count += 1
+        worker.has_timed_out = False
         worker.probe, worker.is_outage_probe = (self._probe_count, now.monotonic), not worker.is_alive
         number, addresses = epoch.number if epoch else 0, self._relay_addresses[cluster]
         worker.link.send(Probe(self._probe_count, number, addresses))

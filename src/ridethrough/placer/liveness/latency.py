@@ -6,7 +6,7 @@ detection of the next, and an overload that everyone shares makes nobody slow.
 
 import math
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import median_low
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from ridethrough.transport.messages import MAX_TIMER_DELAY
 
 PEAK_FACTOR = 1.5
 PEAK_HALF_LIFE = 2.0
+STALL_FACTOR, STALL_HALF_LIFE = 3.0, 60.0  # for a worker's own timeout, after it has answered a probe just too late
 OUTLIER_FACTOR = 8.0  # times the fleet's median delay
 OUTAGE_ROUND_TRIP = 2.0  # a longer one says nothing about a running worker, and no timeout is longer
 SAMPLE_COUNT = 48
@@ -39,6 +40,7 @@ class WorkerLatency:
     is_slow: bool = False
     mean_delay: float = 0.0
     is_evacuated: bool = False  # so it must meet half of the limit, or a delay near the limit would flap
+    min_timeout: DecayingValue = field(default_factory=lambda: DecayingValue(STALL_HALF_LIFE))
     _late_time: float = 0.0
     _min_round_trip: float = math.inf
 
