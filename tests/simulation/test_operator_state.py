@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.pipeline import Operator
 from ridethrough.operators import execution
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
@@ -453,3 +454,29 @@ def test_a_state_survives_workers_that_reconnect_one_after_another(duration):
         assert cluster.monitor.head.number == number
 
     check_no_loss(*collect_results(make_schedule(cluster_sizes=(1,) * 6), heal_gradually, **SLOW))
+
+
+@pytest.mark.parametrize("duration", [0.2, 6.0])
+@pytest.mark.parametrize("failed_role", [PRIMARY, STANDBY, None])
+def test_a_shed_operator_returns_with_its_state(failed_role, duration):
+    def shed_classifier(proposal):
+        slots = proposal._allocator.repair_slots()
+        slots[-1] = UNASSIGNED
+        return proposal._record_slots(slots)
+
+    def inject_fault(cluster):
+        cluster.scheduler.run_for(8)
+        names = find_primary_cluster(cluster), find_standby_cluster(cluster)
+        name = min(cluster.hosts_by_cluster.keys() - names) if failed_role is None else names[failed_role]
+        [host] = [host for host in cluster.hosts_by_cluster[name] if host in cluster.workers]
+        with mock.patch.object(Proposal, "repair_placement", shed_classifier):
+            cluster.network.crash_process(host, loses_power=False)
+            cluster.scheduler.run_for(duration)
+        assert cluster.monitor.head.operator_slots[-1] == UNASSIGNED
+        cluster.network.start_process(host)
+        cluster.scheduler.run_for(10)
+
+    [results] = collect_results(make_schedule(cluster_sizes=(1,) * 6, utilization=0.1), inject_fault)
+    check_states(results)
+    assert not any(result.state.restarted for result in results) and results[-1].payload[0] == results[1].payload[0]
+    assert not results[-1].provisional

@@ -74,6 +74,8 @@ class Allocator:
         if self.problem.resources is not None and (change.failed or change.cause is CauseKind.ADJUSTMENT):
             holders = np.where(specification.is_aggregate, holders, self._find_fitting_holders())
         self._is_pinned = (holders != UNASSIGNED) & (~specification.is_aggregate | (holders != self._slots))
+        self._was_shed = self.replicas.incarnations[PRIMARY] == 0
+        self._is_pinned &= ~self._was_shed  # its standby sends the state to whichever worker restores it
         self._start_slots = np.where(self._is_pinned, holders, start_slots)
 
         self.planned = self.find_clusters(self._slots)
@@ -221,7 +223,7 @@ class Allocator:
             others = self._select_kept_standbys(slots, keeps_replicas, excluded_slots=preferred)
             others = free_capacity.reserve_slots(np.where(standbys == UNASSIGNED, others, UNASSIGNED), demands.cold)
             standbys = np.where(standbys == UNASSIGNED, others, standbys)
-        is_usable = self._find_runnable(learners) & (learners != standbys)
+        is_usable = self._find_runnable(learners) & (learners != standbys) & (slots != UNASSIGNED)
         learners = free_capacity.reserve_slots(np.where(is_usable, learners, UNASSIGNED), demands.learner)
         if change.failed:
             adds_standbys = int(np.sum(~is_aggregate & (standbys == UNASSIGNED))) <= MAX_STANDBYS_IN_REPAIR
@@ -267,6 +269,7 @@ class Allocator:
         """Return the worker that holds each operator's state and shares the fewest domains with its slot in `slots`.
 
         Domains with failed workers count first: the rest of one may be dead too, and a moved primary has no state yet.
+        For that reason, a shed operator keeps its oldest replica, or of equally old ones its primary.
         """
         kept, least_counts = np.full_like(slots, UNASSIGNED), np.full(len(slots), np.inf)
         penalties = (1 + self.problem.cluster_risks.shape[1]) * self._count_failing_risks()
@@ -276,6 +279,8 @@ class Allocator:
             is_usable &= holders != excluded_slots
             counts = np.full(len(slots), np.inf)
             counts[is_usable] = self._count_shared_risks(slots[is_usable], holders[is_usable])
+            is_shed, starts = is_usable & (slots == UNASSIGNED), self.replicas.starts
+            counts[is_shed] = ((starts[STANDBY] < starts[PRIMARY]) != (role == STANDBY))[is_shed]
             counts += penalties[self.find_clusters(holders)]
             kept, least_counts = np.where(counts < least_counts, holders, kept), np.minimum(counts, least_counts)
         return kept
@@ -300,7 +305,7 @@ class Allocator:
         needs_learner = (slots != self._slots) & (slots != self.replicas.slots[STANDBY]) & (slots != UNASSIGNED)
         is_movable = np.zeros(len(slots), np.bool_)
         if not (self._change.failed or self._change.joined):
-            is_movable = ~needs_learner | (self._count_shared_risks(slots, kept) > 0)
+            is_movable = (~needs_learner | (self._count_shared_risks(slots, kept) > 0)) & ~self._was_shed
         return free_capacity.choose_standbys(kept, self._specification.units, start_seconds, is_movable)
 
     def _count_shared_risks(self, slots: IntArray, other_slots: IntArray) -> IntArray:

@@ -56,7 +56,8 @@ class StandbyPlanner:
 
     def reserve_slots(self, slots: IntArray, demands: IntArray, priorities: FloatArray | None = None) -> IntArray:
         """Return `slots` without the replicas that are unusable or do not fit."""
-        is_usable = self._fleet.schedulable[slots] & (self._slots != UNASSIGNED) & (slots != self._slots)
+        is_needed = (self._slots != UNASSIGNED) | ~self._is_aggregate  # a shed operator's standby keeps its state
+        is_usable = self._fleet.schedulable[slots] & is_needed & (slots != self._slots)
         priorities = self._exposures if priorities is None else priorities
         return reserve_capacity(np.where(is_usable, slots, UNASSIGNED), demands, self._free, priorities)
 
@@ -65,6 +66,7 @@ class StandbyPlanner:
     ) -> IntArray:
         """Return the reserved `standby_slots` after `choose_standby_machines`. Takes no capacity."""
         fleet, demands, slots, slot_count = self._fleet, self._demands, self._slots, len(self._free)
+        held_slots, standby_slots = standby_slots, np.where(slots == UNASSIGNED, UNASSIGNED, standby_slots)
         # For a promotion, `units` counts like a machine resource, because a worker checks its even share of them.
         shares = (fleet.capacities // np.maximum(fleet.live_counts, 1))[fleet.slot_clusters]
         promoted = _prepend_column(units, demands.primary)
@@ -80,7 +82,7 @@ class StandbyPlanner:
         cold, warm = (_prepend_column(0 * units, table) for table in (demands.cold, demands.warm))
         order = np.argsort(-self._rank_warming(slots, start_seconds), kind="stable")
         order = order[(~self._is_aggregate & (slots != UNASSIGNED))[order]]
-        return choose_standby_machines(
+        chosen = choose_standby_machines(
             self._problem,
             machines,
             StandbyDemands(promoted, cold, warm - cold),
@@ -89,6 +91,7 @@ class StandbyPlanner:
             order,
             is_movable,
         )
+        return np.where(slots == UNASSIGNED, held_slots, chosen)
 
     def replace_standbys(self, previous_slots: IntArray, standby_slots: IntArray) -> IntArray:
         self._free += sum_by_index(previous_slots, self._demands.cold, len(self._free))
