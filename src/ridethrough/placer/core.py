@@ -378,6 +378,7 @@ class PlacerCore:
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record
         self._updates.enqueue_epoch(record.epoch, self.election)
+        self.detector.record_layouts(record, now)
         self.reconciler.record_epoch(record.epoch, now)
         placers = record.epoch.placers.merge_configured(self.members.configured)
         if placers != self.members.current and not self.evidence.report.is_restoring:
