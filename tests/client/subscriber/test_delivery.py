@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.client.subscriber.delivery import ResultSelector
@@ -68,3 +69,17 @@ def test_an_empty_partial_withdraws_its_predecessor_in_either_order_of_arrival(v
     assert collect_results(selector, 101.95) == []
     offer_result(selector, views[0], 101, range(4))
     assert collect_results(selector, 102.0) == [(101, 2, [0, 1, 2, 3], 0)]
+
+
+@pytest.mark.parametrize("min_coverage", [0.5, 1.0])
+@pytest.mark.parametrize(("inputs", "is_delivered"), [(("root", "leaf-0"), False), (("leaf-0", "leaf-1"), True)])
+def test_a_classifier_with_overlapping_inputs_waits_for_all_of_them(inputs, is_delivered, min_coverage):
+    pipeline = make_pipeline()
+    operators = (*pipeline.operators[:-1], replace(pipeline.operators[-1], inputs=inputs))
+    view = make_view(make_state(replace(pipeline, operators=operators)))
+    selector, summary = ResultSelector("classifier", min_coverage), Summary(BitMap(range(4)), BitMap())
+    result_counts = []
+    for sequence, stage in enumerate((Stage.PARTIAL, Stage.COMPLETE), 1):
+        selector.add_candidate(view, 100, Partial(view.layout.outputs["classifier"], sequence, stage, summary))
+        result_counts.append(len(collect_results(selector, 101.0)))
+    assert result_counts == [is_delivered, not is_delivered]

@@ -8,6 +8,7 @@ import math
 from dataclasses import dataclass, field
 from functools import cached_property
 
+import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.data.result import OutputScope, PipelineView, Result
@@ -17,11 +18,22 @@ from ridethrough.transport.messages import Partial, Stage
 _NO_PROVENANCE = Provenance()
 
 
+def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
+    """Whether a source has several paths to `output`, which is not an aggregate."""
+    layout = scope.layout
+    if output not in layout.specs:
+        return False
+    is_upstream = layout.find_upstream(output, np.ones(len(layout.levels), np.bool_))
+    is_tree = np.diff(layout.input_offsets)[is_upstream].sum() < is_upstream.sum()
+    return not (is_tree and layout.leaf_sizes[is_upstream].sum() == len(scope.sources))
+
+
 @dataclass
 class _Candidate:
     view: PipelineView
     partial: Partial
     scope: OutputScope
+    has_overlap: bool
     _converted: tuple[OutputScope, float] | None = field(default=None, init=False)  # caches `convert_coverage`
 
     @cached_property
@@ -55,6 +67,9 @@ class _Candidate:
         )
 
     def has_coverage(self, min_coverage: float) -> bool:
+        # One of several overlapping inputs can cover every source while the others' findings are still missing.
+        if self.partial.stage != Stage.COMPLETE and self.has_overlap:
+            return False
         if min_coverage < 1:
             return self.coverage >= min_coverage
         return len(self.partial.summary.covered) == len(self.scope.sources)  # also waits for sources of value 0
@@ -73,6 +88,7 @@ class ResultSelector:
         self._state_start: int | None = None  # the latest that any delivered result had
         self._state_end: int | None = None  # of the last delivered result
         self._scope: OutputScope | None = None
+        self._has_overlap = False
 
     def restart_windows(self, window_ms: int) -> None:
         """Continue with windows of another length, from the first that starts after the last result's."""
@@ -91,7 +107,8 @@ class ResultSelector:
             scope = self._scope
             if scope is None or scope.layout is not view.layout or scope.catalog is not view.catalog:
                 scope = self._scope = OutputScope(view.layout, view.catalog, self._output)
-            candidates[epoch] = _Candidate(view, partial, scope)
+                self._has_overlap = _has_overlapping_inputs(scope, partial.operator)
+            candidates[epoch] = _Candidate(view, partial, scope, self._has_overlap)
 
     def collect_results(self, wall_time: float) -> tuple[list[Result], float]:
         """Return the results to deliver now, and the Unix time at which to call again."""
