@@ -1,3 +1,4 @@
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -9,10 +10,9 @@ from benchmarks.classifier import (
     generate_outages,
     generate_signal,
     measure_detection,
-    measure_false_alerts,
 )
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
-from ridethrough.operators.anomaly.scoring import DRIFT_WINDOWS, RELEARN_WINDOWS
+from ridethrough.operators.anomaly.scoring import RELEARN_WINDOWS
 from ridethrough.operators.interface import InputResult, OperatorContext, OperatorWindow, SourceMeans
 
 LEAF_COUNT = 20
@@ -78,7 +78,10 @@ def test_finds_95_percent_of_six_sigma_steps_in_their_first_window(leaf_size, sh
 @pytest.mark.parametrize("kind", ["white", "ar-0.9", "steep-trend", "cross-correlated"])
 def test_ordinary_signals_rarely_alert_and_their_steps_and_ramps_are_found(kind):
     values = generate_signal(kind, 11, 2000, 40, 4)
-    assert measure_false_alerts(values, generate_outages(11, values.shape)) <= 3
+    has_alert, is_scored = find_alerts(values, generate_outages(11, values.shape))
+    # A deviation that lasts must be reported in up to `RELEARN_WINDOWS` windows, so a run of them is one alert.
+    assert (has_alert[1:] & ~has_alert[:-1]).sum() <= 3e-4 * is_scored.sum()
+    assert has_alert.sum() <= 1e-3 * is_scored.sum()
     assert min(measure_detection(values, 1), measure_detection(values, 10)) >= 0.9
 
 
@@ -211,12 +214,12 @@ def test_a_restored_classifier_scores_at_once_and_a_new_one_warms_up_also_after_
     assert (len(classification.anomalies), classification.warming_up) == (LEAF_COUNT, False)
 
 
-def test_a_lasting_shift_just_above_the_threshold_becomes_the_baseline_sooner():
+def test_a_lasting_shift_just_above_the_threshold_is_reported_until_the_next_warmup():
     grid = Grid(16, 15)
     grid.count_alerts(200)
     grid.noise *= 0
     alert_counts = [len(grid.run_window(5.5).anomalies) for _ in range(RELEARN_WINDOWS)]
-    assert alert_counts == [LEAF_COUNT] * DRIFT_WINDOWS + [0] * (RELEARN_WINDOWS - DRIFT_WINDOWS)
+    assert alert_counts == [LEAF_COUNT] * RELEARN_WINDOWS and grid.run_window(5.5).warming_up
 
 
 def test_a_lasting_step_becomes_the_baseline():
@@ -226,3 +229,43 @@ def test_a_lasting_step_becomes_the_baseline():
     grid.count_alerts(30, step_sigmas=50.0)
     classification = grid.run_window(50.0)
     assert (classification.anomalies, classification.warming_up) == ([], False)
+
+
+@pytest.mark.parametrize("threshold", [1, 2, 2.5, 3])
+def test_noise_exceeds_a_low_threshold_about_as_often_as_a_gaussian(threshold):
+    grid = Grid(17, 1)
+    grid.classifier = AnomalyClassifier(replace(grid.context, parameters={"threshold": threshold}))
+    grid.count_alerts(300)
+    assert grid.count_alerts(700) / 700 / LEAF_COUNT == pytest.approx(math.erfc(threshold / math.sqrt(2)), rel=0.6)
+
+
+def measure_first_window_detection(age, source_count):
+    values = np.random.default_rng(18).normal(100, 1, (age + 1, 4000, source_count))
+    values[-1] += 6 / math.sqrt(source_count)
+    return find_alerts(values)[0][-1].mean()
+
+
+@pytest.mark.parametrize(
+    ("age", "source_count", "min_share"), [(10, 1, 0.85), (20, 1, 0.85), (10, 3, 0.9), (10, 15, 0.9), (30, 15, 0.95)]
+)
+def test_steps_are_found_as_soon_as_the_warmup_ends(age, source_count, min_share):
+    assert measure_first_window_detection(age, source_count) >= min_share
+
+
+def test_noise_just_after_the_warmup_alerts_no_more_often_than_students_t():
+    has_alert, _ = find_alerts(np.random.default_rng(19).normal(100, 1, (20, 4000, 1)))
+    assert has_alert[10:].mean() <= 0.0031
+
+
+@pytest.mark.xfail(reason="R20: ten windows do not determine a variance", raises=AssertionError, strict=True)
+def test_a_single_source_finds_95_percent_of_the_steps_in_its_first_scored_window():
+    assert measure_first_window_detection(10, 1) >= 0.95
+
+
+@pytest.mark.parametrize(("outage", "source_count"), [(slice(300, 600), 20), (slice(60), 1)])
+def test_steps_are_found_after_coverage_has_risen(outage, source_count):
+    values = np.random.default_rng(20).normal(100, 1, (830, 40, 100))
+    values[630::10] += 0.6
+    is_covered = np.ones(values.shape, bool)
+    is_covered[outage, :, source_count:] = False
+    assert find_alerts(values, is_covered)[0][630::10].mean() >= 0.95

@@ -35,10 +35,11 @@ MAX_WINDOW_COUNT = 2**30
 SCORE_WEIGHTS = stack_by_residual(0.82, 0.87, 1.0)
 # In standard deviations. A sum above the limit is learned as the replacement, or a missed event would hide the next.
 SAMPLE_LIMITS, SAMPLE_REPLACEMENTS = stack_by_residual(4.0, 2.4, 3.2), stack_by_residual(3.5, 1.0, 1.0)
+MIN_MISSED_JUMP_SCORE = 2.5  # above it, those limits apply without the widening of a young baseline
 ROUNDING_WEIGHTS = stack_by_residual(0.0, 1.0, 0.7)  # sums of rounded values have heavier tails than Gaussian ones
-ORDINARY_RANGE = 2.0  # in standard deviations from the trend line
-# A deviation that lasts this long, below this multiple of the threshold, is drift. Its input warms up again at once.
-DRIFT_WINDOWS, MAX_DRIFT_SHARE = 4, 1.75
+ORDINARY_RANGE, JUMP_START_RANGE = 2.0, 1.0  # in standard deviations from the trend line
+# Noise reaches this score. Omitting such windows from the variances, at a lower threshold, would shrink them.
+MAX_NOISE_SCORE = 4.0
 
 
 class InputHistory(NamedTuple):
@@ -51,6 +52,10 @@ class InputHistory(NamedTuple):
 def _wrap_angles(values: Array, is_angle: BoolArray) -> None:
     if is_angle.any():
         values[is_angle] -= 2 * np.pi * np.rint(values[is_angle] / (2 * np.pi))
+
+
+def _add_rounding(deviations: FloatArray, rounding: FloatArray) -> FloatArray:
+    return np.maximum(np.hypot(deviations, ROUNDING_WEIGHTS * rounding), rounding)
 
 
 class ScoredWindow:
@@ -81,7 +86,9 @@ class ScoredWindow:
         self._variation = estimate_variation(series, groups, self._mask, self._fit_counts)
         self._history, self._discarded_changes = history, np.zeros_like(history.discarded_changes)
         self._compute_residuals(is_angle)
-        self._deviations = self._compute_deviations()
+        rounding = self._compute_rounding()
+        self._deviations = _add_rounding(self._variation.deviations, rounding)
+        self._jump_deviations = _add_rounding(self._variation.jump_deviations, rounding)[LEVEL]
         self.scores = self._compute_scores()
 
     def _compute_residuals(self, is_angle: BoolArray) -> None:
@@ -102,14 +109,14 @@ class ScoredWindow:
         residuals *= self._mask
         self._sums = self._groups.sum_rows(residuals)
 
-    def _compute_deviations(self) -> FloatArray:
+    def _compute_rounding(self) -> FloatArray:
         """Rounding is considered only where it could matter."""
-        deviations = self._variation.deviations
+        deviations = self._variation.deviations.copy()
+        deviations[LEVEL] = self._variation.jump_deviations
         if not (is_large := (np.abs(self._sums) > SAMPLE_LIMITS * deviations).max(axis=0)).any():
-            return deviations
+            return np.zeros_like(deviations)
         selection = self._groups.select_series(self._groups.expand_inputs(is_large) & self.is_scored)
-        rounding = compute_min_deviations(self._series, self._changes, self._residuals, selection, deviations.shape)
-        return np.maximum(np.hypot(deviations, ROUNDING_WEIGHTS * rounding), rounding)
+        return compute_min_deviations(self._series, self._changes, self._residuals, selection, deviations.shape)
 
     def _compute_scores(self) -> FloatArray:
         sums, discarded = self._sums.copy(), self._history.discarded_changes
@@ -119,6 +126,12 @@ class ScoredWindow:
         # The return from an unreported excursion is no anomaly: a change starts within the ordinary range at most.
         limits = np.abs(sums[LEVEL]) + ORDINARY_RANGE * self._deviations[LEVEL]
         scores = SCORE_WEIGHTS * sums.clip(-limits, limits) / self._deviations
+        # Widened deviations keep a young baseline from reporting slow wander, but must not hide an abrupt step.
+        limits = np.abs(sums[STEP] + self._discarded_changes) + JUMP_START_RANGE * self._jump_deviations
+        levels = sums[LEVEL] + self._discarded_changes * (
+            self._variation.is_white & (self._history.deviation_counts > 0)
+        )
+        scores = np.concatenate([scores, [levels.clip(-limits, limits) / self._jump_deviations]])
         highest, lowest = scores.max(axis=0), scores.min(axis=0)
         extremes: FloatArray = np.where(highest > -lowest, highest, lowest)
         return extremes
@@ -128,8 +141,7 @@ class ScoredWindow:
         is_deviating = np.abs(self.scores) > threshold
         self._learn_series(is_deviating)
         counts = np.maximum(self._history.deviation_counts + 2 * is_deviating - 1, 0)
-        is_drift = is_deviating & (counts >= DRIFT_WINDOWS) & (np.abs(self.scores) < MAX_DRIFT_SHARE * threshold)
-        if (is_reset := is_drift | (counts >= RELEARN_WINDOWS)).any():
+        if (is_reset := counts >= RELEARN_WINDOWS).any():
             self._series.window_count[self._groups.expand_inputs(is_reset)] = counts[is_reset] = 0
         discarded = DISCARD_RETENTION * self._history.discarded_changes + ~is_deviating * self._discarded_changes
         return InputHistory(counts, discarded)
@@ -139,7 +151,8 @@ class ScoredWindow:
         is_learned, is_consecutive = self.has_value & ~self._groups.expand_inputs(is_deviating), self._ages == 1
         is_tracked = is_learned & self.is_scored
         learn_resolutions(series, self._changes, (self.window_counts > 0) & (is_learned | is_consecutive))
-        self._learn_variances(is_tracked & is_consecutive)
+        is_noise = self.is_scored & self._groups.expand_inputs(np.abs(self.scores) <= MAX_NOISE_SCORE)
+        self._learn_variances((is_tracked | is_noise) & is_consecutive)
         gains = is_tracked / (self._fit_counts * (self._fit_counts + 1))  # of a least-squares line
         series.trend[:] += 6 * gains * residuals[LEVEL]
         residuals[RAMP] *= RAMP_RETENTION
@@ -152,13 +165,15 @@ class ScoredWindow:
             learn_warmup(series, self._groups, self._changes, is_warming_up, self._fit_windows)
 
     def _learn_variances(self, is_sample: BoolArray) -> None:
-        series, groups, limits = self._series, self._groups, SAMPLE_LIMITS * self._deviations
+        series, groups, sizes = self._series, self._groups, np.abs(self._sums)
+        is_jump = sizes[[STEP, LEVEL]].min(axis=0) > MIN_MISSED_JUMP_SCORE * self._jump_deviations
+        deviations = self._deviations * np.where(is_jump, self._jump_deviations / self._deviations[LEVEL], 1)
+        limits = SAMPLE_LIMITS * deviations
         series.sample_count[:] += is_sample & (series.sample_count < VARIANCE_WINDOWS)
         weights = is_sample / (series.sample_count.astype(self._dtype) / 2 + 1)
-        sizes = np.abs(self._sums)
-        replacements = SAMPLE_REPLACEMENTS * self._deviations
+        replacements = SAMPLE_REPLACEMENTS * deviations
         # A level that was reached without a step is no missed event. Replacing it would keep a low variance low.
-        np.copyto(replacements[LEVEL], limits[LEVEL], where=sizes[STEP] < self._deviations[STEP])
+        np.copyto(replacements[LEVEL], limits[LEVEL], where=sizes[STEP] < deviations[STEP])
         scales = np.where(sizes > limits, replacements / np.maximum(sizes, limits), 1)
         scaled = groups.expand_inputs((scales**2 / self._variation.fit_factors).astype(self._dtype))
         scaled *= self._residuals

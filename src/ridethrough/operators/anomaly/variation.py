@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import FloatArray
+from ridethrough.model.arrays import BoolArray, FloatArray
 from ridethrough.operators.anomaly.quantization import MIN_VALUE_DEVIATION
 from ridethrough.operators.anomaly.series import LEVEL, RAMP, STEP, Array, InputGroups, Series, stack_by_residual
 
@@ -15,6 +15,7 @@ SIGNIFICANCE = 3.0
 UNCERTAINTY_FACTORS, INITIAL_SAMPLE_COUNT = stack_by_residual(4.0, 2.0, 1.0), 12.0
 # The level residual of a signal with a longer correlation time, in windows, has not shown its whole range yet.
 WHITE_CORRELATION_TIME, WANDER_FACTOR = 1.5, 40.0
+CORRELATION_TIME_ERROR = 9.0  # n samples of white noise rarely give an estimate above 1 + this / n
 UNSEEN_WANDER_WINDOWS = 7.5  # in so few, any signal can look like white noise
 MAX_CORRELATION_TIME = 10.0  # of the ramp residual, however smooth the signal is
 CANCELLATION_UNCERTAINTY = 8.0  # of the logarithm of a correlation factor from one sample
@@ -27,6 +28,8 @@ class Variation(NamedTuple):
 
     deviations: FloatArray
     fit_factors: FloatArray  # by which the fitted line's error increases each variance
+    jump_deviations: FloatArray  # of the level residual, without the widening for few samples
+    is_white: BoolArray  # no sign of wander, so a reported step does not fade
     trend_weights: FloatArray  # about 0 without a significant trend, and otherwise about 1
     level_offsets: FloatArray  # remove an insignificant trend from the level residual
     # A change over n windows has at most `gap_ratios + gap_growths * n**2` times the variance of one window's change.
@@ -69,8 +72,13 @@ def estimate_variation(series: Series, groups: InputGroups, mask: Array, fit_cou
     widening[LEVEL] += (UNSEEN_WANDER_WINDOWS / sample_counts) ** 5
     widening[LEVEL] += WANDER_FACTOR * np.maximum(times[LEVEL] - WHITE_CORRELATION_TIME, 0) / sample_counts
     youth = np.maximum(1 - 1 / (fit_errors * YOUNG_TREND_WINDOWS), 0)
+    min_deviations = YOUNG_TREND_SHARE * youth * trend_weights * np.abs(rises)
+    white_times = np.maximum(WHITE_CORRELATION_TIME, 1 + CORRELATION_TIME_ERROR / freedom[LEVEL])
+    jump_widening = 1 + WANDER_FACTOR * np.maximum(times[LEVEL] - white_times, 0) / sample_counts
     return Variation(
-        deviations=np.maximum(np.sqrt(predicted) * widening, YOUNG_TREND_SHARE * youth * trend_weights * np.abs(rises)),
+        deviations=np.maximum(np.sqrt(predicted) * widening, min_deviations),
+        jump_deviations=np.maximum(np.sqrt(predicted[LEVEL]) * jump_widening, min_deviations),
+        is_white=jump_widening == 1,
         fit_factors=fit_factors,
         trend_weights=trend_weights,
         level_offsets=(1 - trend_weights) * rises,
