@@ -3,14 +3,16 @@ import random
 import pytest
 
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.store.backup import export_backup, restore_entries
+from ridethrough.store.backup import encode_backup, export_backup, restore_entries
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.sqlite import SqliteStore
 
+EPOCH_KEYS = [f"epochs/{number:020d}-{number:032x}/0" for number in range(3)]
+BLOB_KEYS = [f"blobs/{index:032x}/0" for index in range(20)]
 ENTRIES = {
     "head": b"epochs/1",
-    "epochs/1": b"",
-    **{f"blobs/{n}": random.Random(n).randbytes(90_000) for n in range(20)},
+    EPOCH_KEYS[1]: b"",
+    **{BLOB_KEYS[n]: random.Random(n).randbytes(90_000) for n in range(20)},
 }
 
 
@@ -45,11 +47,11 @@ async def test_backup_moves_between_back_ends(source, target, single_member):
     assert await read_entries(target) == ENTRIES
 
 
-@pytest.mark.parametrize("trigger_key", ["head", "blobs/0"])
+@pytest.mark.parametrize("trigger_key", ["head", BLOB_KEYS[0]])
 async def test_backup_holds_the_record_of_its_head_despite_a_concurrent_deletion(source, target, trigger_key):
     async def commit_after_read(key):
         if key == trigger_key:
-            await source.compare_and_swap("head", b"epochs/1", b"epochs/2", {"epochs/2": b"new"}, ["epochs/1"])
+            await source.compare_and_swap("head", b"epochs/1", b"epochs/2", {EPOCH_KEYS[2]: b"new"}, [EPOCH_KEYS[1]])
 
     class CommittingStore:
         read_range = source.read_range
@@ -75,7 +77,7 @@ async def test_restore_refuses_a_store_with_an_epoch(source, target):
     assert await read_entries(target) == {"head": b"1"}
 
 
-@pytest.mark.parametrize("key", ["blobs/3", "epochs/1"])
+@pytest.mark.parametrize("key", [BLOB_KEYS[3], EPOCH_KEYS[1]])
 async def test_restore_refuses_a_conflicting_value_before_any_write(source, target, key):
     await target.put(key, b"different")
     with pytest.raises(InvalidInputError, match=f"already holds key '{key}' with another value"):
@@ -84,7 +86,7 @@ async def test_restore_refuses_a_conflicting_value_before_any_write(source, targ
 
 
 async def test_backup_omits_the_keys_of_other_applications(source, target):
-    await source.put("/registry/secret", b"value")
+    await source.put_all(dict.fromkeys(["/registry/secret", "blobs/secret", "epochs/secret", "history/0a"], b"value"))
     await restore_backup(target, await export_backup(source))
     assert await read_entries(target) == ENTRIES
 
@@ -94,7 +96,7 @@ async def test_interrupted_restore_has_no_head_and_can_be_repeated(source, targe
         get, put, list_keys = target.get, target.put, target.list_keys
 
         async def put_all(self, values):
-            if "epochs/1" in values:
+            if EPOCH_KEYS[1] in values:
                 raise StoreUnavailableError("injected")
             await target.put_all(values)
 
@@ -113,9 +115,16 @@ async def test_damaged_backup_is_refused_before_any_write(source, target):
         (data[:19], "not a ridethrough backup"),
         (data[:19] + b"\x02" + data[20:], "version 2"),
         (data[:30], "checksum"),
+        (encode_backup({}), "holds no epoch"),
         (data[:-1], "checksum"),
         (data[:999] + bytes([data[999] ^ 1]) + data[1000:], "checksum"),
     ]:
         with pytest.raises(InvalidInputError, match=message):
             await restore_backup(target, damaged)
     assert await target.list_keys("") == []
+
+
+async def test_store_without_an_epoch_has_no_backup(target):
+    await target.put(BLOB_KEYS[0], b"of a restore in progress")
+    with pytest.raises(StoreUnavailableError, match="nothing to back up"):
+        await export_backup(target)

@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import shutil
+from functools import partial
 
 import msgspec
+import psutil
 import pytest
 
 import ridethrough
 from ridethrough.model.errors import RidethroughError
 from ridethrough.placer.epochs.log import EpochLog
-from ridethrough.store.replica import STORE_FILE, mark_bootstrap
+from ridethrough.store.replica import ETCD_DIRECTORY, STORE_FILE, mark_bootstrap
 from ridethrough.store.sqlite import SqliteStore
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from tests.faults.harness import make_workload
@@ -136,6 +138,19 @@ async def test_corrupt_replica_is_replaced_and_no_acknowledged_change_is_lost():
         record = await EpochLog(replica).read_verified_record()
         await replica.close()
         assert record.epoch.number >= acknowledged.epoch
+
+
+async def test_hung_etcd_makes_its_placer_unready_and_is_restarted():
+    async def is_ready(expected):
+        return (await client.admin.get_health())[0].is_ready is expected
+
+    async with start_cluster(3) as (cluster, client):
+        path = str(cluster.directory.get_placer_path(0) / ETCD_DIRECTORY)
+        (process,) = (item for item in psutil.process_iter(["cwd"]) if item.info["cwd"] == path)
+        process.suspend()
+        await wait_until(partial(is_ready, False))
+        await wait_until(partial(is_ready, True))
+        assert not process.is_running()
 
 
 async def test_change_that_too_few_relays_could_hold_is_refused_until_the_override(monkeypatch):

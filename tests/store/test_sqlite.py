@@ -54,7 +54,7 @@ async def test_corrupt_file_is_reported_and_kept(tmp_path):
 async def test_batch_is_one_transaction(tmp_path):
     """With one transaction per key, a full history needs more syncs than fit in the timeout."""
     store = SqliteStore(tmp_path / "db")
-    with pytest.raises(StoreUnavailableError, match="NOT NULL"):
+    with pytest.raises(StoreUnavailableError, match="function raised exception"):
         await store.put_all({"valid": b"1", "invalid": None})
     assert await store.list_keys("") == []
     await store.close()

@@ -15,7 +15,14 @@ from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.etcd.api import fetch_status
 from ridethrough.store.etcd.supervisor import EtcdSupervisor
-from ridethrough.store.replica import mark_bootstrap
+from ridethrough.store.replica import (
+    ETCD_DATA_DIRECTORY,
+    FIRST_FORMAT_FILE,
+    STORE_FILE,
+    has_first_format,
+    mark_bootstrap,
+)
+from ridethrough.store.sqlite import SqliteStore
 from tests.polling import wait_until
 from tests.store.cluster import EtcdCluster, Writer, create_tls, write_wrapper
 
@@ -69,6 +76,37 @@ async def test_missing_or_old_executable_is_reported(tmp_path, version, message)
     async with EtcdCluster(tmp_path, executable=executable) as cluster:
         with pytest.raises(RidethroughError, match=message):
             await EtcdSupervisor(cluster.get_config(0), 0, tmp_path, None).run()
+
+
+async def test_members_ignore_proxy_variables(tmp_path, monkeypatch):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        for name in (names := {"https_proxy", "HTTP_PROXY", "ALL_PROXY"}):
+            monkeypatch.setenv(name, cluster.allocate_url())
+        await cluster.bootstrap()
+        assert names.isdisjoint(cluster.find_process(0).environ())  # Go bypasses a proxy for loopback peers
+
+
+def write_first_format(directory):
+    (directory / ETCD_DATA_DIRECTORY).mkdir(parents=True)
+    (directory / FIRST_FORMAT_FILE).write_text('{"phase": "voter"}')
+
+
+async def test_placer_that_missed_the_upgrade_founds_a_generation_with_a_peer_that_has_a_replica(tmp_path):
+    async with EtcdCluster(tmp_path, 3) as cluster:
+        replica = SqliteStore(cluster.get_path(1) / STORE_FILE)
+        await replica.put("head", b"7-digest")
+        await replica.close()
+        write_first_format(cluster.get_path(2))
+        await cluster.restart(1, 2)
+        await wait_until(lambda: cluster.supervisors[2].report.saved_epoch == 7, cluster.describe_members)
+
+
+async def test_first_format_is_refused_untouched_by_an_etcd_that_cannot_read_it(tmp_path):
+    async with EtcdCluster(tmp_path, 1, executable=write_wrapper(tmp_path, "echo etcd Version: 3.6.0")) as cluster:
+        write_first_format(cluster.get_path(0))
+        cluster.start(0)
+        await wait_until(lambda: "etcd 3.4 or 3.5" in cluster.supervisors[0].report.stop_reason)
+        assert has_first_format(cluster.get_path(0))
 
 
 async def test_leadership_moves_to_the_member_that_asks(cluster):

@@ -68,4 +68,5 @@ class StoreReport(msgspec.Struct, frozen=True, array_like=True):
     client_url: str = ""
     election_timeout_ms: int = 0
     backup_digest: bytes = b""  # of the backup that the placer was told to restore, until it is first ready
+    stop_reason: str = ""  # of etcd, while `state` is "stopped"
     awaits_restore: bool = False  # other placers may still restore a backup, so this placer's epochs are not used

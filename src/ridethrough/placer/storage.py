@@ -101,13 +101,13 @@ class PlacerStorage:
         has_peers = placers.indices != (self._config.index,)
         if self.supervisor and (has_peers or (record is None and has_first_format(self._directory))):
             await self._select_etcd(core, self.supervisor)
-            if record is not None:
-                core.publish_record(record)  # it names the placers
         elif has_peers and not is_external:
             raise InvalidInputError(
                 f"the store in {self._directory} belongs to placers {list(placers.indices)}, and this is placer "
                 f"{self._config.index} without an [etcd] table; use its previous file, or restore a backup"
             )
+        if record is not None:
+            core.publish_record(record)  # it names the placers, which the file may not
 
     async def run(self, core: PlacerCore) -> None:
         services: list[Coroutine[Any, Any, None]] = [self._consume_bootstrap_mark(core)]
@@ -156,7 +156,14 @@ class PlacerStorage:
         """Set a corrupt replica aside if other placers can supply its content, as for an empty disk."""
         try:
             await self._replica.check_integrity()
-            return await EpochLog(self._replica).read_verified_record()
+            record = await EpochLog(self._replica).read_verified_record()
+            if damaged_keys := await self._replica.list_damaged_keys():
+                if record is None or len(record.epoch.placers.members) > 1:
+                    raise CorruptFileError(f"{self._directory / STORE_FILE}: key {damaged_keys[0]} is damaged")
+                # The only copy: its latest epoch is intact, and later than any backup.
+                logger.warning("deleting damaged keys that the latest epoch does not need: %s", damaged_keys)
+                await self._replica.delete_keys(damaged_keys)
+            return record
         except RidethroughError as error:
             is_transient = isinstance(error, StoreUnavailableError) and not isinstance(error, CorruptFileError)
             if is_transient or len(self._config.placers) == 1:

@@ -8,11 +8,18 @@ import hashlib
 import msgspec
 
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.store.base import HEAD_KEY, Store, StoreUnavailableError, read_history, read_values, split_batches
+from ridethrough.store.base import (
+    HEAD_KEY,
+    Store,
+    StoreUnavailableError,
+    read_history,
+    read_values,
+    select_own_keys,
+    split_batches,
+)
 
 _MAGIC = b"ridethrough backup\n"
 _VERSION = 1
-_KEY_PREFIXES = ("blobs/", "epochs/")  # an external etcd may hold other applications' keys
 _DIGEST_BYTES = 32
 _MAX_EXPORT_PASSES = 20
 
@@ -23,7 +30,7 @@ async def export_backup(store: Store) -> bytes:
         listing = await store.read_listing()
         if HEAD_KEY not in listing:
             raise StoreUnavailableError("the store holds no epoch yet, so there is nothing to back up")
-        keys = sorted(key for key in listing if key == HEAD_KEY or key.startswith(_KEY_PREFIXES))
+        keys = sorted([HEAD_KEY, *select_own_keys(listing)])
         # A repeated pass reads only the new keys, so it is far less likely to overlap a deletion.
         found, is_complete = await read_values(store, listing, [k for k in keys if k == HEAD_KEY or k not in values])
         values |= found

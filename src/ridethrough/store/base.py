@@ -1,7 +1,8 @@
 """The store interface that every back end implements."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping, Sequence
+import re
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import Protocol
 
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -15,6 +16,7 @@ MAX_REQUEST_KEYS = 4096
 
 Listing = dict[str, bytes | None]
 
+_IMMUTABLE_KEY_PATTERN = re.compile(r"(blobs/|epochs/\d{20}-)[0-9a-f]{32}/(report/)?\d+|history/\d{20}")
 _CONCURRENT_CALLS = 8
 _BATCH_KEYS = 125  # below etcd's default limit for a transaction
 _HISTORY_PAGE_KEYS = 500
@@ -79,6 +81,11 @@ def validate_write(
         raise InvalidInputError(f"write to {key!r} has {byte_count} bytes; the limit is {MAX_REQUEST_BYTES}")
 
 
+def select_own_keys(keys: Iterable[str]) -> list[str]:
+    """Return the immutable keys of the epoch log. An external etcd may hold other applications' keys too."""
+    return list(filter(_IMMUTABLE_KEY_PATTERN.fullmatch, keys))
+
+
 def decode_epoch_number(head: bytes | None) -> int:
     number = (head or b"").partition(b"-")[0]
     return int(number) if number.isdigit() else 0
@@ -105,9 +112,10 @@ async def read_history(store: Store, previous_head: bytes | None, head: bytes | 
 
 
 async def read_pages(store: Store, start: str, end: str) -> AsyncIterator[dict[str, bytes]]:
-    """Yield the entries with `start` <= key < `end`, one request's at a time."""
+    """Yield the epoch log's entries with `start` <= key < `end`, one request's at a time."""
     while start < end:
-        yield (page := await store.read_range(start, end, _HISTORY_PAGE_KEYS))
+        page = await store.read_range(start, end, _HISTORY_PAGE_KEYS)
+        yield {key: page[key] for key in select_own_keys(page)}
         start = max(page) + "\0" if len(page) == _HISTORY_PAGE_KEYS else end
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sqlite3
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,7 +19,9 @@ from ridethrough.store.base import (
 )
 
 _Result = TypeVar("_Result")
-_UPSERT = "INSERT OR REPLACE INTO entries VALUES (?, ?)"
+_UPSERT = "INSERT OR REPLACE INTO entries VALUES (:key, :value, crc32(:value))"
+_PROBE_KEY, _PROBE_BYTES = "probe", 100_000
+_DELETE = "DELETE FROM entries WHERE key = ?"
 
 
 class CorruptFileError(StoreUnavailableError):
@@ -51,7 +54,7 @@ class SqliteStore:
     async def put_all(self, values: Mapping[str, bytes]) -> None:
         def write_values(connection: sqlite3.Connection) -> None:
             connection.execute("BEGIN IMMEDIATE")  # otherwise each row is committed and synced separately
-            connection.executemany(_UPSERT, values.items())
+            _write_values(connection, values)
 
         await self._submit_transaction(write_values)
 
@@ -65,8 +68,6 @@ class SqliteStore:
         guards: Mapping[str, bytes | None] | None = None,
     ) -> bytes | None:
         validate_write(key, value, puts, deletes)
-        written_rows = [(key, value), *(puts or {}).items()]
-        deleted_rows = [(name,) for name in deletes]
 
         def swap_value(connection: sqlite3.Connection) -> bytes | None:
             connection.execute("BEGIN IMMEDIATE")
@@ -74,21 +75,31 @@ class SqliteStore:
             is_guarded = any(_select_value(connection, name) != held for name, held in (guards or {}).items())
             if current != expected or is_guarded:
                 return current
-            connection.executemany(_UPSERT, written_rows)
-            connection.executemany("DELETE FROM entries WHERE key = ?", deleted_rows)
+            _write_values(connection, {key: value, **(puts or {})})
+            connection.executemany(_DELETE, zip(deletes))
             return value
 
         return await self._submit_transaction(swap_value)
 
     async def read_listing(self) -> dict[str, bytes | None]:
-        columns = "key, CASE WHEN key = ? OR instr(key, ?) = 1 THEN value END"
-        query = f"SELECT {columns} FROM entries WHERE key < ? OR key >= ?"
-        parameters = HEAD_KEY, MUTABLE_PREFIX, HISTORY_PREFIX, HISTORY_END
-        return await self._submit_transaction(lambda connection: dict(connection.execute(query, parameters)))
+        def select_listing(connection: sqlite3.Connection) -> dict[str, bytes | None]:
+            rows = connection.execute("SELECT key, NULL FROM entries WHERE key < ? OR key >= ?", history_range)
+            return dict(rows) | _select_values(connection, "key = ? OR key GLOB ?", HEAD_KEY, f"{MUTABLE_PREFIX}*")
+
+        history_range = HISTORY_PREFIX, HISTORY_END
+        return await self._submit_transaction(select_listing)
 
     async def read_range(self, start: str, end: str, limit: int) -> dict[str, bytes]:
-        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        return await self._submit_transaction(lambda connection: dict(connection.execute(query, (start, end, limit))))
+        clause = "key >= ? AND key < ? ORDER BY key LIMIT ?"
+        return await self._submit_transaction(lambda connection: _select_values(connection, clause, start, end, limit))
+
+    async def list_damaged_keys(self) -> list[str]:
+        """SQLite's own check covers the file's structure, but no value."""
+        query = "SELECT key FROM entries WHERE checksum != crc32(value)"
+        return await self._submit_transaction(lambda connection: [key for (key,) in connection.execute(query)])
+
+    async def delete_keys(self, keys: Sequence[str]) -> None:
+        await self._submit_transaction(lambda connection: connection.executemany(_DELETE, zip(keys)).close())
 
     async def check_integrity(self) -> None:
         (result,) = await self._submit_transaction(
@@ -100,7 +111,8 @@ class SqliteStore:
     async def check_writable(self) -> None:
         """Raise `StoreUnavailableError` if a call has failed, and a write still does."""
         if self._has_failed:
-            await self._submit_transaction(lambda connection: connection.execute("PRAGMA user_version = 0"))
+            await self.put(_PROBE_KEY, bytes(_PROBE_BYTES))
+            await self.delete_keys([_PROBE_KEY])
             self._has_failed = False
 
     async def rename_files(self, suffix: str) -> None:
@@ -150,6 +162,9 @@ class SqliteStore:
         connection.execute("PRAGMA journal_mode = WAL")
         connection.execute("PRAGMA synchronous = FULL")
         connection.execute("CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL)")
+        if not connection.execute("SELECT 1 FROM pragma_table_info('entries') WHERE name = 'checksum'").fetchone():
+            connection.execute("ALTER TABLE entries ADD COLUMN checksum INTEGER")  # NULL in the rows of release 0.1
+        connection.create_function("crc32", 1, zlib.crc32)
         return connection
 
 
@@ -159,11 +174,25 @@ def has_key(path: Path, key: str) -> bool:
         return False
     try:
         with contextlib.closing(sqlite3.connect(path)) as connection:
-            return _select_value(connection, key) is not None
+            return connection.execute("SELECT 1 FROM entries WHERE key = ?", (key,)).fetchone() is not None
     except sqlite3.Error:
         return True
 
 
 def _select_value(connection: sqlite3.Connection, key: str) -> bytes | None:
-    row = connection.execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchone()
-    return None if row is None else bytes(row[0])
+    return _select_values(connection, "key = ?", key).get(key)
+
+
+def _select_values(connection: sqlite3.Connection, clause: str, *parameters: object) -> dict[str, bytes]:
+    values = {}
+    for key, value, checksum in connection.execute(
+        f"SELECT key, value, checksum FROM entries WHERE {clause}", parameters
+    ):
+        if checksum not in (None, zlib.crc32(value)):
+            raise sqlite3.DatabaseError(f"the value of key {key} does not match its checksum")
+        values[key] = value
+    return values
+
+
+def _write_values(connection: sqlite3.Connection, values: Mapping[str, bytes]) -> None:
+    connection.executemany(_UPSERT, ({"key": key, "value": value} for key, value in values.items()))

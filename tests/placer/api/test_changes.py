@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -16,13 +17,14 @@ from ridethrough.placer.api.versions import RETAINED_REQUEST_COUNT
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.evidence import StoreEvidence
-from ridethrough.placer.epochs.log import RETAINED_EPOCH_COUNT
+from ridethrough.placer.epochs.log import RETAINED_EPOCH_COUNT, EpochLog
 from ridethrough.placer.epochs.specification import compile_pipeline
 from ridethrough.placer.liveness.election import Election
 from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.store.backup import decode_backup, export_backup
+from ridethrough.store.base import RETAINED_HISTORY_COUNT, format_history_key
 from ridethrough.store.sqlite import SqliteStore
 from tests.epochs import list_identities
 
@@ -38,9 +40,9 @@ def make_inventory(*probabilities):
     return Inventory(clusters=tuple(clusters))
 
 
-def make_deploy(name="grid", weight=1.0, demand=1, consumers=()):
-    operators = (Operator("root", "aggregate", demand, sources=("s",)), *consumers)
-    fields = {"sources": (Source("s"),), "operators": operators, "outputs": (Output(operators[-1].name),)}
+def make_deploy(name="grid", weight=1.0, demand=1, consumers=(), source="s"):
+    operators = (Operator("root", "aggregate", demand, sources=(source,)), *consumers)
+    fields = {"sources": (Source(source),), "operators": operators, "outputs": (Output(operators[-1].name),)}
     pipeline = Pipeline(name=name, window_ms=1000, deadline_ms=1000, weight=weight, **fields)
     return requests.create_deploy_request(compile_pipeline(pipeline))
 
@@ -149,6 +151,49 @@ async def test_a_request_that_lost_to_one_without_effect_stays_refused_after_a_r
     with pytest.raises(VersionConflictError, match="precedes a restore"):
         await restored.submit_request(*attempt)
     await restored_store.close()
+
+
+async def test_an_epoch_that_the_store_lacks_is_stored_before_it_is_acknowledged_or_backed_up(placer, store, tmp_path):
+    request, backup = requests.create_drain_request("c0"), await export_backup(store)
+    await placer.submit_request(request)
+    restored = Placer(restored_store := SqliteStore(tmp_path / "restored.sqlite"))
+    await restored_store.put_all(decode_backup(backup))
+    await restored.controller.load_record(placer.controller.state.record)
+    await restored.submit_request(request)
+    assert (await restored.controller.log.read_verified_record()).epoch.drained_targets == ("c0",)
+    await restored_store.close()
+
+
+async def test_no_commit_precedes_the_copy_of_a_replica_into_an_empty_store(placer, tmp_path):
+    running = Placer(empty_store := SqliteStore(tmp_path / "empty.sqlite"))
+    running.controller.state, evidence = placer.controller.state, running.controller.evidence
+    evidence.report = replace(evidence.report, saved_epoch=placer.controller.state.epoch.number)
+    with pytest.raises(RidethroughError, match="is being filled"):
+        await running.controller.apply_membership(MembershipChange())
+    assert await empty_store.get("head") is None
+    await empty_store.close()
+
+
+async def test_a_full_history_is_read_in_few_requests(placer, store):
+    entry = await store.get(format_history_key(1))
+    await store.put_all({format_history_key(number + 1): entry for number in range(RETAINED_HISTORY_COUNT)})
+    remote = AsyncMock(wraps=store)
+    assert len(await EpochLog(remote).read_history(RETAINED_HISTORY_COUNT)) == RETAINED_HISTORY_COUNT
+    assert len(remote.method_calls) < 20
+
+
+async def test_full_batches_of_updates_delete_their_garbage_and_no_other_applications_key(placer, store):
+    foreign = dict.fromkeys(("blobs/other", "epochs/0-other", "history/other"), b"value")
+    await store.put_all(foreign)
+    key_counts = []
+    for version in range(4):
+        deploys = (make_deploy(f"p{index}", source=f"s{index}-{version}") for index in range(queue.MAX_BATCH_SIZE))
+        await placer.applier.apply_submissions(list(map(make_submission, deploys)))
+        await placer.controller.log.find_garbage(placer.controller.state)
+        key_counts.append(len(await store.list_keys("blobs/")))
+    assert key_counts[0] < key_counts[1] == key_counts[3]
+    assert {key: await store.get(key) for key in foreign} == foreign
+    assert (await placer.controller.log.read_history(1))[0].epoch == placer.controller.state.epoch.number
 
 
 async def test_changes_to_other_objects_keep_a_version_valid(placer):

@@ -32,6 +32,12 @@ async def test_a_paused_or_isolated_placer_neither_undoes_nor_hides_a_change():
         audits = [(item.action, item.token_name, item.address) for _, item in changes]
         assert audits == [("deploy: grid", "admin", "127.0.0.1")] * 2 and changes[-1][0] == report.epoch
 
+        absent_url = f"{cluster.client_config.placers[0].url}/v1/pipelines/absent"  # placer 2 has just stalled
+        for retry, expected_status in (("false", 400), ("yes", 400), ("true", 200)):
+            headers = {"Ridethrough-Retry": retry}
+            async with cluster.admin._session.delete(absent_url, headers=headers) as response:
+                assert response.status == expected_status
+
         expiry = (await cluster.admin.get_status(placer=0)).certificate_expiry
         remaining = expiry.time - datetime.datetime.now(datetime.UTC)
         assert (remaining.days, expiry.host) == (CERTIFICATE_LIFETIME.days - 1, "127.0.0.1")

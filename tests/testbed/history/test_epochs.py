@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.model.encoding import compute_digest
+from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.epoch import decode_epoch
 from ridethrough.model.reports.status import Health, HistoryEntry
 from ridethrough.testbed.history import records
@@ -45,6 +45,16 @@ def test_two_epochs_with_one_number_are_reported():
     assert list_promises(second, make_epoch(second, START + 1)) == []
     assert list_promises(second, fork) == ["epoch_durability"]
     assert list_promises(second, make_epoch(fork, START + 1)) == ["epoch_durability"]
+
+
+def test_an_epoch_that_skips_numbers_must_descend_from_the_acknowledged_one():
+    def make_successor(previous):
+        observed = make_epoch(previous, START + 1)
+        return replace(observed, data=ENCODER.encode(replace(decode_epoch(observed.data), number=5000)))
+
+    second, acknowledgement = make_epoch(FIRST_EPOCH, START), records.ChangeAcknowledged(START, "drain", 2, True, None)
+    assert list_promises(second, acknowledgement, make_successor(second)) == []
+    assert list_promises(second, acknowledgement, make_successor(FIRST_EPOCH)) == ["epoch_durability"]
 
 
 def test_a_decreasing_epoch_number_is_reported():

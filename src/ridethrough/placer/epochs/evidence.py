@@ -142,6 +142,8 @@ class StoreEvidence:
         absent = ", ".join(map(str, sorted(self._election.member_indices - self.get_reports().keys())))
         if not self._election.is_majority(len(self.get_reports())):
             return f"waiting for a majority of the placers; placers {absent} are unreachable"
+        if self.report.stop_reason:
+            return f"this placer's etcd is stopped: {self.report.stop_reason}"
         if self.report.awaits_restore:
             return (
                 "waiting until a majority of the placers have restored the same backup, for which they need a worker; "

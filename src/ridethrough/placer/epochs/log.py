@@ -30,6 +30,7 @@ from ridethrough.store.base import (
     decode_epoch_number,
     format_history_key,
     read_pages,
+    select_own_keys,
 )
 
 logger = logging.getLogger(__name__)
@@ -136,7 +137,7 @@ class EpochLog:
         return decode_record(data, {digest: (await self.read_blob(digest)).data for digest in digests}, None)
 
     async def read_history(self, limit: int) -> list[StoredHistoryEntry]:
-        all_keys = await self._store.list_keys(HISTORY_PREFIX)
+        all_keys = await self._list_keys(HISTORY_PREFIX)
         history = self._history = {key: self._history[key] for key in all_keys if key in self._history}
         keys = all_keys[-limit:]
         if missing_keys := [key for key in keys if key not in history]:
@@ -179,8 +180,8 @@ class EpochLog:
 
     async def find_garbage(self, state: State) -> None:
         """List the expired keys, which the next commits delete."""
-        blob_keys, epoch_keys = await self._store.list_keys("blobs/"), await self._store.list_keys("epochs/")
-        history_keys = await self._store.list_keys(HISTORY_PREFIX)
+        blob_keys, epoch_keys = await self._list_keys("blobs/"), await self._list_keys("epochs/")
+        history_keys = await self._list_keys(HISTORY_PREFIX)
         oldest_epoch_key = f"epochs/{max(state.epoch.number - RETAINED_EPOCH_COUNT, 0):020d}"
         self._garbage_keys = [
             *(key for key in epoch_keys if key < oldest_epoch_key),
@@ -213,6 +214,9 @@ class EpochLog:
         garbage, self._garbage_keys = self._garbage_keys, self._garbage_keys[MAX_DELETES_PER_COMMIT:]
         deletes = _exclude_blobs(garbage[:MAX_DELETES_PER_COMMIT], {**stored_blobs, **blobs})
         return await self._store.compare_and_swap(HEAD_KEY, expected, head, puts, deletes, transaction.guards)
+
+    async def _list_keys(self, prefix: str) -> list[str]:
+        return select_own_keys(await self._store.list_keys(prefix))
 
     async def _read_chunks(self, prefix: str) -> bytes:
         chunks = []

@@ -119,7 +119,7 @@ class EtcdSupervisor:
         if (state, detail) != (self.report.state, self.detail):
             _logger.info("etcd member %s: state=%s %s", format_member_name(self._index), state, detail)
         self.detail = detail
-        self.update_report(state=state, **fields)
+        self.update_report(state=state, stop_reason=detail if state == "stopped" else "", **fields)
 
     def _get_view(self) -> ClusterView:
         oldest_time, indices = time.monotonic() - _REPORT_LIFETIME, self.report.member_indices
@@ -150,7 +150,7 @@ class EtcdSupervisor:
             await asyncio.sleep(_POLL_INTERVAL)
             return "this placer is not a member"
         is_first_format = not self.report.saved_epoch and await asyncio.to_thread(has_first_format, self._directory)
-        if is_first_format and not any(peer.saved_epoch for peer in self._get_view().list_live_peers()):
+        if is_first_format and not any(peer.saved_epoch for peer in self._get_view().reports.values()):
             if self._process.version > MAX_FIRST_FORMAT_VERSION:
                 raise StoreUnavailableError("this store of release 0.1 must first be opened with etcd 3.4 or 3.5")
             self._set_state("starting", "reading a store without replicas", generation=_FIRST_FORMAT_GENERATION)

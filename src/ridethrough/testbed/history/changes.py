@@ -34,7 +34,7 @@ def check_requests(history: History) -> Iterator[Violation]:
 def _compare_report(history: History, request: ChangeRequested, epoch: Epoch) -> str | None:
     if _get_content(epoch, request.target) != request.content:
         return "lacks it"
-    previous = history.epochs.get(epoch.number - 1)
+    previous = history.find_predecessor(epoch)
     if request.committed and previous and _get_content(previous, request.target) == request.content:
         return "does not change it"
     if request.shed_count not in (None, shed_count := int((epoch.operator_slots == UNASSIGNED).sum())):

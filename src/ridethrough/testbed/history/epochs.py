@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from ridethrough.model.encoding import compute_digest
-from ridethrough.model.epoch import Epoch
+from ridethrough.model.epoch import CauseKind, Epoch
 from ridethrough.model.inventory import Cluster
 from ridethrough.model.pipeline import AGGREGATE_KIND, Pipeline
 from ridethrough.model.resources import SCALE, list_machine_resources, select_memory, tabulate_resources
@@ -19,7 +19,10 @@ COMMIT_TIMEOUT = 10.0
 
 
 def check_epoch_chain(history: History) -> Iterator[Violation]:
-    """Every mention of an epoch number, also as a predecessor, must have the same digest."""
+    """Every mention of an epoch number, also as a predecessor, must have the same digest.
+
+    Only a restore may pass over an acknowledged epoch.
+    """
     links = []
     for observed in history.get_records(records.EpochObserved):
         epoch = history.epochs_by_data[observed.data]
@@ -32,6 +35,14 @@ def check_epoch_chain(history: History) -> Iterator[Violation]:
             if digest not in (known := digests.setdefault(number, [digest])):
                 known.append(digest)
                 yield Violation(Promise.EPOCH_DURABILITY, f"epoch {number} has digests {' and '.join(known)}", time)
+
+    for epoch in history.epochs.values():
+        if (previous := history.find_predecessor(epoch)) is None or previous.number + 1 == epoch.number:
+            continue
+        for change in history.get_records(records.ChangeAcknowledged):
+            if previous.number < change.epoch < epoch.number and epoch.cause_kind is not CauseKind.RESTORE:
+                message = f"epoch {epoch.number} follows {previous.number}, not the acknowledged epoch {change.epoch}"
+                yield Violation(Promise.EPOCH_DURABILITY, message, history.get_commit_time(epoch.number))
 
     assignments: dict[int, records.StatusPolled] = {}
     for status in history.get_records(records.StatusPolled):
@@ -138,7 +149,7 @@ def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epo
     if not outages.are_commits_observed(time - COMMIT_TIMEOUT, time):
         time = _find_min_commit_time(history, outages, epoch.number)
     start = time - COMMIT_TIMEOUT
-    down_workers, previous = outages.find_down_workers(start, time), history.epochs.get(epoch.number - 1)
+    down_workers, previous = outages.find_down_workers(start, time), history.find_predecessor(epoch)
     if previous is None or not down_workers or not outages.is_repairable(start, time):
         return
     if workers := down_workers.intersection(list_operator_workers(epoch)).difference(list_operator_workers(previous)):

@@ -8,6 +8,7 @@ from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
 
 from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.encoding import compute_digest
 from ridethrough.model.epoch import Epoch, decode_epoch
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.observation import hash_source_list
@@ -49,6 +50,7 @@ class History:
         observed = self.get_records(records.EpochObserved)
         self.epochs_by_data = {data: decode_epoch(data) for data in dict.fromkeys(record.data for record in observed)}
         self.epochs = {epoch.number: epoch for epoch in sorted(self.epochs_by_data.values(), key=lambda e: e.number)}
+        self._epochs_by_digest = {compute_digest(data): epoch for data, epoch in self.epochs_by_data.items()}
         self._epoch_numbers = list(self.epochs)
         entries = [entry for listing in self.get_records(records.HistoryListed) for entry in listing.entries]
         self.listed_causes = {entry.epoch: entry.cause for entry in entries}
@@ -72,6 +74,9 @@ class History:
         """Return when a client first saw epoch `number` or a later one: an upper bound on its commit time."""
         position = bisect_left(self._sighted_numbers, number)
         return self._commit_times[position] if position < len(self._commit_times) else math.inf
+
+    def find_predecessor(self, epoch: Epoch) -> Epoch | None:
+        return self._epochs_by_digest.get(epoch.previous_digest)
 
     def find_highest_number(self, time: float) -> int:
         """Return the highest epoch number that any client had seen by `time`, or 0."""

@@ -1,0 +1,87 @@
+"""What a starting placer concludes from its disk."""
+
+import contextlib
+import sqlite3
+from unittest.mock import MagicMock
+
+import msgspec
+import pytest
+
+from ridethrough.model.config import PlacerEndpoint
+from ridethrough.model.placers import PlacerSet
+from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.epochs.log import EpochLog
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.server import AsyncioRuntime
+from ridethrough.placer.storage import PlacerStorage
+from ridethrough.process.tasks import race_coroutines
+from ridethrough.store.base import StoreUnavailableError, format_history_key
+from ridethrough.store.etcd.config import EtcdConfig, EtcdMember
+from ridethrough.store.replica import STORE_FILE
+from ridethrough.store.sqlite import SqliteStore
+from tests.placer.api.test_changes import Placer, make_inventory
+from tests.polling import wait_until
+
+
+@contextlib.asynccontextmanager
+async def start_placer(directory, member_count, statement="SELECT 1"):
+    """The file names three placers, and the replica `member_count`. `statement` is applied to the replica."""
+    (directory / "inventory.json").write_bytes(msgspec.json.encode(inventory := make_inventory(0.01)))
+    config = PlacerConfig(
+        placers=tuple(PlacerEndpoint(f"127.0.0.1:{index + 1}", "") for index in range(3)),
+        token="unused",
+        listen="127.0.0.1:1",
+        token_digests={},
+        index=0,
+        http_listen="",
+        data_directory=str(directory),
+        inventory_file=str(directory / "inventory.json"),
+        etcd=EtcdConfig([EtcdMember("unused", "http://127.0.0.1:1", "http://127.0.0.1:2")], 0, executable="absent"),
+    )
+    controller = Placer(replica := SqliteStore(directory / STORE_FILE)).controller
+    await controller.create_first_epoch(inventory)
+    members = config.get_placer_set().members
+    await controller.apply_membership(
+        MembershipChange(placers=PlacerSet(members[:member_count], members[member_count:]))
+    )
+    await replica.close()
+    with contextlib.closing(sqlite3.connect(directory / STORE_FILE)) as connection, connection:
+        connection.execute(statement)
+    storage = PlacerStorage(config)
+    core = PlacerCore(config, MagicMock(), storage.store, AsyncioRuntime(1), storage.initialize_store)
+    try:
+        await storage.attach_core(core)
+        yield storage, core
+    finally:
+        await storage.close()
+
+
+async def test_the_last_remaining_placer_ignores_the_removed_ones_in_its_file(tmp_path):
+    async with start_placer(tmp_path, 1) as (_, core):
+        assert core.members.current.indices == (0,)
+
+
+@pytest.mark.parametrize(("member_count", "expected_history"), [(3, []), (1, [2])])
+async def test_a_damaged_value_is_neither_served_nor_copied(tmp_path, member_count, expected_history):
+    statement = f"UPDATE entries SET value = x'00' WHERE key = '{format_history_key(1)}'"
+    async with start_placer(tmp_path, member_count, statement) as (storage, _):
+        assert [entry.epoch for entry in await EpochLog(storage._replica).read_history(10)] == expected_history
+        assert (tmp_path / f"{STORE_FILE}.corrupt").exists() is (member_count > 1)
+
+
+async def test_a_single_placer_has_no_usable_store_while_its_disk_is_full(tmp_path):
+    async def limit_pages(page_count):
+        statement = f"PRAGMA max_page_count = {page_count}"
+        await storage.store._submit_transaction(lambda connection: connection.execute(statement).close())
+
+    async def fill_disk():
+        await limit_pages(1)
+        with pytest.raises(StoreUnavailableError, match="full"):
+            await storage.store.put("key", bytes(100_000))
+        await wait_until(lambda: not core.evidence.report.has_quorum)
+        await limit_pages(10_000)
+        await wait_until(lambda: core.evidence.report.has_quorum)
+
+    async with start_placer(tmp_path, 1) as (storage, core):
+        await race_coroutines(fill_disk(), storage.run(core))
