@@ -25,7 +25,7 @@ from tests.polling import wait_until
 
 
 @contextlib.asynccontextmanager
-async def start_placer(directory, member_count, statement="SELECT 1"):
+async def start_placer(directory, member_count, statement="SELECT 1", knows_others=True):
     """The file names three placers, and the replica `member_count`. `statement` is applied to the replica."""
     (directory / "inventory.json").write_bytes(msgspec.json.encode(inventory := make_inventory(0.01)))
     config = PlacerConfig(
@@ -43,7 +43,7 @@ async def start_placer(directory, member_count, statement="SELECT 1"):
     await controller.create_first_epoch(inventory)
     members = config.get_placer_set().members
     await controller.apply_membership(
-        MembershipChange(placers=PlacerSet(members[:member_count], members[member_count:]))
+        MembershipChange(placers=PlacerSet(members[:member_count], members[member_count:] if knows_others else ()))
     )
     await replica.close()
     with contextlib.closing(sqlite3.connect(directory / STORE_FILE)) as connection, connection:
@@ -60,6 +60,11 @@ async def start_placer(directory, member_count, statement="SELECT 1"):
 async def test_the_last_remaining_placer_ignores_the_removed_ones_in_its_file(tmp_path):
     async with start_placer(tmp_path, 1) as (_, core):
         assert core.members.current.indices == (0,)
+
+
+async def test_a_single_placer_awaits_those_in_its_file_that_its_disk_may_precede(tmp_path):
+    async with start_placer(tmp_path, 1, knows_others=False) as (_, core):
+        assert core.members.current.indices == (0, 1, 2)
 
 
 @pytest.mark.parametrize(("member_count", "expected_history"), [(3, []), (1, [2])])

@@ -106,8 +106,10 @@ class PlacerStorage:
                 f"the store in {self._directory} belongs to placers {list(placers.indices)}, and this is placer "
                 f"{self._config.index} without an [etcd] table; use its previous file, or restore a backup"
             )
-        if record is not None:
-            core.publish_record(record)  # it names the placers, which the file may not
+        # A single placer whose file names unknown ones may have been rolled back to before they joined. It awaits them.
+        unknown_indices = set(core.members.configured.indices) - {*placers.indices, *placers.removed_indices}
+        if record is not None and (has_peers or not unknown_indices):
+            core.publish_record(record)  # it names the placers
 
     async def run(self, core: PlacerCore) -> None:
         services: list[Coroutine[Any, Any, None]] = [self._consume_bootstrap_mark(core)]
