@@ -11,7 +11,7 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
 from ridethrough.solver.objective import compute_live_value
 from ridethrough.solver.problem import SHED, Problem
-from ridethrough.solver.repair.failover import complete_placement
+from ridethrough.solver.repair.failover import complete_placement, repair
 
 MAX_PAIR_COUNT = 20_000
 _STARTUP_LEVEL_COUNT = 8  # distinct start-up times; any others are rounded up
@@ -20,6 +20,7 @@ _STARTUP_LEVEL_COUNT = 8  # distinct start-up times; any others are rounded up
 class PlacerHosts(msgspec.Struct, frozen=True):
     counts: IntArray  # of the running placers in each cluster
     spare_count: int  # running placers beyond a majority
+    repairs_failures: bool = True  # their setting `repair`
 
 
 def count_placer_hosts(inventory: Inventory, running: Sequence[str | None], placer_count: int) -> PlacerHosts:
@@ -111,11 +112,13 @@ def compute_what_if(
         displaced_count = int(np.count_nonzero(is_running & ~is_survivor))
         is_repaired = is_running
         loses_majority = placers is not None and bool(placers.counts @ is_failed > placers.spare_count)
-        if loses_majority:
+        if loses_majority or (placers is not None and not placers.repairs_failures):
             is_repaired = is_survivor
         elif displaced_count:
-            survivors = np.where(is_survivor, clusters, SHED).astype(np.int64)
-            is_repaired = complete_placement(problem, survivors, np.where(is_failed, 0, capacities)) != SHED
+            previous, live_capacities = clusters.astype(np.int64), np.where(is_failed, 0, capacities)
+            is_repaired = complete_placement(problem, np.where(is_survivor, previous, SHED), live_capacities) != SHED
+            if not is_repaired.all():  # the later steps of a repair may restore more
+                is_repaired = repair(problem, previous, live_capacities) != SHED
         delays = np.zeros(len(clusters))
         if startup is not None:
             has_standby = problem.find_runnable(startup.warm_clusters, capacities * ~is_failed)

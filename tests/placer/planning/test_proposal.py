@@ -3,6 +3,7 @@ import pytest
 
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.solver.planner import repair
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.worker.assignment import check_capacity
 from tests.epochs import apply_change, list_identities, make_state, prepare_repairs, replace_epoch_fields
@@ -84,3 +85,24 @@ def test_a_cluster_fills_its_workers_in_subtree_order(seed):
     assert np.count_nonzero(np.diff(leaf_consumers)) == len(set(leaf_consumers)) - 1
     for cluster in set(state.clusters):
         assert (np.diff(state.epoch.operator_slots[order[state.clusters[order] == cluster]]) >= 0).all()
+
+
+@pytest.mark.parametrize("utilization", [0.6, 0.85])
+def test_a_repair_leaves_no_standby_of_an_aggregate_in_a_domain_of_its_primary(utilization):
+    pipeline, inventory = make_workload(2, utilization)
+    state = make_state(pipeline, inventory, standby_budget=0.5)
+    domains = [set(item.domains) for item in inventory.clusters]
+    for cluster in range(10):
+        repaired = apply_change(state, MembershipChange(state.list_members([cluster])), standby_budget=0.5)
+        standbys = repaired.epoch.find_clusters(repaired.epoch.standby_slots)
+        for operator in np.flatnonzero((standbys >= 0) & state.specification.is_aggregate):
+            assert domains[standbys[operator]].isdisjoint(domains[repaired.clusters[operator]])
+
+
+@pytest.mark.xfail(reason="R17: a placement file has no fallback or standbys", raises=AssertionError, strict=True)
+def test_the_offline_repair_equals_the_placers_after_an_earlier_failure():
+    state = make_state(*make_workload(1, 0.5))
+    fallback_cluster = state.epoch.find_cluster(state.epoch.fallback_slots.item(state.specification.main_output))
+    state = apply_change(state, MembershipChange(state.list_members([fallback_cluster])))
+    repaired = apply_change(state, MembershipChange(state.list_members(state.main_domain)))
+    assert (repair(state.specification.problem, state.clusters, repaired.epoch.capacities) == repaired.clusters).all()

@@ -1,12 +1,19 @@
+import itertools
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.optimize import linprog
 from scipy.sparse import eye_array, vstack
 
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.pipeline import Operator, Output
+from ridethrough.solver.analysis.shortfall import estimate_shortfall
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.planner import compute_what_if, plan, repair
+from ridethrough.solver.what_if import PlacerHosts
 from tests.solver.instances import assert_valid, build_family, build_problem, fail_clusters, make_clusters, make_star
-from tests.solver.small_problems import make_inventory, make_pipeline
+from tests.solver.small_problems import make_inventory, make_pipeline, make_problem
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -121,3 +128,45 @@ def test_what_if_ranks_the_cut_value_and_reports_what_cannot_be_placed_again():
         (row.name, row.operator_count, round(row.cut_share, 9), row.shed_operator_count, round(row.shed_share, 9))
         for row in rows
     ] == [("d0", 3, 1, 1, 0.2), ("c0", 2, 1, 0, 0), ("d1", 1, 0.3, 0, 0), ("c1", 1, 0.3, 0, 0), ("c2", 1, 0.2, 1, 0.2)]
+
+
+@pytest.mark.parametrize("capacity", [99, 100, 110, 125])
+def test_an_output_that_fits_only_without_its_inputs_does_not_displace_another(capacity):
+    star, regions = make_star([40, 10, 10, 30], [1, 6, 19, 17]), ("west", "east")
+    operators = (
+        *star.operators[:-1],
+        Operator("west", "aggregate", 20, inputs=("leaf-0", "leaf-1", "leaf-2")),
+        Operator("east", "aggregate", 10, inputs=("leaf-3",)),
+        Operator("root", "aggregate", 100, inputs=regions),
+        Operator("classifier", "anomaly", 30, inputs=regions),
+    )
+    pipeline = replace(star, operators=operators, outputs=(Output("root", 0.8), Output("classifier", 0.2)))
+    problem = build_problem(make_clusters([250, capacity]), pipeline)
+    assert repair(problem, np.zeros(8, np.int64), np.array([0, capacity]))[-1] == 1
+
+
+def test_repairs_of_small_problems_keep_nearly_the_most_value_possible():
+    for seed in range(300):
+        problem, _ = make_problem(seed)
+        previous = repair(problem, np.full(problem.operator_count, -1), problem.capacities)
+        capacities = problem.capacities.copy()
+        capacities[np.random.default_rng(seed).integers(len(capacities))] = 0
+        masks = problem.allowed_masks[problem.allowed_classes] & (capacities > 0)
+        placements = np.array(list(itertools.product(*([-1, *np.flatnonzero(mask)] for mask in masks))))
+        fits = np.all([(placements == index) @ problem.demands <= limit for index, limit in enumerate(capacities)], 0)
+        best = max(compute_live_value(problem, mask.copy()) for mask in np.unique(placements[fits] >= 0, axis=0))
+        assert compute_live_value(problem, repair(problem, previous, capacities) >= 0) >= 0.99 * best, seed
+
+
+def test_without_repair_the_loss_of_a_failure_remains():
+    problem, clusters = build_problem(make_clusters([10, 10]), make_star([1])), np.zeros(2, np.int64)
+    placers = PlacerHosts(np.zeros(2, np.int64), 0, repairs_failures=False)
+    (row,) = compute_what_if(problem, clusters, problem.capacities, 1, placers=placers)
+    shortfall = estimate_shortfall(problem, clusters, problem.capacities, 0.85, placers)
+    assert (row.shed_operator_count, row.shed_share) == (2, 1)
+    assert 0 < shortfall.after_repair == pytest.approx(shortfall.until_repair)
+
+
+def test_subnormal_source_values_are_refused():
+    with pytest.raises(InvalidInputError, match="below 1e-290"):
+        build_problem(make_clusters([10]), make_star([1, 1], [1e-320, 1e-320]))

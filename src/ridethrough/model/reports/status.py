@@ -142,7 +142,7 @@ class HistoryEntry(msgspec.Struct, frozen=True):
     previous_digest: str
     cause: str
     detected_ms: int | None
-    committed_ms: int  # when the commit was submitted to the store
+    committed_ms: int  # when the store confirmed the commit, or up to 0.25 s earlier
     down_clusters: list[str]  # that have had a worker and now have none
     moved_count: int  # operators that changed worker
     shed_count: int
@@ -162,7 +162,7 @@ class ChangeReport(msgspec.Struct, frozen=True):
     added: dict[str, str]  # operator to cluster
     changed: list[str]  # operators whose definition differs, and other fields as `PIPELINE: FIELD`
     removed: list[str]
-    moved: dict[str, tuple[str, str]]  # operator to its previous and new cluster
+    moved: dict[str, tuple[str, str]]  # operator to its previous and new cluster, or worker within one cluster
     shed: list[str]
     previous_expected_losses: dict[str, float]  # by pipeline
     expected_losses: dict[str, float]

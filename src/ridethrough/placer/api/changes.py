@@ -26,6 +26,7 @@ from ridethrough.placer.api.resources import list_measured_demands
 from ridethrough.placer.api.versions import ObjectVersion, RequestRecord, compute_version, format_version_key
 from ridethrough.placer.epochs.controller import Controller, Runtime
 from ridethrough.placer.epochs.log import Transaction
+from ridethrough.placer.epochs.planned import preview_placement
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.liveness.membership import MembershipChange
@@ -196,7 +197,7 @@ class ChangeApplier:
             demands = list_measured_demands(base, measurements)
             return replace(build_report(base, base, False), measured_demands=demands)
         proposal = Proposal(base, specification, MembershipChange(cause=request.cause), settings)
-        placement = _find_placement(proposal, specification, request, None)
+        placement = preview_placement(base, proposal, _find_placement(proposal, specification, request, None))
         first = state = proposal.build_state(placement, base.epoch.number + 1, 0)[0]
         for _ in range(MAX_PREVIEW_REBALANCES if first.needs_rebalance(settings) else 0):
             proposal = Proposal(

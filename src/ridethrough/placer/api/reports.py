@@ -35,6 +35,23 @@ def _list_changed_definitions(before: Specification, after: Specification) -> li
     return changed
 
 
+def _list_workers(state: State) -> dict[str, str]:
+    """Return the worker of each placed operator."""
+    pipelines, slots = state.specification.pipelines, state.epoch.operator_slots.tolist()
+    names = (f"{name}/{operator}" for name, version in pipelines.items() for operator in version.graph.operator_indices)
+    workers = {slot: state.epoch.format_worker_name(slot) for slot in set(slots) - {UNASSIGNED}}
+    return {name: workers[slot] for name, slot in zip(names, slots, strict=True) if slot != UNASSIGNED}
+
+
+def _list_moves(base: State, state: State) -> dict[str, tuple[str, str]]:
+    previous_workers, moves = _list_workers(base), {}
+    for name, new in _list_workers(state).items():
+        if (old := previous_workers.get(name, new)) != new:
+            old_cluster, new_cluster = old.partition("/")[0], new.partition("/")[0]
+            moves[name] = (old, new) if old_cluster == new_cluster else (old_cluster, new_cluster)
+    return moves
+
+
 def build_report(base: State, state: State, committed: bool) -> ChangeReport:
     before, after = (
         {
@@ -50,7 +67,7 @@ def build_report(base: State, state: State, committed: bool) -> ChangeReport:
         added={name: cluster for name, cluster in after.items() if cluster and not before.get(name)},
         changed=_list_changed_definitions(base.specification, state.specification),
         removed=[name for name in before if name not in after],
-        moved={name: (old, new) for name, new in after.items() if new and (old := before.get(name)) and old != new},
+        moved=_list_moves(base, state),
         shed=[name for name, cluster in after.items() if cluster is None],
         previous_expected_losses=base.expected_losses,
         expected_losses=state.expected_losses,

@@ -8,6 +8,7 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 from aiohttp import web
+from msgspec.structs import replace
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.encoding import ENCODER, decompress, make_decoder
@@ -83,6 +84,8 @@ class WhatIfClient:
                 self._placer_clusters, self._responses = placer_clusters, {}
             if self._epoch < requested_epoch or path not in self._responses:
                 state = self._controller.get_state()
+                placer_count = len(self._core.election.member_indices)
+                hosts = count_placer_hosts(state.specification.inventory, placer_clusters, placer_count)
                 request = WhatIfRequest(
                     state.specification.inventory_blob.data,
                     tuple(version.blobs for version in state.specification.pipelines.values()),
@@ -90,9 +93,7 @@ class WhatIfClient:
                     state.record.get_machine_demands().ravel(),
                     np.diff(state.epoch.slot_offsets).astype(np.int64),
                     state.live_counts,
-                    count_placer_hosts(
-                        state.specification.inventory, placer_clusters, len(self._core.election.member_indices)
-                    ),
+                    replace(hosts, repairs_failures=self._controller.settings.repair),
                     self._core.config.settings.gateway_clusters,
                     self._get_startup_times(state),
                 )

@@ -66,6 +66,11 @@ def _plan_preparation(
     return placement, handover, preparation
 
 
+def preview_placement(base: State, proposal: Proposal, placement: IntArray | Solution) -> IntArray | Solution:
+    """Return the placement that `prepare_replicas` would return, or raise its refusal."""
+    return _plan_preparation(base, proposal, placement)[0] if base.specification.operator_keys else placement
+
+
 async def _wait_for_other_change(controller: "Controller", runtime: "Runtime", deadline: float) -> None:
     """Let the change that has replaced this one's preparation finish, or the two would replace each other's forever."""
     state, loading_time = controller.state, runtime.read_clock().monotonic

@@ -28,6 +28,10 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
         require(len(slots) == len(record.get_demands()), "the operator count differs from the pipelines'")
         require(((slots >= UNASSIGNED) & (slots < len(epoch.incarnations))).all(), "a slot is out of range")
         require(epoch.schedulable[slots[slots != UNASSIGNED]].all(), "an operator's worker is down or drained")
+        if slots is epoch.learner_slots:  # those of a staged pipeline were verified with the change that it prepares
+            slots, staged_names = slots.copy(), {item.name for item in epoch.staged_deployments}
+            for deployment in (item for item in epoch.deployments if item.name in staged_names):
+                slots[deployment.operators] = UNASSIGNED
         for allowed, operators in specification.restrictions.items():
             for index in set(epoch.find_clusters(slots[operators]).tolist()) - {UNASSIGNED}:
                 cluster = clusters[index]

@@ -26,6 +26,7 @@ from ridethrough.solver.packing.headroom import reserve_headroom
 from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.failover import repair_machines
+from ridethrough.solver.repair.standbys import remove_exposed_standbys
 
 # Moving an operator that has its own process costs as much as moving this many aggregates, plus one per second of load.
 PROCESS_MOVE_WEIGHT = 3.0
@@ -223,7 +224,10 @@ class Allocator:
             others = self._select_kept_standbys(slots, keeps_replicas, excluded_slots=preferred)
             others = free_capacity.reserve_slots(np.where(standbys == UNASSIGNED, others, UNASSIGNED), demands.cold)
             standbys = np.where(standbys == UNASSIGNED, others, standbys)
-        is_usable = self._find_runnable(learners) & (learners != standbys) & (slots != UNASSIGNED)
+        # A handover's learners follow the `allowed` lists of the change that it prepares.
+        is_usable = (
+            (self._find_runnable(learners) | (handover is not None)) & (learners != standbys) & (slots != UNASSIGNED)
+        )
         learners = free_capacity.reserve_slots(np.where(is_usable, learners, UNASSIGNED), demands.learner)
         if change.failed:
             adds_standbys = int(np.sum(~is_aggregate & (standbys == UNASSIGNED))) <= MAX_STANDBYS_IN_REPAIR
@@ -315,7 +319,9 @@ class Allocator:
         """Return the slots of the standbys within `standby_budget`, each of which counts a whole demand."""
         fleet, units, kept = self._fleet, self._specification.units, self.replicas.slots[STANDBY]
         standbys = self.find_clusters(np.where(self._find_runnable(kept) & (kept != slots), kept, UNASSIGNED))
-        if not self._change.failed:
+        if self._change.failed:  # an adjustment replaces them
+            standbys = remove_exposed_standbys(self.problem, self.find_clusters(slots), standbys)
+        else:
             budget = self._settings.standby_budget
             standbys = planner.choose_standbys(self.problem, self.find_clusters(slots), self._capacities, budget)
         loads = sum_by_index(slots, units, len(fleet.schedulable))

@@ -94,5 +94,10 @@ def plan_handover(base: State, target: State) -> Handover:
             conditions.append(Condition(key, standby, holders[0], needs_update))
         elif standby and not holders[1]:
             added_standby_slots[previous] = slots[standby]
-    staged_pipelines = frozenset(condition.key[0] for condition in conditions if condition.needs_update)
+    problem = base.specification.problem
+    is_allowed = problem.allowed_masks[problem.allowed_classes, base.epoch.find_clusters(learner_slots)]
+    newly_allowed = np.flatnonzero((learner_slots != UNASSIGNED) & ~is_allowed).tolist()
+    staged_keys = [base.specification.operator_keys[operator] for operator in newly_allowed]
+    staged_keys += [condition.key for condition in conditions if condition.needs_update]
+    staged_pipelines = frozenset(pipeline for pipeline, _ in staged_keys)
     return Handover(learner_slots, added_standby_slots, is_promoted, staged_pipelines, conditions)

@@ -134,7 +134,7 @@ def estimate_shortfall(
     targets = targets[short_samples]
     is_unrepaired = targets > 1 + 1e-12
     if placers is not None:
-        is_unrepaired |= outages @ placers.counts > placers.spare_count
+        is_unrepaired |= (outages @ placers.counts > placers.spare_count) | (not placers.repairs_failures)
     candidates = np.flatnonzero(~is_unrepaired & _find_possible_shedding(problem, capacities, outages))
     sampled = candidates[: np.clip(_REPAIR_BUDGET // problem.operator_count, 5, 300)]
     outcomes = [

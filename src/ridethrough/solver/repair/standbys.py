@@ -1,5 +1,7 @@
 """Replication: a standby is reserved capacity for an operator on a second cluster. See journal/solver-standbys.md."""
 
+from functools import cache
+
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
@@ -55,6 +57,21 @@ def choose_standbys(problem: Problem, clusters: IntArray, capacities: IntArray, 
                 free[cluster] -= demand
                 remaining -= demand
                 break
+    return standbys
+
+
+def remove_exposed_standbys(problem: Problem, clusters: IntArray, standbys: IntArray) -> IntArray:
+    """Return `standbys` without those that `choose_standbys` would not allow for the primaries `clusters`."""
+
+    @cache
+    def list_candidates(primary: int, allowed_class: int) -> list[int]:
+        return [] if primary == SHED else _rank_standby_clusters(problem, primary, allowed_class, problem.capacities)
+
+    standbys = standbys.copy()
+    for operator in np.flatnonzero(standbys != SHED).tolist():
+        candidates = list_candidates(clusters.item(operator), problem.allowed_classes.item(operator))
+        if standbys.item(operator) not in candidates:
+            standbys[operator] = SHED
     return standbys
 
 

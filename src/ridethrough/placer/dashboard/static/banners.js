@@ -126,6 +126,11 @@ export function renderBanners(session) {
         "Run `ridethrough deploy pipeline.yaml` with the admin's client file.",
       ]);
     }
+    if (!banners.length) {
+      // Another output may have sources that its pipeline's first one lacks.
+      const losses = session.listOutputs().flatMap((output) => (output.coverage ? describeLoss(output, null) : []));
+      banners.push(...losses.slice(0, MAX_COVERAGE_BANNERS));
+    }
     if (!banners.length) banners.push(["good", "Every worker is up", "Every operator is placed."]);
   }
   banners.sort(([first], [second]) => SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second));

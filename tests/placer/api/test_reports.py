@@ -1,0 +1,36 @@
+"""What dry runs, change reports and the history say about a change."""
+
+from msgspec.structs import replace
+
+from ridethrough.model.pipeline import Operator
+from ridethrough.placer.api import requests
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.handover import Handover
+from tests.epochs import list_identities
+from tests.pipelines import make_inventory
+from tests.placer.api import test_changes
+from tests.placer.api.test_changes import Placer, make_deploy
+
+placer, store = test_changes.placer, test_changes.store
+
+
+async def test_a_move_within_a_cluster_is_reported_with_its_workers(store):
+    placer, inventory = Placer(store), make_inventory(1, 2)
+    await placer.controller.create_first_epoch(inventory)
+    await placer.controller.apply_membership(MembershipChange(joined=list_identities(inventory)))
+    await placer.submit_request(make_deploy())
+    request = requests.create_drain_request("worker:c0/0")
+    preview, report = await placer.applier.preview_request(request), await placer.submit_request(request)
+    assert preview.moved == report.moved == {"grid/root": ("c0/0", "c0/1")}
+
+
+async def test_an_update_of_allowed_moves_a_classifier_as_its_dry_run_says(placer, monkeypatch):
+    def record_learners(*_):
+        learner_slots.append(placer.controller.state.epoch.learner_slots.tolist())
+
+    model, learner_slots = Operator("model", "anomaly", 1, inputs=("root",), allowed=("c0",)), []
+    await placer.submit_request(make_deploy(consumers=[model]))
+    monkeypatch.setattr(Handover, "find_pending", record_learners)
+    request = make_deploy(consumers=[replace(model, allowed=("c1",))])
+    preview, report = await placer.applier.preview_request(request), await placer.submit_request(request)
+    assert preview.moved["grid/model"] == report.moved["grid/model"] == ("c0", "c1") and learner_slots == [[-1, 1]]
