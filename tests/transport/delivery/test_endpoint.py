@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.model.config import Role
+from ridethrough.transport.delivery.congestion import MAX_STARVATION_SECONDS
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.envelope import create_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
@@ -233,3 +234,14 @@ def test_small_frames_to_many_workers_are_not_copied_while_they_share_a_slow_upl
         mesh.sender.endpoint.send(address, make_partials(CLIENT + 1), mesh.time, mesh.time + 1, byte_count=40_000)
     mesh.run_for(0.8)
     assert not mesh.sender.endpoint.has_unacknowledged_frames and not mesh.sent_counts[CLIENT, Envelope]
+
+
+def test_a_cut_behind_a_saturated_uplink_is_detoured_only_after_the_starvation_limit():
+    mesh = Mesh(CLIENT)
+    mesh.delays, mesh.progress_age = {(CLIENT, 1): 0.6}, 0.01
+    mesh.send_window(1, 1, byte_count=400_000)
+    mesh.delays, mesh.progress_age = {(CLIENT, 1): math.inf}, math.inf
+    mesh.send_window(2, MAX_STARVATION_SECONDS - 0.1, lifetime=10, byte_count=400_000)
+    assert not mesh.sent_counts[CLIENT, Envelope]
+    mesh.run_for(0.3)
+    assert set(mesh.receiver.windows) == {1, 2}

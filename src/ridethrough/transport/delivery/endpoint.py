@@ -54,7 +54,7 @@ class Endpoint:
         self._deliver = deliver
         self._on_open = on_open
         self._links = DataLinks(network, self._handle_open)
-        self._sender = FrameSender(self._signer, self._links, on_acknowledged, self._is_backlog_shared)
+        self._sender = FrameSender(self._signer, self._links, on_acknowledged, self._count_backlogs)
         self._peers: dict[Destination, Peer] = {}
         self._reconnected_peers: list[Peer] = []
         self._addresses: Collection[str] = ()
@@ -172,8 +172,8 @@ class Endpoint:
         peer_count = max(len(self._addresses), len(delays))
         return messages.LinkReport(peer_count, tuple(detoured), delays) if detoured or delays else None
 
-    def _is_backlog_shared(self) -> bool:
-        return sum(bool(peer.frames) for peer in self._peers.values()) > max(len(self._addresses) / 2, 1)
+    def _count_backlogs(self) -> tuple[int, int]:
+        return sum(bool(peer.frames) for peer in self._peers.values()), len(self._addresses)
 
     def _create_peer(self, destination: Destination) -> Peer:
         return Peer(destination, direct_route=Route(round_trip=self.initial_round_trip))

@@ -15,22 +15,19 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from ridethrough.transport.delivery.congestion import PROGRESS_CHECK_INTERVAL, CongestionDetector
 from ridethrough.transport.delivery.envelope import create_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
 from ridethrough.transport.delivery.limits import MAX_CLIENT_MARGIN, MAX_WORKER_MARGIN, DuplicateBudget, TimeoutMargin
 from ridethrough.transport.delivery.links import DataLinks
 from ridethrough.transport.delivery.peer import Destination, Frame, Peer, Route
 from ridethrough.transport.messages import AcknowledgementRequest, Message
-from ridethrough.transport.node import Link, MeteredLink, Signer
+from ridethrough.transport.node import Link, Signer
 
 FRAME_OVERHEAD_BYTES = 2000  # the budget's equivalent of the CPU time of a small forwarded frame
 MAX_TRANSMISSION_BYTES = 1 << 20  # unless it is a single frame
 MIN_BYTES_PER_SECOND = 5e6  # that a timeout allows for
 STALL_THRESHOLD = 0.01  # seconds; a timer that is later shows that the sender itself was busy
-MAX_PROGRESS_AGE = 0.05  # seconds since a link's last acknowledged packet
-MAX_BULK_PROGRESS_AGE = 0.7  # a link that shares a full queue may wait for two retransmissions by TCP
-PROGRESS_CHECK_INTERVAL = 0.05
-MAX_STARVATION_SECONDS = 2.0  # without progress, while another link is congested; TCP repeats a handshake after 1 s
 MAX_TRANSFER_SECONDS = 10.0  # of a transmission without open frames, whose timeout would only mark its route as failed
 # A smaller backlog that expires sooner may be due to lost packets, which a copy avoids, unless most peers have one.
 MIN_BULK_BYTES, MIN_BULK_LIFETIME = 64 << 10, 1.0
@@ -55,7 +52,7 @@ class _Transmission:
 class FrameSender:
     """`on_acknowledged(frame, now)` is called once for each frame that its receiver acknowledges.
 
-    `is_backlog_shared()` returns whether most peers have unacknowledged frames.
+    `count_backlogs` is as in `CongestionDetector`.
     """
 
     def __init__(
@@ -63,14 +60,14 @@ class FrameSender:
         signer: Signer,
         links: DataLinks,
         on_acknowledged: Callable[[Frame, float], None] | None,
-        is_backlog_shared: Callable[[], bool],
+        count_backlogs: Callable[[], tuple[int, int]],
     ) -> None:
         self.forwarder_map: ForwarderMap | None = None
         self.duplicate_count = 0
         self._signer = signer
         self._links = links
         self._on_acknowledged = on_acknowledged
-        self._is_backlog_shared = is_backlog_shared
+        self._congestion = CongestionDetector(self._list_transfers, count_backlogs)
         self._margins = {
             str: TimeoutMargin(MAX_WORKER_MARGIN),
             int: TimeoutMargin(MAX_CLIENT_MARGIN),
@@ -82,7 +79,7 @@ class FrameSender:
         self._ready_peers: dict[Peer, None] = {}
         self._waiting_peers: dict[Peer, None] = {}  # whose queue is retried at `_retry_time`
         self._retry_time = math.inf
-        self._congestion_end_time = -math.inf
+        self._transfer_check_time, self._is_transferring = -math.inf, False
 
     def schedule_peer(self, peer: Peer) -> None:
         """Transmit the queue of `peer` in the next call of `advance`."""
@@ -178,20 +175,18 @@ class FrameSender:
         peer, link = transmission.peer, transmission.link
         if link is not self._links.get_link(transmission.route.forwarder or peer.destination):
             return False
-        elapsed = now - transmission.sent_at
-        if elapsed > MAX_TRANSFER_SECONDS and not peer.select_pending(transmission.frames, now):
+        if now > transmission.sent_at + MAX_TRANSFER_SECONDS and not peer.select_pending(transmission.frames, now):
             return False
         lifetime = min((frame.expiry for frame in transmission.frames), default=now) - now
         is_bulk = peer.unacknowledged_bytes >= MIN_BULK_BYTES or lifetime > MIN_BULK_LIFETIME
-        age = link.measure_progress_age() if isinstance(link, MeteredLink) else math.inf
-        has_progress = age < min(elapsed, MAX_BULK_PROGRESS_AGE if is_bulk else MAX_PROGRESS_AGE)
-        if not (has_progress or (now < self._congestion_end_time and elapsed < MAX_STARVATION_SECONDS)):
-            return False
-        transmission.is_postponed |= is_bulk or self._margins[type(peer.destination)].are_copies_needless(now)
-        transmission.is_postponed = transmission.is_postponed or self._is_backlog_shared()
-        if has_progress and transmission.is_postponed:
-            self._congestion_end_time = now + 2 * PROGRESS_CHECK_INTERVAL
+        is_copy_needless = transmission.is_postponed or self._margins[type(peer.destination)].are_copies_needless(now)
+        transmission.is_postponed = self._congestion.check_transfer(
+            link, transmission.sent_at, is_bulk, is_copy_needless, now
+        )
         return transmission.is_postponed
+
+    def _list_transfers(self) -> Iterator[tuple[Link, float]]:
+        return ((item.link, item.sent_at) for item in self._transmissions.values())
 
     def _iterate_routes(self, peer: Peer, frame: Frame, now: float) -> Iterator[Route]:
         """Yield the routes that have a link: first those that have not failed, then the longest unused."""
