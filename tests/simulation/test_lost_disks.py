@@ -130,6 +130,30 @@ def test_relays_show_that_an_epoch_on_one_absent_disk_was_not_acknowledged(liste
     assert list_violations(outcome) == []
 
 
+def test_a_placer_that_restarts_with_its_hosts_worker_leaves_enough_relays():
+    def restart_host(cluster):
+        async def stop_placer():
+            await placer.process.node.prepare_shutdown()
+            scheduler.call_later(0, network.crash_process, placer, False)
+            scheduler.call_later(0.5, network.start_process, placer)
+
+        network, scheduler, (absent, placer, _) = cluster.network, cluster.scheduler, cluster.placers
+        cluster.is_new = False
+        for host in (absent, cluster.workers[0]):
+            network.crash_process(host, False)
+        scheduler.run_for(3.0)
+        network.crash_process(cluster.workers[1], False)
+        scheduler.call_later(1.0, network.start_process, cluster.workers[1])
+        scheduler.call_later(0.1, placer.process.start_task, stop_placer())
+        scheduler.run_for(15.0)
+        assert placer.process.node.can_commit
+        for host in (absent, cluster.workers[0]):
+            network.start_process(host)
+
+    schedule = Schedule(1, placer_count=3, cluster_sizes=(1, 1, 1, 1), utilization=0.3)
+    assert list_violations(run_schedule(schedule, restart_host, SupervisedCluster, LineageMonitor)) == []
+
+
 def test_a_leader_writes_back_an_epoch_that_no_disk_holds():
     def lose_every_copy(cluster):
         network, run_for, (leader,) = cluster.network, cluster.scheduler.run_for, cluster.list_leaders()

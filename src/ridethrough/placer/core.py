@@ -43,6 +43,7 @@ HEAD_POLL_INTERVAL = 1.0  # finds an epoch whose committer failed before distrib
 PREPARATION_DELAY = 1.0  # after an epoch, so that preparing repairs does not compete with its activation
 GARBAGE_SCAN_INTERVAL = 5.0
 ADOPTION_TIMEOUT = 3.0  # for an epoch that the store lacks; afterwards a higher number supersedes it
+MAX_SHUTDOWN_DELAY = 10.0  # below the unit's TimeoutStopSec
 LARGE_UPDATE_DELAY = 0.5  # per placer rank
 
 
@@ -109,6 +110,16 @@ class PlacerCore:
     @property
     def can_commit(self) -> bool:
         return self.has_caught_up and self.evidence.report.has_quorum and self.controller.is_stored
+
+    async def prepare_shutdown(self) -> None:
+        """Wait briefly for a worker that restarts with this placer, if the next generation needs it as a relay."""
+        deadline = self._runtime.read_clock().monotonic + MAX_SHUTDOWN_DELAY
+        while (
+            (state := self.controller.state)
+            and self.evidence.needs_relay_before_restart(state.epoch, self.detector.get_link)
+            and self._runtime.read_clock().monotonic < deadline
+        ):
+            await self._runtime.sleep(SLOW_TICK_INTERVAL)
 
     def publish_record(self, record: EpochRecord) -> None:
         if self.feed.publish_record(record):

@@ -108,6 +108,7 @@ def serve_placer(
             await stack.enter_async_context(serve_http(application, config, config.http_listen))
             logger.info("started", extra={"address": config.listen, "http_address": config.http_listen})
             await wait_for_shutdown(shutdown, network.failure, *services)
+            await core.prepare_shutdown()
 
     name = f"placer:{config.index}"
     permanent = {f"{name}/monitor": partial(create_monitor_application, config)}

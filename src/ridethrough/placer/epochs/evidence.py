@@ -7,6 +7,7 @@ replaces that evidence. See journal/store-generations.md.
 """
 
 import math
+from collections.abc import Callable
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -115,6 +116,14 @@ class StoreEvidence:
         """Return whether no disk has a later epoch than `epoch`, or only an absent one, unacknowledged."""
         number = self.highest_reachable_epoch if self._has_relay_majority(epoch) else self.highest_saved_epoch
         return self.permits_commits and (self.is_overridden or number <= epoch.number)
+
+    def needs_relay_before_restart(self, epoch: Epoch, is_connected: Callable[[int], object]) -> bool:
+        """Return whether this placer's restart would end the generation, and the next would lack one relay."""
+        heard_count = len(self.get_reports())
+        is_needed = self._election.is_majority(heard_count) and not self._election.is_majority(heard_count - 1)
+        has_every_disk = heard_count == len(self._election.member_indices)
+        count = sum(any(map(is_connected, relays & self._relays.keys())) for relays in _list_relays(epoch).values())
+        return self._is_supervised and is_needed and not has_every_disk and 0 < count == len(epoch.cluster_names) // 2
 
     def update_evidence(self, epoch: Epoch, highest_seen_epoch: int, now: Instant) -> None:
         """`epoch` is the loaded one."""
