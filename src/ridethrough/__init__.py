@@ -55,8 +55,8 @@ _LAZY_MODULES = {
     "load_pipeline": "model.documents.loading",
     "Inventory": "model.inventory",
     "Pipeline": "model.pipeline",
-    "Result": "model.result",
-    "Placement": "model.placement",
+    "Result": "model.data.result",
+    "Placement": "model.documents.placement",
     **dict.fromkeys(
         ("Evaluation", "evaluate_placement", "plan_capacity", "plan_placement", "repair_placement"), "solver.library"
     ),
