@@ -7,11 +7,12 @@ from tests.pipelines import make_inventory
 pytestmark = pytest.mark.cluster
 
 
-async def test_store_of_a_larger_inventory_is_refused(tmp_path):
+@pytest.mark.parametrize(("cluster_count", "machine_count"), [(1, 1), (3, 1), (2, 2)])
+async def test_store_with_other_machines_is_refused(tmp_path, cluster_count, machine_count):
     async with LocalCluster(make_inventory(2, machines=1), None, tmp_path):
         pass
     with pytest.raises(InvalidInputError, match="another inventory"):
-        async with LocalCluster(make_inventory(1, machines=1), None, tmp_path):
+        async with LocalCluster(make_inventory(cluster_count, machines=machine_count), None, tmp_path):
             pass
 
 

@@ -191,7 +191,7 @@ class LocalCluster:
         incarnations = epoch.incarnations.tolist()
         sizes = (epoch.slot_offsets[1:] - epoch.slot_offsets[:-1]).tolist()
         started_counts = Counter(node.cluster for node in self.topology.list_nodes(NodeKind.WORKER))
-        if any(started_counts[name] < size for name, size in zip(epoch.cluster_names, sizes, strict=True)):
+        if started_counts != Counter(dict(zip(epoch.cluster_names, sizes, strict=True))):
             raise InvalidInputError(
                 f"{self.directory.path} holds the store of another inventory, some of whose workers "
                 "would never join; pass that inventory or use another directory"
