@@ -63,12 +63,10 @@ class ServerConfig(ClientConfig, frozen=True, kw_only=True):
         return self.token_names.get(digest) or next(roles, None)
 
     def find_digest_roles(self, digest: str) -> frozenset[Role]:
-        """Return the roles of the token with `digest`. An admin may also produce and read, and a placer may read."""
+        """Return the roles of the token with `digest`. An admin may also produce and read."""
         roles = {role for role, digests in self.token_digests.items() if digest in digests}
         if Role.ADMIN in roles:
             roles |= {Role.PRODUCER, Role.READER}
-        if Role.PLACER in roles:
-            roles.add(Role.READER)
         return frozenset(roles)
 
 

@@ -64,14 +64,14 @@ def log_refusal(config: ServerConfig, request: web.Request, reason: str) -> None
         access.refusals.record_refusal("refused a request", request.remote or "", time.monotonic(), **fields)
 
 
-def require_role(config: ServerConfig, role: Role, handler: Handler) -> Handler:
-    """Wrap `handler` so that it runs only for a bearer token that grants `role`."""
+def require_role(config: ServerConfig, role: Role, handler: Handler, alternative_role: Role | None = None) -> Handler:
+    """Wrap `handler` so that it runs only for a bearer token that grants `role` or `alternative_role`."""
 
     async def handle_authorized(request: web.Request) -> web.StreamResponse:
         roles = config.find_roles(get_bearer_token(request))
         if roles and (access := request.app.get(_ACCESS)):
             access.listener.record_authentication(request.transport)
-        if role in roles:
+        if role in roles or alternative_role in roles:
             return await handler(request)
         if roles:
             reason = f"this request needs a token with the {role} role"

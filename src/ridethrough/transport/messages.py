@@ -350,9 +350,10 @@ class StateAcknowledgements(DataMessage, frozen=True):
 
 
 _ENDPOINT_MESSAGES = (Attach, AcknowledgementRequest, Acknowledgement, Envelope)
+_SUBSCRIBER_MESSAGES = (TimeRequest, Watch, CatalogRequest, Subscribe, Ping, LinkReport, *_ENDPOINT_MESSAGES)
 PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.ADMIN: (),
-    Role.PLACER: (TimeRequest, Diagnosis, PlacerHeartbeat, Watch, EpochUpdate),
+    Role.PLACER: (Diagnosis, PlacerHeartbeat, EpochUpdate, *_SUBSCRIBER_MESSAGES),  # its dashboard subscribes
     Role.WORKER: (
         *(TimeRequest, CatalogRequest, PathProbe, PathProbeResult, WorkerLinkReport),
         *_ENDPOINT_MESSAGES,
@@ -363,7 +364,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *(TimeRequest, Watch, CatalogRequest, Batch, Ping, LinkReport),
         *_ENDPOINT_MESSAGES,
     ),
-    Role.READER: (TimeRequest, Watch, CatalogRequest, Subscribe, Ping, LinkReport, *_ENDPOINT_MESSAGES),
+    Role.READER: _SUBSCRIBER_MESSAGES,
 }
 # A server accepts these only if their `incarnation` is the sender's own.
 SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)

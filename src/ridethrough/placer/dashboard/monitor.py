@@ -194,7 +194,7 @@ class Monitor:
                 self._networks.pop(pipeline).stop()
                 del self._followers[pipeline]
         for pipeline in self._trackers.keys() - self._networks.keys():
-            network = self._networks[pipeline] = TcpNetwork(self._config, Role.READER)
+            network = self._networks[pipeline] = TcpNetwork(self._config)
             network.failure.add_done_callback(self._handle_failure)
             monitor = PipelineMonitor(self._placer_address, pipeline, self._trackers[pipeline], network)
             network.start(ClientDriver(network, monitor, monitor.follower))

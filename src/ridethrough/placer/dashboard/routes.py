@@ -96,7 +96,8 @@ class MonitoringApi:
             ("/v1/sources", partial(self._query_pipeline, "/sources", "application/json", MONITOR_TIMEOUT)),
             ("/v1/sources.csv", partial(self._query_pipeline, "/sources.csv", "text/csv", EXPORT_TIMEOUT)),
         ):
-            application.router.add_get(path, require_role(self._core.config, Role.READER, handler))
+            peer_role = Role.PLACER if path == "/v1/coverage" else None  # for `PeerClient`
+            application.router.add_get(path, require_role(self._core.config, Role.READER, handler, peer_role))
 
     async def _get_file(self, name: str, body: bytes, request: web.Request) -> web.Response:
         """The page may probe the other placers' `/healthz`, to offer those that the browser can reach."""
