@@ -2,6 +2,7 @@ import datetime
 import json
 import os
 import re
+import shutil
 import subprocess
 import tomllib
 from pathlib import Path
@@ -289,3 +290,59 @@ def test_retiring_the_third_of_twenty_machines_changes_no_other_host(tmp_path, i
     assert configure_hosts(hosts).changed_hosts == []
     assert configure_hosts([*hosts, "10.0.1.1"]).changed_hosts == ["10.0.1.1"]
     assert load_config(tmp_path / "site/hosts/10.0.1.1/worker/config.toml", WorkerConfig).index == 2
+
+
+@pytest.mark.parametrize("name", ["placer", "placer_http"])
+def test_a_new_placer_port_is_refused_unless_it_is_allowed(site, name):
+    site.configure_hosts()
+    files = site.read_files()
+    site.hosts_file["ports"] = {name: 7410}
+    with pytest.raises(InvalidInputError, match=f"ports.{name} changes from 740. to 7410"):
+        site.configure_hosts()
+    assert site.read_files() == files
+    assert site.configure_hosts(allow_port_change=True).have_clients_changed
+    assert site.configure_hosts().changed_hosts == []
+
+
+def test_the_run_after_an_interrupted_one_reports_its_hosts(site, monkeypatch):
+    def write_or_interrupt(path, content, **options):
+        if "127.0.1.5" in path.parts:
+            raise KeyboardInterrupt
+        credentials.write_private_file(path, content, **options)
+
+    site.configure_hosts()
+    site.inventory["clusters"][0]["machines"] = 5
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("ridethrough.deployment.directory.write_private_file", write_or_interrupt)
+        site.configure_hosts()
+    assert site.configure_hosts().changed_hosts == ["127.0.1.3", "127.0.1.4", "127.0.1.5"]
+    assert site.configure_hosts().changed_hosts == []
+
+
+def test_the_installation_script_removes_the_directories_of_an_interrupted_run(site):
+    site.hosts_file["clusters"] = [{"name": "1", "hosts": ["127.0.1.1"] * 2}]
+    site.configure_hosts()
+    site.stage_host("127.0.1.1")
+    directory = site.directory / "127.0.1.1/etc/ridethrough"
+    shutil.copytree(directory / "worker-1", directory / "worker-1.new")
+    assert [command for command in site.stage_host("127.0.1.1") if "disable" in command] == []
+    assert not (directory / "worker-1.new").exists()
+
+
+def test_the_guides_roll_out_stops_before_a_host_whose_workers_cannot_be_drained(site):
+    del site.hosts_file["gateways"]
+    site.hosts_file["clusters"] = [{"name": "2", "hosts": ["127.0.2.1"] * 2}]
+    hosts = site.configure_hosts().hosts
+    guide = (PROJECT_DIRECTORY / "docs/deployment.md").read_text()
+    functions = re.search(r"^roll_out\(\) \{.*?^\}", guide, re.DOTALL | re.MULTILINE)[0]
+    functions += """
+        install_host() { echo "$1"; }
+        ridethrough() { [ "$*" != "drain --dry-run worker:2/0,worker:2/1" ]; }
+    """
+
+    def run_roll_out(command):
+        result = subprocess.run(["sh", "-c", functions + command], cwd=site.directory, capture_output=True, text=True)
+        return result.returncode, result.stdout.split()
+
+    assert run_roll_out("roll_out") == (1, hosts[: hosts.index("127.0.2.1")])
+    assert run_roll_out("SKIPPED_HOSTS=127.0.2.1; roll_out") == (0, [host for host in hosts if host != "127.0.2.1"])

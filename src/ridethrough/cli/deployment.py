@@ -52,6 +52,9 @@ def configure_hosts(
         bool, typer.Option("--renew-certificates", help="Issue a new key and certificate to every process.")
     ] = False,
     restore: Annotated[Path | None, typer.Option(help="A backup that the placers load if the store is empty.")] = None,
+    allow_port_change: Annotated[
+        bool, typer.Option("--allow-port-change", help="Accept new placer ports. Every host must then restart at once.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write each host's configuration, certificates and systemd units, and the client files."""
@@ -64,6 +67,7 @@ def configure_hosts(
         credential_names=credential or (),
         renew_certificates=renew_certificates,
         backup_path=restore,
+        allow_port_change=allow_port_change,
     )
     report = configure_deployment(inventory, hosts, output_directory, options)
     if rotate is not None and not report.rotated_credentials:

@@ -27,6 +27,7 @@ from ridethrough.deployment.gateway_tier import (
 )
 from ridethrough.deployment.hosts import (
     HostsFile,
+    Ports,
     Process,
     format_address,
     keep_identities,
@@ -35,7 +36,7 @@ from ridethrough.deployment.hosts import (
 )
 from ridethrough.deployment.keyring import Keyring, RotationStep, create_keyring
 from ridethrough.deployment.systemd import GENERATED_NOTICE, render_service_files
-from ridethrough.model.config import ClientConfig, Role
+from ridethrough.model.config import ClientConfig, Role, load_config, split_address
 from ridethrough.model.documents.loading import load_document, load_inventory, read_file
 from ridethrough.model.documents.messages import prefix_errors
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -56,6 +57,7 @@ class DirectoryState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     placer_indices: tuple[int, ...] = ()  # of `placer_hosts`; by default their positions
     known_placers: tuple[Placer, ...] = ()  # also the removed ones, which `placers apply` may still have to call
     worker_hosts: dict[str, list[str]] = {}  # by cluster and index; "" where a machine was retired
+    unreported_files: tuple[str, ...] = ()  # that an interrupted run may have changed
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -64,6 +66,7 @@ class ConfigureOptions:
     credential_names: Sequence[str] = ()  # to rotate; by default all
     renew_certificates: bool = False
     backup_path: Path | None = None  # that placers load into an empty store
+    allow_port_change: bool = False
 
 
 class ConfigureReport(msgspec.Struct, frozen=True):
@@ -96,6 +99,8 @@ def configure_deployment(
     with _lock_directory(output_directory):
         previous = read_state(output_directory)
         with prefix_errors(hosts_path):
+            if not options.allow_port_change:
+                _check_placer_ports(output_directory, hosts_file.ports)
             named_roles = {name: Role(role) for name, role in hosts_file.tokens.items()}
             keyring = unrotated = previous.keyring.set_named_tokens(named_roles)
         if options.rotation_step is not None:
@@ -131,6 +136,20 @@ def configure_deployment(
     )
 
 
+def _check_placer_ports(directory: Path, ports: Ports) -> None:
+    """Refuse a change after which hosts with the new files and hosts with the old ones cannot connect."""
+    try:
+        endpoint = load_config(directory / "clients/admin/client.toml", ClientConfig).placers[0]
+    except InvalidInputError:  # no run has finished
+        return
+    for name, address in (("placer", endpoint.address), ("placer_http", endpoint.url)):
+        if (previous_port := split_address(address)[1]) != (port := getattr(ports, name)):
+            raise InvalidInputError(
+                f"ports.{name} changes from {previous_port} to {port}, which a roll-out cannot apply; "
+                "pass --allow-port-change, and install every host and client at once"
+            )
+
+
 def _update_state(
     previous: DirectoryState,
     keyring: Keyring,
@@ -147,8 +166,13 @@ def _update_state(
     worker_hosts = _tabulate_workers(
         (item.cluster, item.index, item.host) for item in processes if item.kind == "worker" and item.cluster
     )
-    return DirectoryState(
-        keyring, tuple(indices), previous.generated_files, tuple(indices.values()), tuple(known.values()), worker_hosts
+    return msgspec.structs.replace(
+        previous,
+        keyring=keyring,
+        placer_hosts=tuple(indices),
+        placer_indices=tuple(indices.values()),
+        known_placers=tuple(known.values()),
+        worker_hosts=worker_hosts,
     )
 
 
@@ -211,6 +235,8 @@ class _Renderer:
                 members, self._hosts_file.executable, self._hosts_file.ports
             ).items():
                 self.files[f"hosts/{host}/{name}"] = text.encode()
+            if workers := [f"worker:{item.cluster}/{item.index}" for item in members if item.kind == "worker"]:
+                self.files[f"hosts/{host}/workers.txt"] = f"{','.join(workers)}\n".encode()
         self.files["hosts.txt"] = "".join(f"{host}\n" for host in host_processes).encode()
 
     def _add_process(
@@ -302,25 +328,26 @@ def read_state(directory: Path) -> DirectoryState:
 def _write_files(directory: Path, files: dict[str, bytes], state: DirectoryState) -> list[str]:
     """Write `files`, delete the rest of `state.generated_files`, and return the names of those that changed."""
 
-    def update_file(name: str, content: bytes, *, sync: bool = False) -> bool:
+    def is_changed(name: str, content: bytes) -> bool:
         path = directory / name
-        if path.exists() and path.read_bytes() == content:
-            return False
-        write_private_file(path, content, sync=sync)
-        return True
+        return not path.exists() or path.read_bytes() != content
 
-    def write_state(names: Sequence[str]) -> None:
-        content = msgspec.json.encode(msgspec.structs.replace(state, generated_files=tuple(names)))
-        update_file(SECRETS_FILE, content, sync=True)
+    def write_state(generated_names: Iterable[str], unreported_names: Iterable[str]) -> None:
+        fields = {"generated_files": tuple(generated_names), "unreported_files": tuple(unreported_names)}
+        if is_changed(SECRETS_FILE, content := msgspec.json.encode(msgspec.structs.replace(state, **fields))):
+            write_private_file(directory / SECRETS_FILE, content, sync=True)
 
     stale_names = [name for name in state.generated_files if name not in files]
-    write_state([*files, *stale_names])
+    outdated_names = [name for name, content in files.items() if is_changed(name, content)]
+    changed_names = list(dict.fromkeys([*state.unreported_files, *outdated_names, *stale_names]))
+    write_state([*files, *stale_names], changed_names)
     if not (directory / ".gitignore").exists():
-        update_file(".gitignore", b"*\n")
-    changed_names = [name for name, content in files.items() if update_file(name, content)]
+        write_private_file(directory / ".gitignore", b"*\n", sync=False)
+    for name in outdated_names:
+        write_private_file(directory / name, files[name], sync=False)
     for name in stale_names:
         (directory / name).unlink(missing_ok=True)
         with contextlib.suppress(OSError):  # not empty
             os.removedirs((directory / name).parent)
-    write_state(list(files))
-    return changed_names + stale_names
+    write_state(files, ())
+    return changed_names

@@ -44,6 +44,7 @@ for kind in placer worker gateway; do
         name=${path##*/}
         case " $processes " in *" $name "*) continue ;; esac
         is_generated "$path" || continue
+        case $name in *.new | *.old) rm -rf "$path" && continue ;; esac # of an interrupted run, and without a unit
         run_systemctl disable --now "ridethrough-$name.service"
         rm -rf "$path" "$unit_directory/ridethrough-$name.service"
         echo "removed ridethrough-$name"

@@ -116,14 +116,19 @@ def create_undeploy_request(name: str) -> ChangeRequest:
     return ChangeRequest("undeploy", AdminObject("pipelines", name), b"", apply)
 
 
-def create_drain_request(target: str) -> ChangeRequest:
+def create_drain_request(*targets: str) -> ChangeRequest:
+    """Only a dry run may have several `targets`, because a change has the version of one object."""
+
     def apply(draft: Draft, is_retry: bool) -> None:
         current = draft.base.specification
-        if not find_target_slots(target, current.inventory, draft.base.epoch):
-            raise InvalidInputError(f"target {target!r} is not a domain, a cluster or an existing worker:CLUSTER/INDEX")
-        draft.drained = tuple(sorted({*draft.drained, target}))
+        for target in targets:
+            if not find_target_slots(target, current.inventory, draft.base.epoch):
+                raise InvalidInputError(
+                    f"target {target!r} is not a domain, a cluster or an existing worker:CLUSTER/INDEX"
+                )
+        draft.drained = tuple(sorted({*draft.drained, *targets}))
 
-    return ChangeRequest("drain", AdminObject("drains", target), _DRAINED, apply)
+    return ChangeRequest("drain", AdminObject("drains", ",".join(targets)), _DRAINED, apply)
 
 
 def create_undrain_request(target: str) -> ChangeRequest:

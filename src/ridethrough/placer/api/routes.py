@@ -220,7 +220,8 @@ class AdminApi:
         return requests.create_undeploy_request(request.match_info["name"])
 
     async def _parse_drain(self, request: web.Request) -> requests.ChangeRequest:
-        return requests.create_drain_request(request.match_info["target"])
+        target = request.match_info["target"]
+        return requests.create_drain_request(*(target.split(",") if _parse_dry_run(request) else [target]))
 
     async def _parse_undrain(self, request: web.Request) -> requests.ChangeRequest:
         return requests.create_undrain_request(request.match_info["target"])
