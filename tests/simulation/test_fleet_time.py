@@ -1,5 +1,7 @@
 """Wrong wall clocks, on the production cores."""
 
+from itertools import permutations
+
 import pytest
 
 from tests.simulation.test_evacuation import FLEET, Observation
@@ -103,3 +105,19 @@ def test_a_state_that_began_while_fleet_time_was_ahead_restarts_once_it_steps_ba
             host.clock_offset = 0.0
 
     run_script(restart_while_ahead, subscriber_count=2)
+
+
+def test_a_minority_of_wrong_clocks_does_not_set_fleet_time_while_correct_workers_are_cut_off():
+    def restart_placer(cluster):
+        for host in cluster.workers[:2]:
+            host.clock_offset = 120.0
+        cluster.scheduler.run_for(2.0)
+        routes = [route for host in cluster.workers[3:] for route in permutations((host, *cluster.placers))]
+        cluster.network.block_routes(routes)
+        restart_hosts(cluster, cluster.placers)
+        for _ in range(8):
+            cluster.scheduler.run_for(1.0)
+            assert_fleet_time(cluster, 0.0)
+        cluster.network.unblock_routes(routes)
+
+    run_script(restart_placer, placer_count=1, cluster_sizes=(1,) * 5)

@@ -13,6 +13,7 @@ from ridethrough.transport.messages import Bounds, TimeReply, TimeRequest
 from ridethrough.transport.node import Link
 
 UPDATE_SECONDS_PER_WORKER = 100e-6  # keeps the median's cost below 1% of a core
+ABSENCE_TIMEOUT = 60.0  # for which removed workers count as unknown clocks, so that an outage promotes no minority
 
 
 class TimeServer:
@@ -26,6 +27,8 @@ class TimeServer:
         self._fleet_offset: Bounds | None = None
         self._members: frozenset[int] | None = None  # of the last update; None after a change of `_host_offsets`
         self._next_update_time = -math.inf
+        self._voter_count = 0  # the most members in the last ABSENCE_TIMEOUT
+        self._absence_time = math.inf  # since which there are fewer
 
     def handle_request(self, link: Link, request: TimeRequest, now: float) -> None:
         is_valid = request.host_offset is not None and all(map(math.isfinite, request.host_offset))
@@ -36,7 +39,7 @@ class TimeServer:
         self._host_offsets.pop(link, None)
 
     def update_median(self, members: frozenset[int], now: float) -> None:
-        """Send every process a changed median. With the clocks of at most half of `members`, keep the previous one."""
+        """Send every process a changed median. With the clocks of at most half of the voters, keep the previous one."""
         if members is self._members or now < self._next_update_time:
             return
         self._members, self._next_update_time = members, now + len(members) * UPDATE_SECONDS_PER_WORKER
@@ -45,12 +48,17 @@ class TimeServer:
             for link, offset in self._host_offsets.items()
             if offset is not None and (incarnation := self._get_incarnation(link) or 0) in members
         }
-        if 2 * len(offsets) <= len(members):
+        self._absence_time = min(self._absence_time, now)
+        if len(members) >= self._voter_count or now >= self._absence_time + ABSENCE_TIMEOUT:
+            self._voter_count, self._absence_time = len(members), math.inf
+        if 2 * len(offsets) <= (voter_count := self._voter_count):
             return
         bounds = np.array(list(offsets.values()))
         # The unknown clocks could put the median at any of these ranks, so a partition cannot change fleet time.
-        ordered, unknown_count = np.sort(bounds, axis=0), len(members) - len(offsets)
-        candidates = ordered[(len(members) - 1) // 2 - unknown_count : len(members) // 2 + 1]
+        ordered, unknown_count = np.sort(bounds, axis=0), voter_count - len(offsets)
+        candidates = ordered[(voter_count - 1) // 2 - unknown_count : voter_count // 2 + 1]
+        if self._fleet_offset is None and unknown_count and candidates[-1, 0] - candidates[0, 1] > MAX_CLOCK_ERROR:
+            return  # every process keeps the time that it had before this placer started
         previous = self._fleet_offset or ordered[(len(ordered) - 1) // 2]
         low, high = candidates[np.abs(candidates - previous).sum(axis=1).argmin()].tolist()
         is_wrong = np.maximum(bounds[:, 0] - high, low - bounds[:, 1]) > MAX_CLOCK_ERROR
