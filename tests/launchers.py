@@ -10,11 +10,12 @@ class InlineProcess:
         self.definition, self.memory_bytes = definition, 1 << 20
         self._launcher, self._on_reply = launcher, on_reply
         try:
-            kind = execution.load_kind(definition.kind)
-        except LookupError as error:
+            self.executor = execution.Executor(
+                execution.load_kind(definition.kind), execution.build_context(definition)
+            )
+        except (LookupError, ValueError) as error:
             self._send_reply(0, execution.describe_exception("loading", error))
             return
-        self.executor = execution.Executor(kind, execution.build_context(definition))
         seconds = definition.parameters.get("load_seconds", 0.0)
         self._send_reply(seconds, execution.Reply(is_stateful=self.executor.is_stateful, load_seconds=seconds))
 

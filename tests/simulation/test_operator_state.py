@@ -12,6 +12,7 @@ from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.pipeline import Operator
 from ridethrough.operators import execution
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
+from ridethrough.placer.api.operator_health import list_unreplicated_operators
 from ridethrough.placer.api.requests import create_drain_request
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.proposal import Proposal
@@ -480,3 +481,52 @@ def test_a_shed_operator_returns_with_its_state(failed_role, duration):
     check_states(results)
     assert not any(result.state.restarted for result in results) and results[-1].payload[0] == results[1].payload[0]
     assert not results[-1].provisional
+
+
+@pytest.mark.parametrize("step", ["loading", "restore_state"])
+def test_an_update_whose_instance_crashes_changes_nothing(step):
+    class IncompatibleRecorder(WindowRecorder):
+        def __init__(self, context):
+            super().__init__(context)
+            self._is_updated = "threshold" in context.parameters
+            if self._is_updated and step == "loading":
+                raise ValueError("bad parameter")
+
+        def restore_state(self, state):
+            if self._is_updated:
+                raise ValueError("bad state")
+            super().restore_state(state)
+
+    def deploy_update(cluster):
+        cluster.scheduler.run_for(8)
+        pipeline, deployments = workload.build_main_pipeline(cluster.schedule, 0), cluster.monitor.head.deployments
+        classifier = replace(pipeline.operators[-1], parameters={"threshold": 5})
+        cluster.administrator.deploy_pipeline(replace(pipeline, operators=(*pipeline.operators[:-1], classifier)))
+        cluster.scheduler.run_for(6)
+        assert cluster.monitor.head.deployments == deployments
+        assert any(f"grid/classifier fails: {step} raised ValueError" in line for line in cluster.monitor.trace)
+        cluster.administrator.pending_requests.clear()
+
+    with mock.patch("tests.simulation.administrator.ATTEMPT_TIMEOUT", 100.0), mock.patch.object(instance, "logger"):
+        check_no_loss(*collect_results(make_schedule(), deploy_update, IncompatibleRecorder))
+
+
+def test_a_new_standby_is_reported_until_it_has_received_the_state():
+    def replace_standby(cluster):
+        def describe_transfers():
+            core = cluster.list_leaders()[0].process.node
+            workers = [host.process.node for host in cluster.workers if host.process]
+            is_sending = any(worker.operators.count_transferred_bytes() is not None for worker in workers)
+            return list_unreplicated_operators(core.controller.reports, core.controller.state), is_sending
+
+        cluster.scheduler.run_for(12)
+        assert describe_transfers() == ([], False)
+        [host] = [host for host in cluster.hosts_by_cluster[find_standby_cluster(cluster)] if host in cluster.workers]
+        cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(1)
+        assert describe_transfers() == (["grid/classifier"], True)
+        cluster.network.start_process(host)
+        cluster.scheduler.run_for(8)
+        assert describe_transfers() == ([], False)
+
+    collect_results(make_schedule(cluster_sizes=(1,) * 6), replace_standby, padding_bytes=8 << 20)

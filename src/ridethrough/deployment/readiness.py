@@ -9,7 +9,7 @@ from ridethrough.model.errors import RidethroughError
 
 _POLL_INTERVAL = 0.2
 _REPORT_INTERVAL = 5.0
-_LISTED_CLUSTER_COUNT = 10
+_LISTED_CLUSTER_COUNT = _LISTED_OPERATOR_COUNT = 10
 
 
 async def wait_until_ready(
@@ -47,7 +47,8 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
         return ", ".join(placer_states)
     down_counts = {name: cluster.worker_count - cluster.workers_up for name, cluster in status.clusters.items()}
     if sum(down_counts.values()) <= max_down_workers:
-        return None
+        names = status.unreplicated_operators[:_LISTED_OPERATOR_COUNT]  # the next host may have their only copy
+        return f"operator states are being copied: {', '.join(names)}" if names else None
     entries = [f"{count} in {name}" for name, count in down_counts.items() if count]
     suffix = ", ..." if len(entries) > _LISTED_CLUSTER_COUNT else ""
     return f"workers are down: {', '.join(entries[:_LISTED_CLUSTER_COUNT])}{suffix}"

@@ -12,12 +12,26 @@ from ridethrough.transport.messages import Register
 from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.config import WorkerConfig
 from ridethrough.worker.core import WorkerCore
+from ridethrough.worker.operators.host import OperatorHost
 from ridethrough.worker.operators.processes import ForkLauncher
 
 logger = logging.getLogger(__name__)
 
 HANDOVER_TIMEOUT = 0.5  # seconds for the next epoch to take over this worker's operators at shutdown
 MAX_HANDOVER_TIMEOUT = 18.0  # including the time in which another worker loads them; below systemd's TimeoutStopSec
+TRANSFER_TIMEOUT = 1.5  # without progress; a transfer starts only after an epoch's activation
+
+
+async def _wait_for_transfers(operators: OperatorHost, deadline: float) -> None:
+    """A worker that leaves during the transfer of a state would take its only copy with it."""
+    previous_count, progress_time = None, time.monotonic()
+    while (byte_count := operators.count_transferred_bytes()) is not None:
+        if byte_count != previous_count:
+            previous_count, progress_time = byte_count, time.monotonic()
+        if time.monotonic() > min(deadline, progress_time + TRANSFER_TIMEOUT):
+            logger.warning("stopping before an operator's state has been copied")
+            return
+        await asyncio.sleep(0.02)
 
 
 def run_worker(config: WorkerConfig) -> None:
@@ -42,8 +56,10 @@ def run_worker(config: WorkerConfig) -> None:
                 server = serve_metrics(config, config.metrics_listen, core.feed, identity.incarnation)
                 logger.info("serving metrics", extra={"port": await stack.enter_async_context(server)})
             await wait_for_shutdown(shutdown, network.failure)
+        deadline = time.monotonic() + MAX_HANDOVER_TIMEOUT
+        await _wait_for_transfers(core.operators, deadline - HANDOVER_TIMEOUT)
         core.leave_cluster()
-        deadline = time.monotonic() + min(HANDOVER_TIMEOUT + 2 * core.operators.max_load_seconds, MAX_HANDOVER_TIMEOUT)
+        deadline = min(time.monotonic() + HANDOVER_TIMEOUT + 2 * core.operators.max_load_seconds, deadline)
         while not core.is_idle and time.monotonic() < deadline:
             await asyncio.sleep(0.02)
         network.stop()

@@ -125,6 +125,7 @@ class Status(msgspec.Struct, frozen=True):
     is_stale: bool = False  # the placer could not confirm that it has every acknowledged change
     liveness: LivenessStatus = LivenessStatus()
     measured_demands: list[MeasuredDemand] = []
+    unreplicated_operators: list[str] = []  # whose state is still being copied; at most 200
 
 
 class AdminChange(msgspec.Struct, frozen=True):

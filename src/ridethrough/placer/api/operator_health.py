@@ -1,10 +1,12 @@
-"""Lists the operators that are starting or failing, from the workers' reports."""
+"""Lists the operators that are starting, failing or copying their state, from the workers' reports."""
 
 from collections.abc import Mapping
 
-from ridethrough.model.epoch import Epoch
+from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.reports.operator_report import OperatorPhase, OperatorRole
 from ridethrough.model.reports.status import OperatorStatus
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.transport.messages import OperatorReports
 
 MAX_LISTED_OPERATORS = 200  # which also bounds the series of a metric
@@ -24,3 +26,21 @@ def list_unready_operators(reports: Mapping[int, OperatorReports], epoch: Epoch 
                 statuses.append(OperatorStatus(report.pipeline, report.operator, worker, *fields))
     statuses.sort(key=lambda status: (status.phase != OperatorPhase.FAILING, status.pipeline, status.operator))
     return statuses[:MAX_LISTED_OPERATORS]
+
+
+def list_unreplicated_operators(reports: ReportTable, state: State) -> list[str]:
+    """Return each `PIPELINE/OPERATOR` whose primary or standby has yet to receive its state."""
+    epoch, names = state.epoch, []
+    for operator, key in state.specification.operator_keys.items():
+        slots = epoch.operator_slots.item(operator), epoch.get_standby_slot(operator)
+        current = [
+            report
+            for slot in slots
+            if (replica := epoch.find_replica(operator, slot))
+            and (report := reports.find_report(epoch.incarnations.item(slot), key))
+            and report.since_epoch == replica.start
+        ]
+        copy_count = sum(report.is_stateful and report.holds_state for report in current)
+        if UNASSIGNED not in slots and (len(current) < len(slots) or copy_count == 1):
+            names.append("/".join(key))
+    return names[:MAX_LISTED_OPERATORS]

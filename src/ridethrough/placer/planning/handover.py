@@ -45,13 +45,14 @@ class Handover:
             is_loaded = report is not None and report.phase is OperatorPhase.READY and report.holds_state
             if report is not None and is_loaded and (report.is_update_ready or not needs_update):
                 continue
+            error = report.update_error if report is not None and needs_update else ""
             if primary is None or primary.phase is not OperatorPhase.READY:
-                if elapsed_seconds >= UNREADY_PRIMARY_TIMEOUT:
+                if elapsed_seconds >= UNREADY_PRIMARY_TIMEOUT and not error:
                     continue
             elif report is not None and report.phase is OperatorPhase.FAILING and report.restart_count > 1:
-                raise RidethroughError(
-                    f"nothing was changed: the new instance of {'/'.join(key)} fails: {report.error}"
-                )
+                error = report.error
+            if error:
+                raise RidethroughError(f"nothing was changed: the new instance of {'/'.join(key)} fails: {error}")
             return key
         return None
 

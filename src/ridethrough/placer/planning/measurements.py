@@ -199,7 +199,7 @@ class ReportTable:
         """Return whether a replica other than a primary, or a staged version, is loading."""
         return any(
             (report.phase is OperatorPhase.STARTING and report.role is not OperatorRole.PRIMARY)
-            or (report.phase is not OperatorPhase.FAILING and not report.is_update_ready)
+            or (report.phase is not OperatorPhase.FAILING and not (report.is_update_ready or report.update_error))
             for _, reports in self._reports.values()
             for report in reports.values()
         )

@@ -72,6 +72,15 @@ class OperatorHost:
         instances = [instance for replica in self.replicas.values() for instance in replica.runner.instances.values()]
         return max((instance.load_seconds for instance in instances), default=0.0)
 
+    def count_transferred_bytes(self) -> int | None:
+        """Return the progress of the transfers to followers that lack their state, or None if there is none."""
+        counts = [
+            sender.acknowledged_bytes
+            for replica, sender in self._list_senders()
+            if replica.runner.log is not None and sender.is_required and sender.acknowledged is None
+        ]
+        return sum(counts) if counts else None
+
     def wake_replica(self, replica: OperatorReplica) -> None:
         self._due[replica] = None
 

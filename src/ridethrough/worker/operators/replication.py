@@ -100,6 +100,10 @@ class StreamSender:
         return self._sent_bytes - self._acknowledged_bytes
 
     @property
+    def acknowledged_bytes(self) -> int:
+        return self._acknowledged_bytes
+
+    @property
     def has_queued_records(self) -> bool:
         return bool(self._queue)
 

@@ -7,13 +7,13 @@ from ridethrough.worker.operators.replica import OperatorReplica
 
 def describe_phase(replica: OperatorReplica) -> tuple[OperatorPhase, bool, bool]:
     """Return the fields of the report that the placers act on: `phase`, `holds_state` and `is_update_ready`."""
-    config, runner, staged = replica.config, replica.runner, replica.runner.staged_instance
+    config, runner = replica.config, replica.runner
     phase = OperatorPhase.READY if runner.is_ready else OperatorPhase.STARTING
     is_synchronized = config.role != OperatorRole.LEARNER or bool(replica.receiver and replica.receiver.is_synchronized)
     return (
         OperatorPhase.FAILING if runner.error else phase if config.is_warm else OperatorPhase.UNLOADED,
         runner.is_stateless or (runner.log is not None and is_synchronized),
-        config.staged_definition is None or not config.is_warm or bool(staged and staged.is_loaded),
+        config.staged_definition is None or not config.is_warm or runner.is_update_ready,
     )
 
 
@@ -22,6 +22,7 @@ def create_report(replica: OperatorReplica) -> OperatorReport | None:
         return None
     instance, log = replica.runner.current_instance, replica.runner.log
     phase, holds_state, is_update_ready = describe_phase(replica)
+    staged = replica.runner.staged_instance
     state_bytes = len(log.snapshot) if log else 0
     return OperatorReport(
         *replica.name,
@@ -38,4 +39,5 @@ def create_report(replica: OperatorReplica) -> OperatorReport | None:
         cpu=instance.estimate_cpu(replica.runner.is_primary) if instance else None,
         memory_mib=(instance.memory_bytes + state_bytes) / MIB if instance and instance.memory_bytes else None,
         state_bytes=state_bytes,
+        update_error=staged.error if staged and staged.restart_count > 1 and not is_update_ready else "",
     )

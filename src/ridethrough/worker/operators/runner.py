@@ -79,7 +79,15 @@ class Runner:
 
     @property
     def error(self) -> str:
-        return next((instance.error for instance in self.instances.values() if instance.error), "")
+        return next((item.error for item in self.instances.values() if item.error and not self._is_staged(item)), "")
+
+    @property
+    def is_update_ready(self) -> bool:
+        """Whether the staged version has loaded, and has shown that it can restore the state."""
+        instance = self.staged_instance
+        if instance is None or not instance.is_loaded:
+            return False
+        return instance.position is not None or self.log is None or not instance.is_stateful
 
     @property
     def is_ready(self) -> bool:
@@ -160,6 +168,9 @@ class Runner:
         for instance in self.instances.values():
             instance.stop()
 
+    def _is_staged(self, instance: Instance) -> bool:
+        return instance.definition.digest == self._staged.digest != self._current.digest
+
     def _plan_commits(self, instance: Instance, log: StateLog) -> tuple[Request, Position]:
         """Return a request that takes `instance` toward the end of the log, and the position that it reaches."""
         if (index := log.find_index(instance.position)) is None:
@@ -173,6 +184,9 @@ class Runner:
         return Request(commit_count=len(buffers), buffers=buffers), log.positions[index + len(buffers)]
 
     def _advance_instance(self, instance: Instance, log: StateLog, now: float) -> None:
+        if self._is_staged(instance) and instance.position is None:
+            instance.start_call(Call(*self._plan_commits(instance, log)))
+            return
         index = log.find_index(instance.position)
         pending = log.entries[index:]
         if (pending[0].definition_digest if pending else self._current.digest) != instance.definition.digest:
@@ -205,7 +219,7 @@ class Runner:
     def _handle_reply(self, instance: Instance, call: Call, reply: Reply, first_window: int, now: float) -> None:
         if call.evaluated is not None:
             self._listener.handle_evaluation(call.evaluated, call.position, reply)
-        if reply.is_fatal:
+        if reply.is_fatal and not self._is_staged(instance):
             self._handle_failure(call, now)
         if reply.is_fatal or reply.is_loaded:
             return
