@@ -182,3 +182,17 @@ async def test_a_link_closes_once_the_placers_have_retired_its_token(fleet):
         grant = placer.keychain.create_grant(receiver.keychain.create_hello(link.address))
         receiver.accept_grant(link, replace(grant, token_digests=DIGESTS | {Role.WORKER: ()}))
         assert "no longer valid" in (await sender.node.events.get()).reason
+
+
+@pytest.mark.parametrize("stale_index", range(3))
+def test_a_placer_that_missed_a_rotation_supplies_no_certificate_key_or_epoch(stale_index):
+    endpoints = tuple(PlacerEndpoint(f"127.0.0.1:{port}", "") for port in (1, 2, 3))
+    addresses, stale, current = [item.address for item in endpoints], make_placer(token="retired"), make_placer()
+    client = Keychain(ClientConfig(placers=endpoints, token="reader-secret"))
+    for index, address in enumerate(addresses):
+        placer = stale if index == stale_index else current
+        client.accept_grant(address, placer.create_grant(client.create_hello(address)), addresses)
+    assert make_worker("a:1").verify_hello(client.create_hello("a:1")).roles == {Role.READER}
+    for address in ("a:1", addresses[stale_index]):
+        with pytest.raises(ProtocolError):
+            client.verify_epoch(sign_update(stale), address)

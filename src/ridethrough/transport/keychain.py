@@ -82,7 +82,8 @@ class Keychain:
         self._configured_keys = config.placer_keys if isinstance(config, ServerConfig) else ()
         if self._signing_key is not None:
             self._configured_keys = tuple(dict.fromkeys((derive_placer_key(config.token), *self._configured_keys)))
-        self._granted_keys: dict[str, tuple[bytes, ...]] = {}  # by placer address
+        self._grants: dict[str, Grant] = {}  # by placer address, oldest first
+        self._granted_keys: set[bytes] = set()  # without those that a majority of the placers have retired
         self._granted_tokens: dict[str, set[tuple[Role, str]]] = {}  # roles and digests, by placer address
         self._configured_tokens = _list_tokens(config.token_digests) if isinstance(config, ServerConfig) else set()
         self._certificate: Certificate | None = None
@@ -149,8 +150,12 @@ class Keychain:
         """Also forget the keys of placers outside `connected_addresses`: a rotation may have retired them."""
         if address is None or address not in self.placer_addresses:
             raise ProtocolError(f"{address} is not a placer, so it may not send keys")
-        self._granted_keys = {key: keys for key, keys in self._granted_keys.items() if key in connected_addresses}
-        self._granted_keys[address], self._certificate = grant.placer_keys, grant.certificate
+        others = {key: item for key, item in self._grants.items() if key in connected_addresses and key != address}
+        grants = self._grants = others | {address: grant}
+        vote_counts = Counter(key for item in grants.values() for key in item.placer_keys)
+        min_count = len(grants) - len(self.placer_addresses) // 2
+        self._granted_keys = {key for key, count in vote_counts.items() if count >= min_count}
+        self._certificate = max(grants.values(), key=lambda item: vote_counts[item.placer_keys[0]]).certificate
         if grant.token_digests is not None and self._is_worker:
             self._granted_tokens[address] = _list_tokens(grant.token_digests)
             self._update_accepted_tokens()
@@ -168,6 +173,8 @@ class Keychain:
         """`address` is that of the link's server, or None on an accepted link. `EpochFeed` checks the digest."""
         if address not in self.placer_addresses:
             self._verify_placer_signature(update.signature, ("epoch", update.epoch, update.digest))
+        elif address in self._grants and self._grants[address].placer_keys[0] not in self._granted_keys:
+            raise ProtocolError(f"most placers have retired the token of placer {address}; install its current files")
 
     def _update_accepted_tokens(self) -> None:
         """Follow the configuration file, except for the tokens about which a majority of the placers contradict it."""
@@ -192,6 +199,6 @@ class Keychain:
         return _derive_incarnation(proof.public_key)
 
     def _verify_placer_signature(self, signature: bytes, statement: tuple[object, ...]) -> None:
-        keys = set(self._configured_keys).union(*self._granted_keys.values())
+        keys = set(self._configured_keys).union(self._granted_keys)
         if not any(_is_signed(key, signature, statement) for key in keys):
             raise ProtocolError(f"the {statement[0]} is not signed by a placer of this cluster")

@@ -64,7 +64,7 @@ class Hello(Message, frozen=True):
 class Grant(Message, frozen=True):
     """A placer's answer to a `Hello` with a proof. The link consumes it."""
 
-    placer_keys: tuple[bytes, ...]
+    placer_keys: Annotated[tuple[bytes, ...], msgspec.Meta(min_length=1)]  # the first has signed `certificate`
     certificate: Certificate
     token_digests: dict[Role, tuple[str, ...]] | None = None  # that the placer accepts; only for a worker
 
