@@ -5,6 +5,7 @@ The gateway forwards requests for results to that process over loopback. See jou
 
 import asyncio
 import logging
+import os
 import signal
 from contextlib import ExitStack
 from functools import partial
@@ -16,7 +17,7 @@ from prometheus_client import generate_latest
 from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.http.common import HttpError
-from ridethrough.gateway.http.proxy import EPOCH_HEADER, ERROR_COUNTS_HEADER, START_PATH, STOP_PATH
+from ridethrough.gateway.http.proxy import EPOCH_HEADER, ERROR_COUNTS_HEADER, PROCESS_ID_PATH, START_PATH, STOP_PATH
 from ridethrough.gateway.http.results import ARCHIVE_PATH, STREAM_PATH, ResultHandlers
 from ridethrough.gateway.ingest import require_extra
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
@@ -51,6 +52,10 @@ def create_output_application(config: GatewayConfig, shutdown: asyncio.Event) ->
 
 async def _raise_error(error: RidethroughError, request: web.Request) -> web.Response:
     raise error
+
+
+async def _get_process_id(request: web.Request) -> web.Response:
+    return web.Response(text=str(os.getpid()))
 
 
 class _OutputServer:
@@ -130,6 +135,7 @@ class _OutputServer:
         results = ResultHandlers(self._hub, self._config.archive, self._metrics, self._client.read_time)
         application = web.Application()
         application.add_routes([web.post(START_PATH, self._confirm_start), web.post(STOP_PATH, self._flush_sinks)])
+        application.router.add_get(PROCESS_ID_PATH, _get_process_id)
         application.router.add_get("/metrics", self._get_metrics)
         stream_results = partial(self._handle_if_subscribed, results.stream_results)
         for path, handler in ((STREAM_PATH, stream_results), (ARCHIVE_PATH, results.query_archive)):
@@ -166,4 +172,5 @@ def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> list[
     topic_outputs: dict[str, set[OutputKey]] = {}
     for output in config.kafka.outputs:
         topic_outputs.setdefault(output.topic, set()).add((output.pipeline, output.output))
-    return [KafkaSink(topic, outputs, properties, metrics) for topic, outputs in topic_outputs.items()]
+    directory = config.archive.data_directory if config.archive else None
+    return [KafkaSink(topic, outputs, properties, metrics, directory) for topic, outputs in topic_outputs.items()]

@@ -42,6 +42,7 @@ class Gateway:
     async def serve_requests(self, shutdown: asyncio.Event) -> None:
         watcher = asyncio.create_task(run_with_retries("epochs", self._follow_epochs, self._metrics))
         controller = asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics))
+        monitor = asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics))
         try:
             async with serve_http(self._create_application(), self._config, self._config.listen) as port:
                 logger.info("listening", extra={"port": port})
@@ -49,8 +50,9 @@ class Gateway:
         finally:
             watcher.cancel()
             controller.cancel()
+            monitor.cancel()
             pipelines = self._inputs.list_pipelines()
-            await asyncio.wait([watcher, controller, *self._inputs.update_pipelines(set())])
+            await asyncio.wait([watcher, controller, monitor, *self._inputs.update_pipelines(set())])
         for pipeline in pipelines:
             if pipeline.close_error is not None:
                 raise pipeline.close_error
@@ -107,6 +109,8 @@ class Gateway:
         self._check_epoch()
         if self._client.is_cut_off:
             raise HttpError(503, f"the gateway is cut off: most relays of epoch {self._epoch_number} do not answer")
+        if self._outputs.is_unresponsive:
+            raise HttpError(503, "the gateway's output process does not answer")
         pipelines = self._inputs.list_pipelines()
         if problems := [f"{name}: {text}" for entry in pipelines for name, text in entry.problems.items() if text]:
             raise HttpError(503, f"an input is blocked: {'; '.join(problems)}")

@@ -24,6 +24,7 @@ from ridethrough.gateway.streams import StreamTable
 from tests.gateway.encoding import encode_json
 from tests.gateway.pipelines import make_pipeline, make_rows
 from tests.gateway.processes import TIMEOUT_S
+from tests.gateway.sinks.test_archive import write_results
 from tests.polling import wait_until
 
 pytestmark = pytest.mark.cluster
@@ -178,6 +179,21 @@ async def test_an_unreachable_broker_blocks_no_output_of_another_partition(kafka
     async with run_adapter(sink.write_results):
         await wait_until(lambda: not sink.pending_count)
     assert [message.value() for message in kafka.read_messages("spread")] == [b"{}"]
+
+
+async def test_a_new_sink_writes_the_archived_results_that_its_predecessor_had_queued(kafka, tmp_path):
+    kafka.create_topic("resumed")
+    results, now_ms = [], time.time_ns() // 10**6
+    for start_ms in range(now_ms - 5000, now_ms, 1000):
+        data = json.dumps({"pipeline": "grid", "output": "root", "window_start_ms": start_ms}).encode()
+        results.append(EncodedResult("grid", "root", start_ms, start_ms + 1000, 1.0, data))
+    write_results(tmp_path, results, now_ms)
+    for result in (results[1], results[4]):
+        sink = KafkaSink("resumed", [("grid", "root")], create_properties(kafka), GatewayMetrics(), str(tmp_path))
+        sink.enqueue_result(result)
+        async with run_adapter(sink.write_results):
+            await wait_until(lambda sink=sink: not sink.pending_count)
+    assert [message.value() for message in kafka.read_messages("resumed")] == [result.data for result in results[1:]]
 
 
 async def test_an_added_partition_is_read(kafka):

@@ -1,6 +1,10 @@
 """Forwards HTTP requests to the gateway's output process."""
 
+import asyncio
 import contextlib
+import logging
+import os
+import signal
 from collections.abc import AsyncIterator
 
 import aiohttp
@@ -14,10 +18,15 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.errors import RidethroughError
 from ridethrough.process.sidecars import Sidecar
 
+logger = logging.getLogger(__name__)
+
 EPOCH_HEADER, ERROR_COUNTS_HEADER = "Ridethrough-Epoch", "Ridethrough-Error-Counts"
-START_PATH, STOP_PATH = "/start", "/stop"
+START_PATH, STOP_PATH, PROCESS_ID_PATH = "/start", "/stop", "/process-id"
 _START_TIMEOUT_S, _STOP_TIMEOUT_S = 60.0, 20.0
 _METRICS_TIMEOUT = aiohttp.ClientTimeout(5)
+_PROBE_INTERVAL_S, _PROBE_TIMEOUT = 1.0, aiohttp.ClientTimeout(4)
+# Consecutive failed probes. A pause of the whole gateway fails only one.
+_UNHEALTHY_FAILURE_COUNT, _MAX_FAILURE_COUNT = 2, 4
 
 
 @contextlib.asynccontextmanager
@@ -40,6 +49,33 @@ class OutputProxy:
     def __init__(self, session: aiohttp.ClientSession, metrics: GatewayMetrics) -> None:
         self._session = session
         self._metrics = metrics
+        self._failure_count = 0
+
+    @property
+    def is_unresponsive(self) -> bool:
+        return self._failure_count >= _UNHEALTHY_FAILURE_COUNT
+
+    async def monitor_process(self) -> None:
+        """Kill an output process that has stopped answering, so that its supervisor replaces it. Never returns."""
+        descriptor = None  # unlike a process id, it cannot come to denote another process
+        with contextlib.ExitStack() as stack:
+            while True:
+                try:
+                    async with self._session.get(
+                        PROCESS_ID_PATH, timeout=_PROBE_TIMEOUT, raise_for_status=True
+                    ) as reply:
+                        descriptor = os.pidfd_open(int(await reply.text()))
+                    stack.close()
+                    stack.callback(os.close, descriptor)
+                    self._failure_count = 0
+                except (aiohttp.ClientError, TimeoutError, ProcessLookupError):
+                    self._failure_count += 1
+                if self._failure_count == _MAX_FAILURE_COUNT and descriptor is not None:
+                    logger.error("the output process does not answer; killing it, which discards its queued results")
+                    self._metrics.errors.labels("outputs").inc()
+                    with contextlib.suppress(ProcessLookupError):
+                        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+                await asyncio.sleep(_PROBE_INTERVAL_S)
 
     async def forward_request(self, request: web.Request, epoch_number: int = 0) -> web.StreamResponse:
         """The output process answers once it has the epoch `epoch_number`."""

@@ -41,7 +41,7 @@ def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: Gatewa
     }
 
 
-def create_consumer(properties: dict[str, Any]) -> Consumer:
+def create_consumer(properties: dict[str, Any], checks_crcs: bool = True) -> Consumer:
     defaults = {
         "group.id": "ridethrough-gateway",  # the library needs one, although the group is never joined
         "fetch.wait.max.ms": 20,
@@ -50,7 +50,7 @@ def create_consumer(properties: dict[str, Any]) -> Consumer:
         "fetch.error.backoff.ms": 50,
     }
     # A silent offset reset would hide a gap. A broker does not verify the checksum of a batch that it serves.
-    required = {"enable.auto.commit": False, "auto.offset.reset": "error", "check.crcs": True}
+    required = {"enable.auto.commit": False, "auto.offset.reset": "error", "check.crcs": checks_crcs}
     try:
         return Consumer({**defaults, **properties, **required})
     except KafkaException as error:

@@ -7,6 +7,7 @@ import zlib
 from collections.abc import Collection
 from contextlib import closing, suppress
 from functools import partial
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -20,10 +21,11 @@ from ridethrough.gateway.kafka.clients import (
     create_producer,
     list_partitions,
 )
+from ridethrough.gateway.kafka.offsets import LATEST_TIMESTAMP
 from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey
-from ridethrough.gateway.sinks.archive import EncodedResult
+from ridethrough.gateway.sinks.archive import EncodedResult, ResultQuery, read_pages
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS
 
@@ -34,6 +36,7 @@ _POLL_INTERVAL_S = 0.1
 _FLUSH_TIMEOUT_S = 3.0
 _READ_TIMEOUT_S = 10.0
 _STALL_TIMEOUT_S = 5.0
+_MAX_RECOVERY_MS = 3_600_000  # the age of a partition's last result, up to which the archive supplies the later ones
 _PERMANENT_ERRORS = (KafkaError.MSG_SIZE_TOO_LARGE, KafkaError.INVALID_RECORD, KafkaError.INVALID_TIMESTAMP)
 
 
@@ -47,14 +50,21 @@ class KafkaSink:
     """Writes each result as JSON, keyed by `PIPELINE/OUTPUT` so that an output's results stay in order.
 
     A result stays queued until the broker has acknowledged it. Before a new producer writes, the sink reads the end of
-    the topic, and omits the windows that are already there.
+    the topic, and omits the windows that are already there. The first one also writes the archived results that a
+    previous process had queued.
     """
 
     name = PROTOCOL
 
     def __init__(
-        self, topic: str, outputs: Collection[OutputKey], properties: dict[str, Any], metrics: GatewayMetrics
+        self,
+        topic: str,
+        outputs: Collection[OutputKey],
+        properties: dict[str, Any],
+        metrics: GatewayMetrics,
+        archive_directory: str | None = None,
     ) -> None:
+        self._archive_directory = archive_directory  # until its unwritten results have been queued
         self._topic = topic
         self._outputs = outputs
         self._properties = properties
@@ -132,9 +142,13 @@ class KafkaSink:
     async def _omit_written_windows(self) -> None:
         if not self._pending:
             return
-        since_ms = min(key.window_start_ms for key in self._pending) - MAX_LEAD_MS
+        since_ms = min(key.window_start_ms for key in self._pending)
         try:
-            self._written = await asyncio.to_thread(self._read_windows, since_ms)
+            last_ms = await asyncio.to_thread(self._find_last_window, since_ms) if self._archive_directory else since_ms
+            self._written = await asyncio.to_thread(self._read_windows, last_ms - MAX_LEAD_MS)
+            if self._archive_directory and last_ms < since_ms:
+                await self._queue_archived_results(self._archive_directory, last_ms)
+            self._archive_directory = None
         except KafkaException as error:
             if error.args[0].code() not in (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.UNKNOWN_TOPIC_OR_PART):
                 raise
@@ -142,6 +156,37 @@ class KafkaSink:
             logger.warning("cannot read the output topic to omit the windows that it has", extra=fields)
         for key in self._written & self._pending.keys():
             self._remove_result(key)
+
+    def _find_last_window(self, until_ms: int) -> int:
+        """Return the earliest of `until_ms` and the window starts of the partitions' last, recent results."""
+        starts = [key.window_start_ms for key in self._read_windows(LATEST_TIMESTAMP)]
+        return min(start_ms for start_ms in (until_ms, *starts) if start_ms > until_ms - _MAX_RECOVERY_MS)
+
+    async def _queue_archived_results(self, directory: str, since_ms: int) -> None:
+        """Put the archived results after each output's last written window at the front of the queue."""
+        last_starts = dict.fromkeys(self._outputs, since_ms)
+        for key in self._written:
+            if (output := (key.pipeline, key.output)) in last_starts:
+                last_starts[output] = max(last_starts[output], key.window_start_ms)
+
+        def read_results() -> dict[_WindowKey, EncodedResult]:
+            results, byte_count = {}, 0
+            for output, start_ms in last_starts.items():
+                for result in chain.from_iterable(read_pages(directory, ResultQuery(*output, start_ms))):
+                    if (byte_count := byte_count + len(result.data)) > MAX_PENDING_BYTES // 2:
+                        self._metrics.sink_results.labels(PROTOCOL, "lost").inc()
+                    elif (window := _WindowKey(*result[:3])) not in self._written:
+                        results[window] = result
+            return results
+
+        try:
+            queued = await asyncio.wait_for(asyncio.to_thread(read_results), _READ_TIMEOUT_S) | self._pending
+        except (RidethroughError, TimeoutError) as error:
+            self._metrics.errors.labels("archive").inc()
+            logger.error("cannot read the archived results that Kafka lacks", extra={"error": repr(error)})
+            return
+        self._pending = dict(sorted(queued.items(), key=lambda entry: entry[0].window_start_ms))
+        self._pending_bytes = sum(len(result.data) for result in queued.values())
 
     def _find_offsets(self, consumer: Consumer, since_ms: int) -> list[TopicPartition]:
         """Omit the unavailable partitions to which the default partitioner, CRC-32 of the key, sends no output."""
@@ -159,9 +204,12 @@ class KafkaSink:
 
     def _read_windows(self, since_ms: int) -> set[_WindowKey]:
         windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
+        # With checksums, one corrupt result would prevent every later write.
         overrides = {"enable.partition.eof": True, "isolation.level": "read_uncommitted"}
-        with closing(create_consumer(self._properties | overrides)) as consumer:
+        with closing(create_consumer(self._properties | overrides, checks_crcs=False)) as consumer:
             offsets = self._find_offsets(consumer, since_ms)
+            if since_ms == LATEST_TIMESTAMP:  # only each partition's last message
+                offsets = [TopicPartition(self._topic, end.partition, end.offset - 1) for end in offsets if end.offset]
             consumer.assign(offsets)
             remaining = {entry.partition for entry in offsets}
             while remaining:
@@ -171,7 +219,9 @@ class KafkaSink:
                     deadline = time.monotonic() + _READ_TIMEOUT_S
                     with suppress(ValueError):  # another application's message
                         windows.add(msgspec.json.decode(message.value() or b"", type=_WindowKey))
-                elif error.code() == KafkaError._PARTITION_EOF:
+                elif error.code() == KafkaError._PARTITION_EOF or (
+                    error.code() == KafkaError._AUTO_OFFSET_RESET and since_ms == LATEST_TIMESTAMP
+                ):
                     remaining.discard(message.partition() or 0)
                 elif error.code() != KafkaError.GROUP_AUTHORIZATION_FAILED:
                     raise KafkaException(error)

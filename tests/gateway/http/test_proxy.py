@@ -1,0 +1,28 @@
+import asyncio
+import signal
+import subprocess
+
+import aiohttp
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from ridethrough.gateway.http.proxy import PROCESS_ID_PATH, OutputProxy
+from ridethrough.gateway.metrics import GatewayMetrics
+from tests.polling import wait_until
+
+
+async def test_an_output_process_that_stops_answering_is_reported_and_killed(monkeypatch):
+    async def answer_once(request):
+        return responses.pop() if responses else web.Response(status=500)
+
+    monkeypatch.setattr("ridethrough.gateway.http.proxy._PROBE_INTERVAL_S", 0.01)
+    application = web.Application()
+    application.router.add_get(PROCESS_ID_PATH, answer_once)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        responses = [web.Response(text=str(process.pid))]
+        async with TestServer(application) as server, aiohttp.ClientSession(server.make_url("")) as session:
+            proxy = OutputProxy(session, GatewayMetrics())
+            task = asyncio.create_task(proxy.monitor_process())
+            assert await wait_until(process.poll) == -signal.SIGKILL and proxy.is_unresponsive
+            task.cancel()
+            await asyncio.wait([task])
