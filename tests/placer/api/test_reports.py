@@ -1,5 +1,7 @@
 """What dry runs, change reports and the history say about a change."""
 
+import asyncio
+
 from msgspec.structs import replace
 
 from ridethrough.model.pipeline import Operator
@@ -10,6 +12,7 @@ from tests.epochs import list_identities
 from tests.pipelines import make_inventory
 from tests.placer.api import test_changes
 from tests.placer.api.test_changes import Placer, make_deploy
+from tests.polling import wait_until
 
 placer, store = test_changes.placer, test_changes.store
 
@@ -34,3 +37,19 @@ async def test_an_update_of_allowed_moves_a_classifier_as_its_dry_run_says(place
     request = make_deploy(consumers=[replace(model, allowed=("c1",))])
     preview, report = await placer.applier.preview_request(request), await placer.submit_request(request)
     assert preview.moved["grid/model"] == report.moved["grid/model"] == ("c0", "c1") and learner_slots == [[-1, 1]]
+
+
+async def test_every_placers_history_has_the_end_of_a_slow_commit(placer, store, monkeypatch):
+    async def swap_slowly(*arguments):
+        monkeypatch.undo()
+        await asyncio.sleep(0.5)
+        return await store.compare_and_swap(*arguments)
+
+    async def is_delay_listed(reader):
+        (entry,) = await reader.controller.log.read_history(1)
+        return entry.committed_ms - placer.controller.state.epoch.created_ms >= 490
+
+    monkeypatch.setattr(store, "compare_and_swap", swap_slowly)
+    await placer.controller.apply_membership(MembershipChange(failed=[1]))
+    assert await is_delay_listed(placer)
+    await wait_until(lambda: is_delay_listed(Placer(store)))

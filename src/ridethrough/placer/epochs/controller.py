@@ -274,7 +274,10 @@ class Controller:
         commit_seconds, self.is_stored = None, True
         if entry.detected_ms is not None:
             commit_seconds = self.last_commit_seconds = self._runtime.read_clock().wall - entry.detected_ms / 1000
+        is_slow = self.log.commit_times.record_time(entry, int(self._runtime.read_clock().wall * 1000))
         self._adopt_state(state)
+        if is_slow:
+            self._runtime.start_task(self.log.commit_times.write_times())
         fields = {"epoch": number, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}
         logger.info("committed an epoch", extra=fields | {"commit_seconds": commit_seconds})
         return state

@@ -19,6 +19,7 @@ from ridethrough.model.encoding import compress, compute_digest, decompress
 from ridethrough.model.epoch import CauseKind, EpochRecord, decode_epoch, decode_record
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.reports.status import AdminChange
+from ridethrough.placer.epochs.commit_times import CommitTimes
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
 from ridethrough.placer.epochs.specification import Blob
 from ridethrough.placer.epochs.state import State
@@ -84,6 +85,7 @@ def _split_chunks(prefix: str, data: bytes) -> dict[str, bytes]:
 class EpochLog:
     def __init__(self, store: Store) -> None:
         self._store = store
+        self.commit_times = CommitTimes(store)
         self._garbage_keys: list[str] = []
         self._history: dict[str, StoredHistoryEntry] = {}
 
@@ -144,7 +146,7 @@ class EpochLog:
             async for page in read_pages(self._store, missing_keys[0], missing_keys[-1] + "\0"):
                 for key, value in page.items():
                     history[key] = msgspec.json.decode(decompress(value), type=StoredHistoryEntry)
-        return [history[key] for key in keys if key in history]
+        return await self.commit_times.correct_entries([history[key] for key in keys if key in history])
 
     async def commit_epoch(
         self,

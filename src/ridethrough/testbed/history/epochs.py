@@ -169,7 +169,8 @@ def measure_commit_delays(history: History, outages: OutageTimeline, start_time:
             continue
         detection_time = detected_ms / 1000
         if outages.has_shifted_clock(min(detection_time, time - COMMIT_TIMEOUT), time):
-            detection_time = max(time - (created_ms - detected_ms) / 1000, outages.find_last_clock_jump(time))
+            committed_ms = max(created_ms, history.listed_commit_ms.get(number, 0))
+            detection_time = max(time - (committed_ms - detected_ms) / 1000, outages.find_last_clock_jump(time))
         if detection_time >= start_time:
             min_commit_time = _find_min_commit_time(history, outages, number)
             delays[number] = outages.measure_repairable_time(detection_time, time, min_commit_time)

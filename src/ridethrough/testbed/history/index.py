@@ -54,6 +54,7 @@ class History:
         self._epoch_numbers = list(self.epochs)
         entries = [entry for listing in self.get_records(records.HistoryListed) for entry in listing.entries]
         self.listed_causes = {entry.epoch: entry.cause for entry in entries}
+        self.listed_commit_ms = {entry.epoch: entry.committed_ms for entry in entries}
         self.epoch_times = {entry.epoch: EpochTimes(entry.detected_ms, entry.committed_ms) for entry in entries}
         self.epoch_times |= {key: EpochTimes(epoch.detected_ms, epoch.created_ms) for key, epoch in self.epochs.items()}
         self.results = self.get_records(records.ResultReceived)
