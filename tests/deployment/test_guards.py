@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 import ridethrough
-from ridethrough.model.config import load_config
+from ridethrough.deployment.credentials import ensure_credentials
+from ridethrough.model.config import Role
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
-from ridethrough.placer.config import PlacerConfig
 from ridethrough.testbed.cluster import LocalCluster
 from tests.pipelines import make_inventory
 
@@ -27,7 +27,7 @@ PIPELINE = Pipeline(
 async def test_the_placer_token_lacks_the_reader_role():
     async with LocalCluster(INVENTORY) as cluster, ridethrough.connect(cluster.client_config) as admin_client:
         await admin_client.admin.deploy(PIPELINE)
-        token = load_config(next(cluster.directory.path.rglob("placer-0.toml")), PlacerConfig).token
+        token = ensure_credentials(cluster.directory.credentials_path).tokens[Role.PLACER]
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {token}"}) as session:
             expected_statuses = {"/v1/status": 403, "/v1/history": 403, "/metrics": 403, "/v1/coverage": 200}
             for path, expected_status in expected_statuses.items():
