@@ -22,6 +22,10 @@ def format_unused_url(identifier: int) -> str:
     return f"unix://absent-{identifier:x}:0"
 
 
+class LearnerRemovedError(Exception):
+    """Another joining placer has removed this learner, so no retry can promote it."""
+
+
 class RaftMember(msgspec.Struct, frozen=True):
     id: int = msgspec.field(name="ID")
     name: str = ""  # empty until the member has started
@@ -65,7 +69,9 @@ class Membership:
 
     async def promote_learner(self, index: int, member_id: int) -> None:
         members = await self.list_members()
-        if not any(member.id == member_id and not member.is_learner for member in members):
+        if (learner := next((member for member in members if member.id == member_id), None)) is None:
+            raise LearnerRemovedError(f"another placer has removed the learner {member_id:x}")
+        if learner.is_learner:
             await self._call_method("cluster/member/promote", {"ID": member_id})
         for member in members:
             if member.placer_index == index and member.id != member_id:

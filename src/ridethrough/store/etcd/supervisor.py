@@ -20,7 +20,13 @@ from ridethrough.store.base import HEAD_KEY, Store, StoreUnavailableError
 from ridethrough.store.etcd.api import EtcdApi, MemberStatus, fetch_status, retry_call
 from ridethrough.store.etcd.client import GENERATION_KEY, EtcdStore
 from ridethrough.store.etcd.config import EtcdConfig
-from ridethrough.store.etcd.membership import Membership, RaftMember, format_member_name, format_unused_url
+from ridethrough.store.etcd.membership import (
+    LearnerRemovedError,
+    Membership,
+    RaftMember,
+    format_member_name,
+    format_unused_url,
+)
 from ridethrough.store.etcd.process import EtcdProcess
 from ridethrough.store.etcd.recovery import ClusterView, QuorumTimer
 from ridethrough.store.replica import has_first_format, synchronize_replica
@@ -33,6 +39,7 @@ _IDLE_INTERVAL = 5.0  # for the checks that an event normally triggers
 _REPORT_LIFETIME = 1.0
 _RETRY_DELAY = 1.0  # after a failure of the local member, and for each placer that should have acted first
 _FOUNDER_DELAY = 0.2  # the other founders' etcd queries the proposer's, and waits 1 s if that is still starting
+_JOIN_ANNOUNCEMENT_PERIOD = 0.2  # for a report to reach the other joining placers, and theirs to arrive
 _LOSS_CONFIRMATION_PERIOD = 0.3  # longer than the reports need to show a change
 # In election timeouts. A member restarts if it has no quorum for that long, although it hears a majority of placers.
 _CALL_TIMEOUT, _QUORUM_TIMEOUT = 10, 50
@@ -138,6 +145,8 @@ class EtcdSupervisor:
             delay = 0.0
             try:
                 reason = await self._start_member()
+            except LearnerRemovedError as error:
+                reason = str(error)
             except (StoreUnavailableError, OSError) as error:
                 reason, delay = str(error), _RETRY_DELAY
             self.status = None
@@ -167,8 +176,8 @@ class EtcdSupervisor:
             turn = (time.monotonic() - idle_time) / _RETRY_DELAY
             if live_peers:
                 self.update_report(generation=live_peers[0].generation)
-                if turn >= _CALL_TIMEOUT * view.count_earlier_joiners():
-                    return await self._join_generation(live_peers)
+                if turn >= _CALL_TIMEOUT * (earlier_count := view.count_earlier_joiners()):
+                    return await self._join_generation(live_peers, is_overtaking=earlier_count > 0)
             elif not founders:
                 idle_time = time.monotonic()
             elif turn >= [founder.index for founder in founders].index(self._index):
@@ -185,9 +194,15 @@ class EtcdSupervisor:
         urls |= {founder.index: founder.peer_url for founder in founders}
         return await self._run_member({format_member_name(index): url for index, url in urls.items()})
 
-    async def _join_generation(self, live_peers: list[StoreReport]) -> str:
+    async def _join_generation(self, live_peers: list[StoreReport], is_overtaking: bool) -> str:
+        """With `is_overtaking`, the placers that should have joined first have timed out."""
         peer = random.choice(live_peers)
         self._set_state("learner", generation=peer.generation, election_timeout_ms=peer.election_timeout_ms)
+        # Adding a learner removes any other, so two placers that had not heard each other must not both continue.
+        if not is_overtaking and len(live_peers) + 1 < len(self.report.member_indices):
+            await asyncio.sleep(_JOIN_ANNOUNCEMENT_PERIOD)
+            if sum(report.state == "learner" for report in self._get_view().reports.values()) > 1:
+                return "another placer is joining at the same time"
         live_urls = {item.peer_url for item in live_peers}
         member_id, cluster = await self._open_membership(peer).add_learner(self._index, self.report.peer_url, live_urls)
         for item in live_peers:  # etcd exits if the member that it queries has not applied the addition
