@@ -9,6 +9,7 @@ from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.readings import WindowReadings
 from ridethrough.worker.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
+from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_layout, make_pipeline
 
 ALL, EVEN, ODD = range(10), range(0, 10, 2), range(1, 10, 2)
@@ -146,3 +147,53 @@ def test_an_inconsistent_batch_is_refused(batch):
     assert readings.batch_count == 0
     readings.add_batch(make_batch(), layout)
     assert readings.copies.selected[0].take_readings(np.arange(2)).readings.tolist() == [[1, 0], [2, 5]]
+
+
+def test_an_incomplete_copy_does_not_displace_a_later_whole_one():
+    pair = ProducerPair(make_pipeline(1, 2, rate=10))
+    for window in range(3):
+        assert_whole(run_window(pair, window, range(8), ALL))
+
+
+def test_the_first_copy_waits_for_a_producer_that_sent_the_previous_window():
+    pair = ProducerPair(make_pipeline(1, 2))
+    run_window(pair, 0, ALL, ALL)
+    assert run_window(pair, 1, ALL, ALL).latency_ms < 100
+    assert_whole(run_window(pair, 2, (0, 1, 2, 8, 9), ALL))
+
+
+def test_a_redundant_producers_failure_delays_results_briefly_and_loses_nothing():
+    pair = ProducerPair(make_pipeline(1, 2))
+    run_window(pair, 0, ALL, ALL)
+    pair.producers.pop()
+    for window in range(1, 4):
+        assert_whole(result := run_window(pair, window, ALL))
+    assert result.latency_ms < 50
+
+
+def send_through_gateways(select_producer, window_count, on_tick=lambda plane, tick: None):
+    """Send one reading per 100 ms without a watermark of the producers' own. Return the counts by window."""
+    plane = DataPlane(make_pipeline(1, 1), worker_count=2, producer_count=2)
+    results, producers = plane.add_subscriber().add_subscription("root").results, list(plane.producers)
+    plane.assign_operators([0] * 3)
+    for step in range(100 * window_count + 90):
+        plane.run_at(step / 100)
+        if step % 10 == 5:
+            on_tick(plane, step // 10)
+            columns = np.zeros(1, int), np.array([WINDOW * 10**9 + (step - 1) * 10**7]), np.ones(1)
+            producers[select_producer(step // 10)].sealer.add_readings(*columns, 0, plane.now.wall)
+    return {result.window_start_ms // 1000 - WINDOW: result.metrics["value"].count for result in results}
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_a_sender_that_returns_to_a_producer_within_a_window_does_not_cover_it(has_crashed):
+    def crash_producer(plane, tick):
+        if has_crashed and tick == 65:
+            plane.producers.pop()
+
+    counts = send_through_gateways(lambda tick: 25 <= tick < 65, 8, crash_producer)
+    assert counts == dict.fromkeys((1, 3, 4, 5, 7), 10)
+
+
+def test_a_sender_that_returns_to_a_producer_at_a_boundary_covers_the_next_window():
+    assert send_through_gateways(lambda tick: 25 <= tick < 60, 7)[6] == 10

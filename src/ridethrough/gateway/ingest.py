@@ -164,7 +164,7 @@ class PipelineInput:
 
     def _update_schema(self) -> None:
         schema, view, names = self._schema, self._producer.view, self._producer.source_names
-        previous_sources, previous_metrics = schema.sources, schema.metrics
+        was_required = self.required_metrics
         schema.update_names(names, view.layout.metrics, set(names).difference(view.catalog.source_names))
         self._resolve_source_list.cache_clear()
         schema.angle_metrics = view.layout.angle_metrics
@@ -186,13 +186,13 @@ class PipelineInput:
             self._metric_indices = np.full(len(schema.metric_names) + 1, UNKNOWN, np.int32)
             self._metric_indices[metrics] = np.arange(len(metrics))
         self._early_slots = compute_slots(self.name, names)
-        if not previous_sources:
+        if not len(was_required):
             until_ns = self._context.early_readings.read_timestamps(self._early_slots, self.read_time_ns()) + 1
             self._producer.declare_gap(until_ns, np.arange(len(names)))
         else:  # readings with the added names were refused until now
-            has_new_metric = not schema.metrics.keys() <= previous_metrics.keys() | {None}
-            added = [index for name, index in schema.sources.items() if has_new_metric or name not in previous_sources]
-            self._declare_input_gap(np.array(added, np.int64))
+            is_added = self.required_metrics.copy()
+            is_added[: was_required.shape[0], : was_required.shape[1]] &= ~was_required
+            self._declare_input_gap(np.flatnonzero(is_added.any(axis=1)))
 
     def _declare_input_gap(self, sources: IntArray) -> None:
         """Readings of `sources` have been dropped until now, possibly also of a window that has not begun."""
@@ -303,6 +303,10 @@ class PipelineInput:
         for outcome in _OUTCOMES[:-1]:
             setattr(report, outcome, getattr(report, outcome) + getattr(sent, outcome))
         report.unknown, report.hint = report.unknown + sent.removed, sent.hint or msgspec.UNSET
+        if sent.removed:  # by an update since the readings were decoded
+            all_names = self._producer.source_names
+            names = [all_names[index] for index in np.unique(sources[sent.refused]).tolist() if index >= 0]
+            report.unknown_names += resolve_names(self._schema.sources, names)[1]
         self.count_readings(protocol, {outcome: getattr(report, outcome) for outcome in _OUTCOMES})
         return report, sent.refused
 

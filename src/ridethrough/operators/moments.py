@@ -29,6 +29,8 @@ HAS_RAW = 16  # its raw readings accompany it
 CONTESTED = 32  # producers' copies of this source have recently differed
 SPLIT = 64  # and each held only a part of its readings
 CONFLICTING = 128  # set by a leaf, with INCOMPLETE, if it could not unite the copies
+RESUMED = 128  # set by a producer that had no reading of the source in the previous window; a worker clears it
+RECENT_WINDOW_COUNT = 2  # after a producer's last row of a source, for which a leaf assumes that it has readings
 
 SourceRows = NDArray[np.void]  # of `get_row_type`
 

@@ -5,7 +5,9 @@ wins. Copies whose fingerprints differ are united from their raw readings, which
 Until then, or without raw readings, the source is incomplete unless one copy has exactly its declared rate.
 
 A held value, and any copy of a source whose copies have recently differed, waits until a fixed time after the window's
-end, so that it cannot win by arriving first.
+end, so that it cannot win by arriving first. Until that time, a copy without exactly its declared rate also waits
+for the source's other recent producers. A RESUMED one is incomplete until they report, because one of them may have
+received the window's first readings.
 """
 
 import math
@@ -14,11 +16,29 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray, compute_offsets, take_ranges
+from ridethrough.model.arrays import (
+    NO_INDICES,
+    BoolArray,
+    FloatArray,
+    IndexArray,
+    IntArray,
+    compute_offsets,
+    take_ranges,
+)
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.layout import Layout
 from ridethrough.operators import moments
-from ridethrough.operators.moments import AT_RATE, CONTESTED, HAS_RAW, HELD, HELD_AGE, INCOMPLETE, SPLIT, SourceRows
+from ridethrough.operators.moments import (
+    AT_RATE,
+    CONTESTED,
+    HAS_RAW,
+    HELD,
+    HELD_AGE,
+    INCOMPLETE,
+    RESUMED,
+    SPLIT,
+    SourceRows,
+)
 from ridethrough.transport.batches import decode_raw_readings, unpack_rows
 from ridethrough.transport.messages import Batch
 from ridethrough.transport.node import ProtocolError
@@ -86,6 +106,19 @@ class _Copy(NamedTuple):
         return bool(self.flags & INCOMPLETE) != bool(self.fingerprint), -age, self.flags & HAS_RAW
 
 
+class _HeldBackBatch(NamedTuple):
+    """Copies that wait for other producers' reports. The times are in Unix seconds."""
+
+    timeout_time: float
+    merge_time: float
+    sources: BitMap
+    batch: SourceBatch
+
+
+def _mark_rows(rows: SourceRows, sources: BitMap) -> BoolArray:
+    return np.isin(rows["source"], convert_bitmap(sources), assume_unique=True)
+
+
 class CopySelector:
     def __init__(self, layout: Layout, window: int, history: SourceHistory) -> None:
         self.selected: list[SourceBatch] = []  # one row for each source; replaced by a new list unless it only grows
@@ -97,6 +130,8 @@ class CopySelector:
         self._window = window
         self._history = history
         self._waiting: list[tuple[float, SourceBatch]] = []  # with the Unix time at which each is merged
+        self._held_back: list[_HeldBackBatch] = []
+        self._reported: dict[int, BitMap] = {}  # by producer: the sources that it has sent or released
         self._merged = BitMap()
         self._unindexed: list[SourceBatch] = []  # merged, but not yet in `_copies` and `_choices`
         self._copies: dict[int, list[_Copy]] = {}
@@ -104,31 +139,77 @@ class CopySelector:
 
     @property
     def next_merge_time(self) -> float:
-        return min([time for time, _ in self._waiting], default=math.inf)
+        times = [time for time, _ in self._waiting] + [item.timeout_time for item in self._held_back]
+        return min(times, default=math.inf)
 
-    def add_batch(self, batch: SourceBatch, merge_delay: float) -> BitMap:
+    def add_batch(self, batch: SourceBatch, merge_delay: float, released: BitMap | None = None) -> BitMap:
         """Return the sources of `batch`."""
         rows = batch.rows
         sources = BitMap(convert_sources(rows["source"]))
         if len(sources) != len(rows) or (sources and sources.max() >= self._layout.source_count):
             raise ProtocolError(f"a batch lists a source twice, or one outside 0 to {self._layout.source_count - 1}")
         self.received |= sources
-        is_waiting = rows["flags"] & (HELD | CONTESTED) > 0
-        if sources.intersect(self._history.contested):
-            is_waiting |= np.isin(rows["source"], convert_bitmap(sources & self._history.contested), assume_unique=True)
-        if not is_waiting.any():
-            self._merge_batch(batch, sources)
-            return sources
+        self._history.record_rows(batch.producer, self._window, sources)
+        reported = sources | released if released else sources
+        self._reported.setdefault(batch.producer, BitMap()).update(reported)
         merge_time = (self._window + 1) * self._layout.window_ms / 1000 + merge_delay
-        self._waiting.append((merge_time, batch.take_rows(is_waiting.nonzero()[0])))
-        self._merge_batch(batch.take_rows((~is_waiting).nonzero()[0]))
+        if (is_resumed := rows["flags"] & RESUMED > 0).any():
+            batch = batch._replace(rows=(rows := rows.copy()))
+            rows["flags"] &= ~np.uint8(RESUMED)
+        if awaited := self._history.find_awaited_sources(self._window, sources, self._reported):
+            is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & (AT_RATE | INCOMPLETE) == 0)
+            self._hold_back(batch.take_rows((is_awaited & ~is_resumed).nonzero()[0]), merge_time, merge_time)
+            resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
+            self._hold_back(resumed, math.inf, merge_time)
+            markers = resumed.rows.copy()
+            markers["flags"], markers["fingerprint"], markers["counts"] = INCOMPLETE, 0, 0
+            self._merge_batch(SourceBatch(batch.producer, markers))
+            self._schedule_merge(batch.take_rows((~is_awaited).nonzero()[0]), merge_time)
+        else:
+            self._schedule_merge(batch, merge_time, sources)
+        self._release_copies(reported)
         return sources
+
+    def _hold_back(self, batch: SourceBatch, timeout_time: float, merge_time: float) -> None:
+        if len(batch.rows):
+            sources = BitMap(convert_sources(batch.rows["source"]))
+            self._held_back.append(_HeldBackBatch(timeout_time, merge_time, sources, batch))
+
+    def _release_copies(self, reported: BitMap) -> None:
+        """Merge the held back copies of the `reported` sources, unless they await a further producer."""
+        entries, self._held_back = self._held_back, []
+        for entry in entries:
+            if not entry.sources.intersect(reported):
+                self._held_back.append(entry)
+                continue
+            awaited = self._history.find_awaited_sources(self._window, entry.sources, self._reported)
+            is_awaited = _mark_rows(entry.batch.rows, awaited)
+            self._hold_back(entry.batch.take_rows(is_awaited.nonzero()[0]), entry.timeout_time, entry.merge_time)
+            self._schedule_merge(entry.batch.take_rows((~is_awaited).nonzero()[0]), entry.merge_time)
+
+    def _schedule_merge(self, batch: SourceBatch, merge_time: float, sources: BitMap | None = None) -> None:
+        """Merge the held and the contested rows at `merge_time`, and the others now."""
+        sources = BitMap(convert_sources(batch.rows["source"])) if sources is None else sources
+        is_waiting = batch.rows["flags"] & (HELD | CONTESTED) > 0
+        if sources.intersect(self._history.contested):
+            is_waiting |= _mark_rows(batch.rows, sources & self._history.contested)
+        if is_waiting.any():
+            self._waiting.append((merge_time, batch.take_rows(is_waiting.nonzero()[0])))
+            self._merge_batch(batch.take_rows((~is_waiting).nonzero()[0]))
+        else:
+            self._merge_batch(batch, sources)
 
     def merge_due(self, wall_time: float) -> None:
         waiting, self._waiting = self._waiting, [entry for entry in self._waiting if entry[0] > wall_time]
         for time, batch in waiting:
             if time <= wall_time:
                 self._merge_batch(batch)
+        held_back, self._held_back = self._held_back, []
+        for item in held_back:
+            if item.timeout_time <= wall_time:
+                self._merge_batch(item.batch)
+            else:
+                self._held_back.append(item)
 
     def close_window(self) -> None:
         self._history.forget_differences(self._window + 1 - self._layout.conflict_window_count)

@@ -51,7 +51,7 @@ class WindowReadings:
         return self.copies.change_count
 
     def add_batch(self, batch: Batch, layout: Layout) -> None:
-        sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay)
+        sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay, batch.released)
         self._producers.add(batch.incarnation)
         self._history.record_sources(batch.incarnation, sources)
 

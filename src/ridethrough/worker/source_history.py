@@ -1,8 +1,10 @@
 """What a worker remembers about one pipeline's sources from window to window. Performs no I/O."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from pyroaring import BitMap
+
+from ridethrough.operators.moments import RECENT_WINDOW_COUNT
 
 MAX_PRODUCER_COUNT = 1024  # above it, the one that was heard least recently is forgotten
 
@@ -13,6 +15,7 @@ class SourceHistory:
         # By contested source and window: the number of producers between which it was split, or 0 if it was not.
         self._part_counts: dict[int, dict[int, int]] = {}
         self._carried: dict[int, BitMap] = {}  # by producer
+        self._sent: dict[int, dict[int, BitMap]] = {}  # by window and producer: the sources that had a row
 
     def record_difference(self, source: int, window: int, part_count: int) -> None:
         self.contested.add(source)
@@ -23,7 +26,21 @@ class SourceHistory:
         counts = self._part_counts.get(source, {})
         return max([count for window, count in counts.items() if window in windows], default=0)
 
+    def record_rows(self, producer: int, window: int, sources: BitMap) -> None:
+        self._sent.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
+
+    def find_awaited_sources(self, window: int, sources: BitMap, reported: Mapping[int, BitMap]) -> BitMap:
+        """Return the `sources` that a producer has sent just before `window`, and has not `reported` for it."""
+        awaited = BitMap()
+        for recent in range(window - RECENT_WINDOW_COUNT, window):
+            for producer, sent in self._sent.get(recent, {}).items():
+                if sent.intersect(sources):
+                    awaited |= (sent & sources) - reported.get(producer, BitMap())
+        return awaited
+
     def forget_differences(self, last_window: int) -> None:
+        while self._sent and (oldest := next(iter(self._sent))) < last_window:
+            del self._sent[oldest]
         for source, counts in list(self._part_counts.items()):
             for window in [window for window in counts if window <= last_window]:
                 del counts[window]

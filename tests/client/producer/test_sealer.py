@@ -3,6 +3,7 @@ from collections import defaultdict
 import numpy as np
 import pytest
 
+from ridethrough.client.producer import reading_log
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.model.data.result import build_statistics
@@ -22,9 +23,9 @@ def to_nanoseconds(offset_ms):
 
 
 class Sealer(WindowSealer):
-    def __init__(self, **fields):
+    def __init__(self, allowed_lateness_ms=100, **fields):
         graph = build_graph(make_pipeline(**fields))
-        super().__init__(build_layout(graph), 100, 5000, ProducerCounters())
+        super().__init__(build_layout(graph), allowed_lateness_ms, 5000, ProducerCounters())
         self.set_sources(self.layout, build_catalog(graph), np.arange(SOURCE_COUNT), START)
         self.catalog = build_catalog(graph)
 
@@ -52,6 +53,7 @@ class Sealer(WindowSealer):
 
 def test_event_time_seals_a_window_only_after_the_allowed_lateness_of_every_metric():
     sealer = Sealer(metrics=("power", "frequency"))
+    sealer.set_watermark(0)
     sealer.send_readings([0, 0], [0, 1100], [1, 2])
     sealer.send_readings([0, 0], [500, 1099], [3, 4], metric=1)
     assert sealer.take_sealed() == {}
@@ -127,6 +129,7 @@ def test_each_accepted_reading_is_sealed_exactly_once(seed):
 
 def test_a_repeated_identity_is_refused_in_any_call_and_order():
     sealer = Sealer(metrics=("power", "frequency"))
+    sealer.set_watermark(0)
     assert sealer.send_readings([0, 0, 1, 0], [0, 200, 0, 0], [1, 2, 4, 8]).refused.tolist() == [3]
     report = sealer.send_readings([0, 0, 0], [200, 100, 100], [16, 32, 64], metric=np.array([0, 0, 1]))
     assert (report.accepted, report.duplicate, report.refused.tolist()) == (2, 1, [0])
@@ -149,11 +152,18 @@ def test_long_shuffled_series_with_repeats_keep_the_first_value_of_each_identity
     assert actual == {index: sorted(value for key, value in expected.items() if key[0] == index) for index in range(3)}
 
 
-def test_a_reading_more_than_10_seconds_behind_its_own_series_is_late():
+@pytest.mark.parametrize("is_folded", [False, True])
+def test_a_reading_far_behind_its_series_is_counted_or_else_uncovers_its_window(monkeypatch, is_folded):
+    if is_folded:
+        monkeypatch.setattr(reading_log, "MIN_FOLDING_CAPACITY", 0)
     sealer = Sealer(window_ms=60_000)
-    sealer.send_readings([0, 0], [30_000, 34_000], [1, 2], wall_time=START + 30)  # the second is ahead of the clock
-    report = sealer.send_readings([0, 0, 1], [19_999, 20_000, 0], [4, 8, 16], wall_time=START + 30)
-    assert (report.late, report.refused.tolist()) == (1, [0])
+    for second in range(50):
+        sealer.send_readings([0] * 50, 1000 * second + np.arange(0, 1000, 20), [1] * 50, wall_time=START + second + 1)
+    report = sealer.send_readings([0, 0, 1], [1, 39_981, 0], [4, 8, 16], wall_time=START + 50)
+    assert (report.late, report.refused.tolist()) == ((1, [0]) if is_folded else (0, []))
+    sealer.advance_watermark(int(to_nanoseconds(60_000)), np.arange(2), START + 60)
+    (sealed,) = sealer.collect_sealed(START + 60)
+    assert sealed.rows["counts"].tolist() == [[0 if is_folded else 2502], [1]]
 
 
 @pytest.mark.parametrize("lag_ms", [0, 600])
@@ -198,7 +208,8 @@ def test_invalid_indices_magnitudes_and_units_are_reported():
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_long_window_is_reduced_as_it_fills_and_stays_accurate(seed):
+def test_a_long_window_is_reduced_as_it_fills_and_stays_accurate(monkeypatch, seed):
+    monkeypatch.setattr(reading_log, "MIN_FOLDING_CAPACITY", 0)
     rng = np.random.default_rng(seed)
     sealer = Sealer(window_ms=300_000, metrics=("power", "angle"), angle_metrics=("angle",))
     offsets = np.arange(0, 315_000, 20)
@@ -215,3 +226,63 @@ def test_a_long_window_is_reduced_as_it_fills_and_stays_accurate(seed):
     assert actual["power"].stddev == pytest.approx((power[:15_000] - 1e9).std(), rel=1e-9, abs=0)
     assert actual["angle"].mean == pytest.approx(np.angle(resultant))
     assert actual["angle"].stddev == pytest.approx(np.sqrt(-2 * np.log(abs(resultant))))
+
+
+def test_a_reading_of_one_metric_is_no_observation_of_another():
+    sealer = Sealer(metrics=("power", "frequency"))
+    sealer.send_readings([0] * 3, [0, 500, 1000], [1, 2, 4], metric=1)
+    sealer.send_readings([0] * 2, [500, 1000], [8, 16])
+    sealer.set_watermark(2000)
+    assert sealer.take_sealed() == {(1, 0, 0): [16], (1, 0, 1): [4]}
+
+
+@pytest.mark.parametrize(
+    ("offset_ms", "value", "is_observed"), [(-50, 1, True), (0, np.nan, True), (-(10**7), 1, False)]
+)
+def test_a_refused_reading_is_an_observation_unless_it_is_very_old(offset_ms, value, is_observed):
+    sealer = Sealer()
+    assert sealer.send_readings([0, 0], [offset_ms, 50], [value, 2]).refused.tolist() == [0]
+    sealer.set_watermark(1000)
+    assert sealer.take_sealed() == ({(0, 0, 0): [2]} if is_observed else {})
+
+
+def test_a_non_finite_value_seals_the_previous_window():
+    sealer = Sealer()
+    sealer.send_readings([0, 0], [0, 1100], [1, np.nan])
+    assert sealer.take_sealed() == {(0, 0, 0): [1]}
+
+
+@pytest.mark.parametrize("is_resent", [False, True])
+@pytest.mark.parametrize("refused_count", [1, 3])
+def test_a_window_whose_tail_was_refused_as_future_is_whole_only_after_a_retry(refused_count, is_resent):
+    sealer, columns = Sealer(window_ms=10_000), ([0] * 10, range(0, 10_000, 1000), [1] * 10)
+    assert sealer.send_readings(*columns, wall_time=START + 4.5 - refused_count).future == refused_count
+    if is_resent:
+        assert sealer.send_readings(*columns, wall_time=START + 9).accepted == refused_count
+    sealer.send_readings([0], [11_000], [1], wall_time=START + 10.5)
+    sealer.advance_watermark(int(to_nanoseconds(10_000)), np.arange(1), START + 10.5)
+    (sealed,) = sealer.collect_sealed(START + 10.5)
+    assert sealed.rows["counts"].tolist() == [[10 if is_resent else 0]]
+
+
+def test_one_refused_future_timestamp_leaves_its_window_whole():
+    sealer = Sealer(window_ms=10_000)
+    assert sealer.send_readings([0, 0], [0, 7777], [1, 1], wall_time=START).future == 1
+    sealer.send_readings([0, 0], [5000, 10_100], [1, 1], wall_time=START + 10.2)
+    assert sealer.collect_sealed(START + 10.2)[0].rows["counts"].tolist() == [[2]]
+
+
+def test_one_future_timestamp_seals_nothing_between_two_batches():
+    sealer = Sealer(window_ms=10_000, deadline_ms=5000)
+    sealer.send_readings([0] * 9, [*range(0, 8000, 1000), 11_000], [1] * 9, wall_time=START + 7)
+    sealer.advance_clock(START + 11.5)
+    assert sealer.send_readings([0, 0], [8000, 9000], [1, 1], wall_time=START + 12).accepted == 2
+
+
+def test_a_float_lateness_seals_at_exact_window_boundaries():
+    sealer, counts = Sealer(50.0, window_ms=250), defaultdict(int)
+    for offset in range(0, 2200, 10):
+        sealer.send_readings([0, 1], [offset + 150, offset], [1, 1], wall_time=START + offset / 1000 + 0.2)
+        for (_, source, _), values in sealer.take_sealed().items():
+            counts[source, len(values)] += 1
+    assert counts == {(0, 25): 8, (1, 25): 8}

@@ -127,7 +127,7 @@ class Producer:
         if not isinstance(timestamp_ns, int | np.integer):
             raise InvalidInputError(f"timestamp_ns must be integer Unix nanoseconds, got {timestamp_ns!r}")
         indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
-        self.set_watermark(operator.index(timestamp_ns), indices)
+        self.set_watermark(operator.index(timestamp_ns), indices, is_forwarded=False)
         await self._yield_to_network()
 
     def add_readings(
@@ -142,10 +142,10 @@ class Producer:
             self._network.schedule_advance()
         return report
 
-    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray) -> None:
+    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray, is_forwarded: bool = True) -> None:
         """Like `advance_watermark`, for an adapter: takes valid indices and one timestamp, or one for each."""
         self._driver.check_errors()
-        self._core.sealer.advance_watermark(timestamps, sources, self._network.read_clock().wall)
+        self._core.sealer.advance_watermark(timestamps, sources, self._network.read_clock().wall, is_forwarded)
         if self._core.sealer.has_sealed_windows:
             self._network.schedule_advance()
 

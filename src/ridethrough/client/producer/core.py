@@ -11,7 +11,6 @@ from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
 from ridethrough.client.producer.router import Router
 from ridethrough.client.producer.sealer import WindowSealer
-from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.layout import Layout
 from ridethrough.transport.clock import CLOCK_TOLERANCE
@@ -118,15 +117,22 @@ class ProducerCore:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
         next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.layout, now))
-        next_time = min(next_time, self._router.send_windows(now))
         if now.monotonic >= self._next_silence_time:
-            window_seconds, delay = (
-                self.view.layout.window_ms / 1000,
-                SILENCE_SHARE * self.view.layout.deadline_ms / 1000,
-            )
-            self._next_silence_time = now.find_next_multiple(window_seconds, delay)
-            self._router.report_silence(int((now.wall + SEAL_INTERVAL - delay) / window_seconds) - 1, now)
+            self._report_overdue_sources(self.view.layout, now)
+        next_time = min(next_time, self._router.send_windows(now))
         return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
+
+    def _report_overdue_sources(self, layout: Layout, now: Instant) -> None:
+        window_seconds, delay = layout.window_ms / 1000, SILENCE_SHARE * layout.deadline_ms / 1000
+        self._next_silence_time = now.find_next_multiple(window_seconds, delay)
+        window = int((now.wall + SEAL_INTERVAL - delay) / window_seconds) - 1
+        self._route_sealed(now)
+        incomplete, released = self.sealer.collect_overdue(window)
+        if len(incomplete.rows):
+            self._router.add_window(incomplete, now)
+        self._router.send_windows(now)
+        self._router.report_released(window, released, now)
+        self._router.report_silence(window, now)
 
     def _seal_windows(self, layout: Layout, now: Instant) -> float:
         """Pass the sealed windows to the router, and return the time of the next call."""
@@ -161,7 +167,8 @@ class ProducerCore:
         is_far_behind = now.wall < self._max_wall_time - MAX_CLOCK_STEP
         if is_far_behind:
             self._max_wall_time = now.wall
-            self._replace_sealer(view, NO_INDICES, now)
+            self.counters.unsealed += self.sealer.count_buffered_readings()
+            self._replace_sealer(view, now)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
         expiry_ns = layout.find_first_open_window(self._max_wall_time) * layout.window_ms * 10**6
@@ -177,14 +184,15 @@ class ProducerCore:
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 
-    def _replace_sealer(self, view: PipelineView, gap_ends: IntArray, now: Instant) -> None:
+    def _replace_sealer(self, view: PipelineView, now: Instant) -> None:
         self.sealer = WindowSealer(view.layout, *self._time_limits, self.counters)
         self._sealer_start_time = now.monotonic
         self.sealer.set_sources(view.layout, view.catalog, self._pipeline_indices, now.wall)
-        self.sealer.invalidate_windows(gap_ends)
         self._discard_windows(math.inf, now)
 
     def _adopt_view(self, view: PipelineView, now: Instant) -> None:
+        if self.view is not None and self.view.layout.schema_digest != view.layout.schema_digest:
+            self.flush_windows(now)  # the previous epoch may be the only one that can use them
         previous, self.view, layout = self.view, view, view.layout
         if previous is None or previous.layout.schema_digest != layout.schema_digest:
             known = self.source_indices
@@ -194,8 +202,13 @@ class ProducerCore:
         deadline = layout.deadline_ms / 1000
         scale = min(deadline, MAX_SCALED_DEADLINE)
         self._hold_delay = min(max(self._time_limits[0] / 1000, MIN_HOLD_SHARE * scale), MAX_HOLD_SHARE * deadline)
-        if previous is None or _get_row_format(previous.layout) != _get_row_format(layout):
-            self._replace_sealer(view, self.sealer.find_input_ends() if previous else NO_INDICES, now)
+        if previous is None:
+            self._replace_sealer(view, now)
+        elif _get_row_format(previous.layout) != _get_row_format(layout):
+            previous_sealer = self.sealer
+            self.counters.unsealed += previous_sealer.count_buffered_readings()
+            self._replace_sealer(view, now)
+            self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
             self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
         self._next_hold_time = -math.inf if self.sealer.has_hold_sources else math.inf

@@ -1,8 +1,8 @@
 """The per-reading loops of a producer, compiled with Numba.
 
 A series is one source's readings of one metric. Each has a segment of one shared arena, sorted by timestamp. That order
-gives the identity check, and makes the moments independent of the order of arrival. Readings that are more than
-REORDER_LIMIT_NS behind the series' event time can no longer be repeated, so a full segment folds them into moments.
+gives the identity check, and makes the moments independent of the order of arrival. In a large arena, a full segment
+folds the readings that are more than REORDER_LIMIT_NS behind its event time into moments, and loses their identities.
 """
 
 import math
@@ -22,9 +22,10 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 NEVER = np.iinfo(np.int64).max
 MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, so that differing copies of it can be united
 MAX_INSERTION_DISTANCE = 64  # a reading that precedes more is DEFERRED to one merge, so no order takes quadratic time
+MIN_STRAY_LEAD_NS = 400_000_000  # a smaller lead is an ordinary clock error
 PREFETCH_DISTANCE = 16  # in loop iterations; segments are too far apart for the hardware's prefetcher
 
-ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, DEFERRED = range(9)
+ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, DEFERRED, FOLDED = range(10)
 # A segment spans START to LIMIT and holds readings from HEAD to END. EVENT_TIME is the newest timestamp that is not
 # ahead of the clock. CALL_TIME is its value after the current call, or 0 if that call has no reading of the series.
 START, HEAD, END, LIMIT, EVENT_TIME, CALL_TIME, IS_AHEAD, FOLDED_COUNT = range(8)
@@ -44,10 +45,11 @@ class LogArrays(NamedTuple):
     is_angle: BoolArray  # by metric
     needs_raw: BoolArray  # this and the following are by source
     sealed_until: IntArray  # the start of the first open window
-    first_observed: IntArray
+    first_observed: IntArray  # source by metric
     oldest_times: IntArray  # of a reading that is not yet collected, or NEVER
     window_ns: int
     lateness_ns: int
+    min_folding_capacity: int  # of the arena, in readings
 
 
 def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
@@ -143,12 +145,13 @@ def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray
 def _reserve_space(log: LogArrays, series: int, count: int, arena_end: int) -> int:
     """Make room for `count` more readings. Return the used arena's new end, or minus the capacity that it lacks."""
     header, history = log.headers[series], log.history[series]
-    if header[END] - header[HEAD] >= MIN_FOLDED_LENGTH and not log.needs_raw[series // len(log.is_angle)]:
+    is_large = header[END] - header[HEAD] >= MIN_FOLDED_LENGTH and len(log.times) >= 2 * log.min_folding_capacity
+    if is_large and not log.needs_raw[series // len(log.is_angle)]:
         if not header[FOLDED_COUNT]:
             history[FOLDED_WINDOW_END] = (log.times[2 * header[HEAD]] // log.window_ns + 1) * log.window_ns
         limit = min(header[EVENT_TIME] - REORDER_LIMIT_NS, history[FOLDED_WINDOW_END])
         folded_count = _find_position(log.times, header[HEAD], header[END], limit) - header[HEAD]
-        if folded_count:
+        if folded_count and log.times[2 * header[HEAD]] >= history[FOLDED_WINDOW_END] - log.window_ns:
             history[FOLDED_FINGERPRINT] = _reduce_readings(log, series, header[HEAD] + folded_count, log.folded[series])
             header[FOLDED_COUNT] += folded_count
     length = header[END] - header[HEAD]
@@ -168,17 +171,18 @@ def _reserve_space(log: LogArrays, series: int, count: int, arena_end: int) -> i
 def insert_readings(
     log: LogArrays,
     readings: tuple[IntArray, IntArray, IntArray, FloatArray],
-    time_limits: tuple[int, int, int],
+    time_limits: tuple[int, int, int, int],
     outcomes: OutcomeArray,
     changed_series: IntArray,
     cursor: tuple[int, int, int],
 ) -> tuple[int, int, int, int]:
     """Insert the valid `readings` (sources, metrics or one metric, timestamps, values) and write each one's outcome.
 
-    `time_limits` is the earliest valid, current and latest valid time. `cursor` is the first row, the length of
-    `changed_series` and the end of the used arena. Return the new cursor, and the capacity that the arena lacks or 0.
+    `time_limits` is the earliest time that counts as an observation, and the earliest valid, current and latest valid
+    time. `cursor` is the first row, the length of `changed_series` and the end of the used arena. Return the new
+    cursor, and the capacity that the arena lacks or 0. An invalid value's timestamp still advances the event time.
     """
-    (sources, metrics, timestamps, values), (earliest, now, latest) = readings, time_limits
+    (sources, metrics, timestamps, values), (observable, earliest, now, latest) = readings, time_limits
     (first_row, changed_count, arena_end), metric_count = cursor, len(log.is_angle)
     times, headers, last_metric = log.times, log.headers, len(metrics) - 1
     for row in range(first_row, len(sources)):
@@ -193,11 +197,17 @@ def insert_readings(
         if not (0 <= source < len(log.sealed_until) and 0 <= metric < metric_count and log.is_expected[series]):
             outcomes[row] = UNKNOWN
             continue
+        if observable <= timestamp <= latest and timestamp < log.first_observed[source, metric]:
+            log.first_observed[source, metric] = timestamp
         if not abs(value) <= MAX_MAGNITUDE:
             outcomes[row] = OUT_OF_RANGE if abs(value) < math.inf else NON_FINITE
+            if max(headers[series, EVENT_TIME], headers[series, CALL_TIME]) < timestamp <= now:
+                if not headers[series, CALL_TIME]:
+                    changed_series[changed_count], headers[series, IS_AHEAD] = series, 0
+                    changed_count += 1
+                headers[series, CALL_TIME] = timestamp
             continue
-        floor = max(earliest, log.sealed_until[source], headers[series, EVENT_TIME] - REORDER_LIMIT_NS)
-        if not floor <= timestamp <= latest:
+        if not max(earliest, log.sealed_until[source]) <= timestamp <= latest:
             outcomes[row] = FUTURE if timestamp > latest else LATE
             continue
         if headers[series, END] == headers[series, LIMIT]:
@@ -205,6 +215,9 @@ def insert_readings(
             if reserved_end < 0:
                 return row, changed_count, arena_end, -reserved_end
             arena_end = reserved_end
+        if headers[series, FOLDED_COUNT] and timestamp <= log.history[series, LAST_TIME]:
+            outcomes[row] = FOLDED
+            continue
         position = end = headers[series, END]
         if end > headers[series, HEAD] and timestamp <= times[np.uint64(2 * end - 2)]:
             position = _find_position(times, headers[series, HEAD], end, timestamp)
@@ -223,8 +236,7 @@ def insert_readings(
             headers[series, CALL_TIME], headers[series, IS_AHEAD] = max(headers[series, EVENT_TIME], 1), 0
             changed_series[changed_count] = series
             changed_count += 1
-        if timestamp < log.oldest_times[source]:
-            log.oldest_times[source], log.first_observed[source] = timestamp, min(log.first_observed[source], timestamp)
+        log.oldest_times[source] = min(log.oldest_times[source], timestamp)
         if timestamp > now:
             headers[series, IS_AHEAD] = 1
         elif timestamp > headers[series, CALL_TIME]:
@@ -252,7 +264,8 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
     """Seal by event time. Return whether a window was sealed, and the first time at which the clock may seal one.
 
     A timestamp that was ahead of the clock counts once the clock has passed it, and only if the series' latest call had
-    such a timestamp. So a source with a fast clock is sealed on time, and one wrong timestamp seals nothing.
+    such a timestamp, other than a single one that follows an unusual interval. So a source with a fast clock is sealed
+    on time, and one wrong timestamp seals nothing.
     """
     headers, metric_count, has_sealed, clock_seal_time = log.headers, len(log.is_angle), False, NEVER
     for index in range(len(changed_series)):
@@ -264,6 +277,10 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
             if position > head:
                 event_time = max(event_time, log.times[2 * position - 2])
             headers[series, IS_AHEAD] = position < end
+            if headers[series, CALL_TIME] and head + 2 <= position == end - 1:
+                ahead, previous = log.times[2 * position], log.times[2 * position - 2]
+                if ahead > now + MIN_STRAY_LEAD_NS and ahead - previous > 2 * (previous - log.times[2 * position - 4]):
+                    headers[series, IS_AHEAD] = 0
         headers[series, EVENT_TIME], headers[series, CALL_TIME] = event_time, 0
         threshold, other = log.sealed_until[source] + log.window_ns + log.lateness_ns, (source + 1) * metric_count
         while event_time >= threshold and other > source * metric_count:

@@ -12,6 +12,7 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS
 from ridethrough.operators.moments import MOMENT_COUNT
 
+MIN_FOLDING_CAPACITY = 1 << 24  # readings; a smaller arena keeps every identity until its window is sealed
 MIN_FREE_READINGS = 1 << 20  # after a compaction, unless the arena is smaller than that
 
 
@@ -60,10 +61,11 @@ class ReadingLog:
             is_angle=is_angle,
             needs_raw=no_flags,
             sealed_until=no_times,
-            first_observed=no_times,
+            first_observed=np.zeros((0, len(is_angle)), dtype=np.int64),
             oldest_times=no_times,
             window_ns=window_ns,
             lateness_ns=lateness_ns,
+            min_folding_capacity=MIN_FOLDING_CAPACITY,
         )
 
     def set_sources(self, is_expected: BoolArray, needs_raw: BoolArray) -> None:
@@ -77,7 +79,7 @@ class ReadingLog:
             is_expected=is_expected.ravel(),
             needs_raw=needs_raw,
             sealed_until=extend_array(arrays.sealed_until, source_count),
-            first_observed=extend_array(arrays.first_observed, source_count, NEVER),
+            first_observed=np.where(is_expected, extend_array(arrays.first_observed, source_count, NEVER), NEVER),
             oldest_times=extend_array(arrays.oldest_times, source_count, NEVER),
         )
 
@@ -87,9 +89,9 @@ class ReadingLog:
         metrics: IndexArray | int,
         timestamps: IntArray,
         values: FloatArray,
-        time_limits: tuple[int, int, int],
+        time_limits: tuple[int, int, int, int],
     ) -> OutcomeArray:
-        """Return each reading's outcome. `time_limits` is the earliest valid, current and latest valid time."""
+        """Return each reading's outcome. See `kernels.insert_readings` for `time_limits`."""
         sources, metrics, timestamps = (_convert_input(column, np.int64) for column in (sources, metrics, timestamps))
         readings = sources, metrics, timestamps, _convert_input(values, np.float64)
         outcomes = np.zeros(len(sources), dtype=np.uint8)
@@ -103,7 +105,7 @@ class ReadingLog:
                 self._compact_arena(missing_capacity)
         if len(deferred := (outcomes == kernels.DEFERRED).nonzero()[0]):
             self._merge_deferred(deferred, sources * len(self.arrays.is_angle) + metrics, *readings[2:], outcomes)
-        self._advance_event_times(changed[:changed_count], time_limits[1])
+        self._advance_event_times(changed[:changed_count], time_limits[2])
         return outcomes
 
     def advance_clock(self, now_ns: int) -> None:
@@ -116,6 +118,23 @@ class ReadingLog:
         if (boundaries > self.arrays.sealed_until[sources]).any():
             np.maximum.at(self.arrays.sealed_until, sources, boundaries)
             self.has_sealed_windows = True
+
+    def record_observation(self, sources: IndexArray, timestamps: IntArray | int) -> None:
+        """Observe every metric that `sources` have, from `timestamps` on."""
+        is_expected = self.arrays.is_expected[self._list_series(sources)]
+        times = np.where(is_expected, np.reshape(timestamps, (-1, 1)), NEVER)
+        np.minimum.at(self.arrays.first_observed.ravel(), self._list_series(sources).ravel(), times.ravel())
+
+    def find_observation_starts(self, sources: IndexArray) -> IntArray:
+        """Return the time since which all metrics of each of `sources` have been observed, or NEVER."""
+        is_expected = self.arrays.is_expected[self._list_series(sources)]
+        starts = self.arrays.first_observed[sources].max(axis=1, initial=0, where=is_expected)
+        return np.where(is_expected.any(axis=1), starts, NEVER)
+
+    def has_reading(self, series: int, timestamp: int) -> bool:
+        """Folded readings are not found."""
+        header = self.arrays.headers[series]
+        return timestamp in self.arrays.times[2 * header[HEAD] : 2 * header[END] : 2]
 
     def update_last_values(self, series: IntArray, timestamps: IntArray, values: FloatArray) -> None:
         last_times = self.arrays.history[:, LAST_TIME]
@@ -182,5 +201,5 @@ def warm_up() -> None:
     log, count = ReadingLog(np.zeros(1, dtype=np.bool_), 1000, 0), 2 * kernels.MAX_INSERTION_DISTANCE
     log.set_sources(np.ones((1, 1), dtype=np.bool_), np.zeros(1, dtype=np.bool_))
     sources = np.zeros(count, dtype=np.int64)
-    log.insert_readings(sources, 0, np.arange(count, 0, -1), np.zeros(count), (0, count, count))
+    log.insert_readings(sources, 0, np.arange(count, 0, -1), np.zeros(count), (0, 0, count, count))
     log.remove_window(sources[:1], 0, sources[:1])

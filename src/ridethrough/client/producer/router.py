@@ -9,13 +9,14 @@ from functools import partial
 from itertools import pairwise
 
 import numpy as np
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.client.producer.reading_log import extend_array
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
 from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
-from ridethrough.model.data.result import PipelineView, convert_bitmap
+from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT, SourceRows
 from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
@@ -124,6 +125,16 @@ class Router:
             if self._view.layout.is_window_open(retained.sealed.window, now.wall):
                 self._send_retained(retained, now)
         return min([replay_time, *self._send_times.values()])
+
+    def report_released(self, window: int, sources: IntArray, now: Instant) -> None:
+        """Tell the workers of `sources` that this producer has none of their readings of `window`."""
+        sources = self._pipeline_indices[sources]
+        indices, _, slots = self._find_receivers(sources)
+        order = slots.argsort()
+        for start, stop in pairwise([*find_run_starts(slots[order]).tolist(), len(slots)] if len(slots) else ()):
+            released = BitMap(convert_sources(sources[indices[order[start:stop]]]))
+            batch = replace(self._create_batch(window, b""), released=released)
+            self._send_batch(self._view.record.epoch.get_address(slots.item(order[start])), batch, now)
 
     def report_silence(self, window: int, now: Instant) -> None:
         """Send an empty batch to each worker that has none of `window`, so that it knows that this producer is up."""

@@ -1,8 +1,9 @@
 """Decides which readings a producer accepts and when a source's window is sealed. Reads no clock.
 
 A source-window is sealed once the event time of each of its metrics has passed its end plus the allowed lateness, or
-the watermark has reached its end. It is incomplete if the source was first observed after its start, or had a gap since
-then. The clock seals only sources with `hold_ms`; otherwise it refuses readings and discards expired windows.
+the watermark has reached its end. It is incomplete if a metric was first observed after its start, if the source had a
+gap since then, or if it lacks readings that were refused before it was sealed. The clock seals only sources with
+`hold_ms`; otherwise it refuses readings and discards expired windows.
 """
 
 from typing import NamedTuple
@@ -11,11 +12,13 @@ import numpy as np
 
 from ridethrough.client.producer import kernels
 from ridethrough.client.producer.kernels import NEVER, OutcomeArray
+from ridethrough.client.producer.overdue import OverdueSources
 from ridethrough.client.producer.reading_log import ReadingLog, ReducedWindow, extend_array
+from ridethrough.client.producer.refusals import RefusalTable
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray, compute_offsets
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.layout import Catalog, Layout
+from ridethrough.model.layout import MAX_LEAD_MS, Catalog, Layout
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators.moments import (
     COMPLETENESS_FLAGS,
@@ -24,6 +27,8 @@ from ridethrough.operators.moments import (
     HELD_AGE,
     HELD_VALUE,
     INCOMPLETE,
+    MOMENT_COUNT,
+    RESUMED,
     SourceRows,
     compute_flags,
     create_rows,
@@ -75,6 +80,9 @@ class WindowSealer:
         self._lead_ns = int(max_lead_ms * 1_000_000)
         self._counters = counters
         self._log = ReadingLog(layout.is_angle, self._window_ns, min(int(allowed_lateness_ms * 1_000_000), NEVER // 4))
+        self._refusals = RefusalTable(self._window_ns, len(layout.metrics))
+        self._overdue = OverdueSources()
+        self._has_own_watermarks = np.zeros(0, dtype=np.bool_)
         self._buffered_count = 0
         self._collected: list[SealedWindow] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, dtype=np.bool_)
@@ -89,12 +97,23 @@ class WindowSealer:
 
     def set_sources(self, layout: Layout, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt a pipeline version. `pipeline_indices` maps to its sources, with -1 for one that it has removed."""
+        if layout.deadline_ms > self.layout.deadline_ms:  # readings of the expired windows have been refused
+            self._log.seal_until(np.arange(len(self._gap_ends)), self._find_expiry(wall_time))
+        if self._log.has_sealed_windows:
+            self._collected = self.collect_sealed(wall_time)
+            for sealed in self._collected:
+                sealed.update_flags(catalog, pipeline_indices)
+        was_expected = self._log.arrays.is_expected.reshape(-1, len(layout.metrics))
         self.layout, self._is_removed = layout, pipeline_indices < 0
         source_count = len(pipeline_indices)
         is_expected = _mark_expected_metrics(catalog, pipeline_indices, len(layout.metrics))
         self._log.set_sources(is_expected, layout.mark_sources(layout.needs_raw_readings)[pipeline_indices])
         self._rate_counts = catalog.get_rate_counts(pipeline_indices)
         self._gap_ends = extend_array(self._gap_ends, source_count)
+        restored = np.flatnonzero((is_expected[: len(was_expected)] & ~was_expected).any(axis=1))
+        np.maximum.at(self._gap_ends, restored, int(wall_time * 1e9))
+        self._overdue.set_source_count(source_count)
+        self._has_own_watermarks = extend_array(self._has_own_watermarks, source_count)
         self._hold_floors = extend_array(self._hold_floors, source_count, 1)
         self._hold_starts = extend_array(self._hold_starts, source_count, NEVER)
         hold_ms = 0 if catalog.hold_ms is None else catalog.hold_ms[pipeline_indices]
@@ -116,11 +135,20 @@ class WindowSealer:
         return len(self._hold_sources) > 0
 
     def list_observed_sources(self) -> IntArray:
-        return np.flatnonzero((self._log.arrays.first_observed != NEVER) | (self._hold_starts != NEVER))
+        return np.flatnonzero((self._log.arrays.first_observed != NEVER).any(axis=1) | (self._hold_starts != NEVER))
 
     def find_input_ends(self) -> IntArray:
         """Return, by source, the time before which a sealer that replaces this one would lack readings."""
         return np.maximum(self._log.find_newest_times(np.arange(len(self._gap_ends))) + 1, self._gap_ends)
+
+    def inherit_windows(self, previous: "WindowSealer") -> None:
+        """Keep closed what `previous` has sealed, and cover no window of which it had readings."""
+        self.invalidate_windows(previous.find_input_ends())
+        self._log.seal_until(np.arange(len(previous._gap_ends)), previous._log.arrays.sealed_until)
+
+    def count_buffered_readings(self) -> int:
+        headers = self._log.arrays.headers
+        return int((headers[:, kernels.END] - headers[:, kernels.HEAD] + headers[:, kernels.FOLDED_COUNT]).sum())
 
     def add_readings(
         self, sources: IndexArray, timestamps: IntArray, values: FloatArray, metrics: IndexArray | int, wall_time: float
@@ -131,18 +159,20 @@ class WindowSealer:
             raise InvalidInputError(f"the columns must have equal lengths, got {', '.join(map(str, lengths))}")
         if self._buffered_count + len(sources) > MAX_BUFFERED_READINGS:
             self._check_buffer_limit(len(sources))
-        now_ns, earliest = int(wall_time * 1e9), self.layout.find_first_open_window(wall_time) * self._window_ns
-        time_limits = earliest, now_ns, now_ns + self._lead_ns
+        now_ns, earliest = int(wall_time * 1e9), self._find_expiry(wall_time)
+        # A late reading is an observation too, unless it is older than any replay of the open windows would send.
+        time_limits = earliest - self._lead_ns - self._window_ns, earliest, now_ns, now_ns + self._lead_ns
         outcomes = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
         self._buffered_count += len(sources)
         if not np.count_nonzero(outcomes):
             self._counters.accepted += len(sources)
             return SendReport(len(sources), 0, 0, 0, NO_INDICES)
-        self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[2]))
+        self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[3]))
+        series = sources.astype(np.int64) * len(self.layout.metrics) + metrics
         late = (outcomes == kernels.LATE).nonzero()[0]
         if len(late) and self.has_hold_sources:
-            series = sources[late] * len(self.layout.metrics) + np.broadcast_to(metrics, len(sources))[late]
-            self._hold_late_values(series.astype(np.int64), timestamps[late], values[late], earliest)
+            self._hold_late_values(series[late], timestamps[late], values[late], earliest)
+        self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         totals = np.bincount(outcomes, minlength=len(_OUTCOME_NAMES)).tolist()
         counts = {name: totals[outcome] for outcome, name in _OUTCOME_NAMES.items()}
         for name, count in counts.items():
@@ -150,7 +180,10 @@ class WindowSealer:
         hint = describe_timestamp_unit(int(timestamps[late].min()), now_ns) if len(late) else ""
         return SendReport(**counts, refused=outcomes.nonzero()[0], hint=hint)
 
-    def advance_watermark(self, timestamps: IntArray | int, sources: IndexArray, wall_time: float) -> None:
+    def advance_watermark(
+        self, timestamps: IntArray | int, sources: IndexArray, wall_time: float, is_forwarded: bool = False
+    ) -> None:
+        """`is_forwarded` means that the watermark's sender may have given earlier readings to another producer."""
         for timestamp_ns in (int(np.min(timestamps)), int(np.max(timestamps))) if np.size(timestamps) else ():
             lead_ns = timestamp_ns - int(wall_time * 1e9)
             if hint := describe_timestamp_unit(timestamp_ns, int(wall_time * 1e9)):
@@ -160,7 +193,8 @@ class WindowSealer:
                     f"timestamp_ns {timestamp_ns} is {lead_ns / 1e9:.1f} s from the fleet's time; a watermark may "
                     f"lead it by max_lead_ms plus one window ({(self._lead_ns + self._window_ns) / 1e9:g} s)"
                 )
-        np.minimum.at(self._log.arrays.first_observed, sources, timestamps)
+        self._has_own_watermarks[sources] |= not is_forwarded
+        self._log.record_observation(sources, timestamps)
         self._log.seal_until(sources, timestamps)
 
     def declare_gap(self, until_ns: IntArray | int, sources: IndexArray, wall_time: float) -> None:
@@ -184,13 +218,24 @@ class WindowSealer:
 
     def discard_expired(self, wall_time: float) -> None:
         """Close the windows that are past their deadline. `collect_sealed` then drops them."""
-        earliest = self.layout.find_first_open_window(wall_time) * self._window_ns
+        earliest = self._find_expiry(wall_time)
         self._log.seal_until((self._log.arrays.oldest_times < earliest).nonzero()[0], earliest)
+        self._refusals.discard_windows(earliest // self._window_ns)
+
+    def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
+        """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""
+        sources = self._overdue.take_incomplete(window, self._log.arrays)
+        sources = sources[self._hold_ns[sources] == 0]
+        counts = np.zeros((len(sources), len(self.layout.metrics)), dtype=np.int64)
+        rows = create_rows(sources, counts, np.zeros((*counts.shape, MOMENT_COUNT)), self.layout.is_angle)
+        rows["flags"] = INCOMPLETE
+        incomplete = SealedWindow(window, rows, np.zeros((0, 2)), np.zeros(len(rows), dtype=np.int64))
+        return incomplete, self._overdue.list_released(window, self._log.arrays)
 
     def collect_sealed(self, wall_time: float) -> list[SealedWindow]:
         """Remove and return the newly sealed source-windows that are not past their deadline."""
         self._log.has_sealed_windows, arrays = False, self._log.arrays
-        earliest = self.layout.find_first_open_window(wall_time) * self._window_ns
+        earliest = self._find_expiry(wall_time)
         if self.has_hold_sources:
             np.maximum(self._hold_starts, earliest, out=self._hold_starts)
         collected, self._collected = self._collected, []
@@ -200,14 +245,21 @@ class WindowSealer:
             is_pending = next_times < arrays.sealed_until[sources]
             if len(sources := sources[is_pending]):
                 windows = next_times[is_pending] // self._window_ns
-                sealed = self._remove_window(int(windows.min()), sources[windows == windows.min()], earliest)
+                sealed = self._remove_window(int(windows.min()), sources[windows == windows.min()], wall_time)
                 collected += [sealed] if len(sealed.rows) else []
         return collected
 
-    def _remove_window(self, window: int, sources: IntArray, earliest: int) -> SealedWindow:
+    def _find_expiry(self, wall_time: float) -> int:
+        """Return the start of the first window that is not past its deadline, in nanoseconds."""
+        return self.layout.find_first_open_window(wall_time) * self._window_ns
+
+    def _remove_window(self, window: int, sources: IntArray, wall_time: float) -> SealedWindow:
         start_ns, end_ns, hold_ns = window * self._window_ns, (window + 1) * self._window_ns, self._hold_ns[sources]
+        earliest = self._find_expiry(wall_time)
+        is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_reading, int(wall_time * 1e9))
+        is_resumed = self._overdue.mark_resumed(window, sources) & (self._log.arrays.oldest_times[sources] > start_ns)
         reduced = self._log.remove_window(sources, start_ns, np.maximum(self._hold_floors[sources], end_ns - hold_ns))
-        observed_times = self._log.arrays.first_observed[sources]
+        observed_times = self._log.find_observation_starts(sources)
         self._hold_starts[sources] = NEVER
         if self.has_hold_sources:
             self._hold_starts[sources[(hold_ns > 0) & (self._log.find_newest_times(sources) + hold_ns > end_ns)]] = (
@@ -217,7 +269,10 @@ class WindowSealer:
             observed_times = np.where(hold_ns, np.minimum(observed_times, self._known_times[sources]), observed_times)
         totals = reduced.counts.sum(axis=1)
         is_whole = (np.maximum(observed_times, self._gap_ends[sources]) <= start_ns) & (start_ns >= earliest)
+        is_whole &= ~is_truncated
         rows = self._create_rows(sources, reduced, totals)
+        rows["flags"][is_resumed & (hold_ns == 0) & ~self._has_own_watermarks[sources]] |= RESUMED
+        self._overdue.record_window(window, sources[totals > 0])
         is_sent = np.where(totals, start_ns >= earliest, is_whole & (rows["flags"] & (HELD | INCOMPLETE) == HELD))
         self._counters.unsealed += int(totals[~is_whole].sum())
         self._counters.incomplete_source_windows += int(
@@ -244,6 +299,22 @@ class WindowSealer:
                 f"{self._buffered_count} unsealed readings plus {added_count} exceed the limit of "
                 f"{MAX_BUFFERED_READINGS}"
             )
+
+    def _record_refusals(
+        self, outcomes: OutcomeArray, series: IntArray, timestamps: IntArray, earliest: int, now_ns: int
+    ) -> None:
+        """Record the refusals that affect an open window, and replace each FOLDED outcome with LATE."""
+        sources, is_folded = series // len(self.layout.metrics), outcomes == kernels.FOLDED
+        is_open = (timestamps >= earliest) & (timestamps <= now_ns + MAX_LEAD_MS * 10**6 + self._window_ns)
+        is_invalid = is_open & ((outcomes == kernels.NON_FINITE) | (outcomes == kernels.OUT_OF_RANGE))
+        self._overdue.record_invalid_values(sources[is_invalid], timestamps[is_invalid] // self._window_ns)
+        rows = (is_open & (is_folded | (outcomes == kernels.FUTURE))).nonzero()[0]
+        outcomes[is_folded] = kernels.LATE
+        if len(rows) and self._refusals.is_full:
+            np.maximum.at(self._gap_ends, sources[rows], timestamps[rows] + 1)
+        elif len(rows):
+            is_distant = timestamps[rows] - self._log.find_newest_times(sources[rows]) > self._lead_ns
+            self._refusals.record_readings(series[rows], timestamps[rows], is_distant)
 
     def _mark_removed(self, outcomes: OutcomeArray, sources: IndexArray, timestamps: IntArray) -> None:
         """A removed source may return, and then has a gap where its readings were refused."""

@@ -1,0 +1,32 @@
+"""The reports of applied HTTP requests, by the digest of their body. Reads no clock."""
+
+import asyncio
+import hashlib
+from collections import OrderedDict
+
+from ridethrough.gateway.formats.readings import MAX_INLINE_BYTES
+
+MAX_LOG_BYTES = 32 * 2**20
+_ENTRY_BYTES = 200  # the memory of an entry without its report
+
+
+async def compute_body_digest(body: bytes) -> bytes:
+    is_small = len(body) <= MAX_INLINE_BYTES
+    return (hashlib.sha256(body) if is_small else await asyncio.to_thread(hashlib.sha256, body)).digest()
+
+
+class RequestLog:
+    """Above MAX_LOG_BYTES it forgets the oldest reports. Their readings are still never counted twice."""
+
+    def __init__(self) -> None:
+        self._reports: OrderedDict[bytes, bytes] = OrderedDict()
+        self._byte_count = 0
+
+    def get_report(self, key: bytes) -> bytes | None:
+        return self._reports.get(key)
+
+    def add_report(self, key: bytes, report: bytes) -> None:
+        self._reports[key] = report
+        self._byte_count += _ENTRY_BYTES + len(report)
+        while self._byte_count > MAX_LOG_BYTES:
+            self._byte_count -= _ENTRY_BYTES + len(self._reports.popitem(last=False)[1])
