@@ -72,7 +72,8 @@ async def test_a_result_holds_exactly_the_accepted_readings_although_the_request
         expected |= {
             "refused": [[3, 4], [5, 8]],
             "unknown_names": ["typo"],
-            "duplicate": 0,
+            "duplicate": False,
+            "repeated": 0,
             "out_of_range": 0,
             "shed": 0,
         }
@@ -81,14 +82,18 @@ async def test_a_result_holds_exactly_the_accepted_readings_although_the_request
             for _ in range(3)
         ]
         responses = sorted(await asyncio.gather(*requests), key=lambda response: response[1]["duplicate"])
-        expected_retry = expected | {"accepted": 0, "duplicate": 6, "refused": [[0, 10]]}
+        expected_retry = expected | {"duplicate": True}
         assert responses == [(200, expected), (200, expected_retry), (200, expected_retry)]
+        path = f"/v1/pipelines/{name}/readings"
+        _, regrouped = await gateway.send_request("POST", path, encode(rows[::-1]), headers=headers)
+        assert regrouped == expected | {"accepted": 0, "repeated": 6, "refused": [[0, 10]]}
         watermark = {"timestamp_ns": start_ns + WINDOW_NS, "sources": ["a", "b", "c", "typo"]}
         response = await gateway.send_request("POST", f"/v1/pipelines/{name}/watermark", json=watermark)
         assert response == (200, {"unknown": 1, "unknown_names": ["typo"]})
         _, _, result = await anext(events)
         assert (summarize_metric(result, "power"), summarize_metric(result, "volts")) == ((3, 19), (2, 461))
         assert result["missing"] == {"c": "incomplete", "d": "silent"}
+        assert await gateway.send_request("POST", path, encode(rows), headers=headers) == (200, expected_retry)
         assert await gateway.read_metric("readings_total", pipeline=name, protocol="http", outcome="accepted") == 6
 
 

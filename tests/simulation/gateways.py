@@ -73,9 +73,9 @@ class GatewayApplication(ProducerCore):
         stream = pipeline.streams.open_stream(sender_name, pipeline.start_ns)
         if watermark is None:
             try:
-                decode_json_lines(encode_json(rows), pipeline.get_schema()).send(None)
+                decode_json_lines(body := encode_json(rows), pipeline.get_schema()).send(None)
             except StopIteration as result:
-                pipeline.submit_request(result.value, None, stream)
+                pipeline.submit_request(result.value, None, stream, body)
             return True
         try:
             body = encode_json([{"timestamp_ns": watermark[0], "sources": watermark[1]}])

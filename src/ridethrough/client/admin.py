@@ -19,7 +19,7 @@ from ridethrough.model.config import ClientConfig, load_config
 from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError, VersionConflictError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
-from ridethrough.model.placers import Placer
+from ridethrough.model.placers import Placer, PlacerSet
 from ridethrough.model.reports.explanation import PENDING_REASON, Explanation
 from ridethrough.model.reports.status import (
     MAX_ENTRIES_WITH_MOVES,
@@ -250,16 +250,20 @@ class AdminClient:
             raise RidethroughError(f"no placer answered (tried {tried}); the last error was: {self._last_health_error}")
         return (url := max(answers, key=rank_placer)), answers[url]
 
+    def adopt_placers(self, placers: PlacerSet, epoch_number: int) -> None:
+        if epoch_number > self._members_epoch:
+            urls = placers.merge_seeds(self._seeds, "url")
+            _check_urls(self._config, urls)
+            self._members_epoch, self._urls = epoch_number, urls
+
     async def _get_placer_health(self, url: str, timeout: float = HEALTH_TIMEOUT) -> Health | None:
         try:
             health = msgspec.json.decode(await self._call_placer(url, "GET", "/healthz", None, timeout), type=Health)
         except (RidethroughError, msgspec.DecodeError) as error:
             self._last_health_error = str(error)
             return None
-        if health.placers and health.epoch > self._members_epoch:
-            urls = health.placers.merge_seeds(self._seeds, "url")
-            _check_urls(self._config, urls)
-            self._members_epoch, self._urls = health.epoch, urls
+        if health.placers:
+            self.adopt_placers(health.placers, health.epoch)
         return msgspec.structs.replace(health, placers=None)
 
     async def _call_placer(

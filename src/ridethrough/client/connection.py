@@ -16,9 +16,10 @@ from ridethrough.client.subscriber.api import Subscriber
 from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.config import ClientConfig, Role
 from ridethrough.model.data.result import Result
-from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.epoch import Epoch, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS
+from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.node import Node
 from ridethrough.transport.tcp import TcpNetwork, read_clock
@@ -35,6 +36,7 @@ class Client:
         self.admin = AdminClient(config)
         self._probe: ReachabilityProbe | None = None
         self._placer_addresses = [placer.address for placer in config.placers]
+        self._placers, self._placers_epoch = PlacerSet(), 0  # the latest that any follower has learned
         self._drivers: WeakSet[ClientDriver] = WeakSet()
         self._subscribers: WeakValueDictionary[str, Subscriber] = WeakValueDictionary()  # by pipeline
 
@@ -139,7 +141,15 @@ class Client:
     def _create_driver(self, network: TcpNetwork, node: Node, follower: EpochFollower) -> ClientDriver:
         driver = ClientDriver(network, node, follower)
         self._drivers.add(driver)
+        follower.adopt_placers(self._placers)
+        follower.on_epoch = self._record_placers
         return driver
+
+    def _record_placers(self, epoch: Epoch) -> None:
+        if epoch.number > self._placers_epoch:
+            self._placers, self._placers_epoch = epoch.placers, epoch.number
+            with contextlib.suppress(InvalidInputError):  # an admin call reports a URL that the configuration forbids
+                self.admin.adopt_placers(epoch.placers, epoch.number)
 
 
 @contextlib.asynccontextmanager

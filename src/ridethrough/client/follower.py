@@ -1,16 +1,17 @@
 """Follows one pipeline through the epochs, from the placers and from a few relays. Performs no I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from ridethrough.client.confirmation import EpochConfirmation
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import compute_digest, decode_blob
-from ridethrough.model.epoch import UNASSIGNED, EpochRecord
+from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import Catalog
+from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.messages import (
     CatalogReply,
@@ -37,6 +38,7 @@ class EpochFollower:
     def __init__(self, placer_addresses: Sequence[str], pipeline: str | None, network: Network) -> None:
         self.relay_position = 0.5  # in [0, 1); selects the relay to watch within each part of the fleet
         self.feed = EpochFeed()
+        self.on_epoch: Callable[[Epoch], None] = lambda _: None
         self.view: PipelineView | None = None
         self.error: RidethroughError | None = None
         self.placer_links = LinkPool(network, self.send_watch)
@@ -56,6 +58,10 @@ class EpochFollower:
         self._retry_interval = CATALOG_RETRY_INTERVAL
         self._next_request_time = self._next_relay_request_time = math.inf
         self._relay_request_count = 0
+
+    def adopt_placers(self, placers: PlacerSet) -> None:
+        self._placer_addresses = placers.merge_seeds(self._seeds)
+        self._keychain.placer_addresses = set(self._placer_addresses)
 
     def request_confirmation(self) -> None:
         """Make `has_current_view` wait for an `EpochConfirmation`. Call this before `advance`."""
@@ -78,8 +84,8 @@ class EpochFollower:
                 if self._confirmation and placer_address:
                     self._confirmation.record_placer_answer(placer_address)
                 if record := self.feed.receive_update(link, message):
-                    self._placer_addresses = record.epoch.placers.merge_seeds(self._seeds)
-                    self._keychain.placer_addresses = set(self._placer_addresses)
+                    self.adopt_placers(record.epoch.placers)
+                    self.on_epoch(record.epoch)
                     self.placer_links.set_addresses(self._placer_addresses, now.monotonic)
                     if placer_address in self._placer_addresses:  # it is up, so ask it first for the catalog
                         self._request_count = self._placer_addresses.index(placer_address)

@@ -28,6 +28,7 @@ from ridethrough.gateway.formats.records import TimestampNs
 from ridethrough.gateway.http.common import HttpError
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController
+from ridethrough.gateway.request_log import RequestLog
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.documents.messages import quote_value
@@ -43,7 +44,7 @@ FORMAT_COSTS = {"json": InputCosts(3000, 50, 250), "arrow": InputCosts(100_000, 
 MAX_REFUSED_RANGES = 10_000
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
 _CACHED_LIST_COUNT = 16
-_OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "duplicate", "unknown", "shed")
+_OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "shed")
 
 
 class IngestReport(msgspec.Struct):
@@ -52,12 +53,13 @@ class IngestReport(msgspec.Struct):
     future: int = 0
     non_finite: int = 0
     out_of_range: int = 0
-    duplicate: int = 0  # the gateway already has a reading with the same source, metric and timestamp
+    repeated: int = 0  # the gateway already has a reading with the same source, metric and timestamp
     unknown: int = 0  # readings of a source or metric that the pipeline does not have
     shed: int = 0
     failed: int = 0  # always 0: a request is applied whole or fails whole
     refused: msgspec.Raw = msgspec.Raw(b"[]")  # [start, stop) ranges of positions among the request's readings
     unknown_names: tuple[str, ...] = ()
+    duplicate: bool = False  # the same body was already applied, and this is its report
     hint: str | msgspec.UnsetType = msgspec.UNSET  # the likely cause of the refusals
 
 
@@ -133,6 +135,7 @@ class PipelineInput:
         self._metric_indices: IndexArray | None = None  # the producer's for each of the schema's, if they differ
         self._early_slots = NO_INDICES
         self._newest_ns = 0
+        self._request_log = RequestLog()
         self._logged_hints: set[str] = set()
         self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
         # A sender repeats its list in every window, and a name costs as much to resolve as a reading to use.
@@ -251,14 +254,22 @@ class PipelineInput:
             stream.is_shed = stream.index in shed_streams
         self._context.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
 
-    def submit_request(self, readings: Readings, watermark_ns: int | None, stream: InputStream) -> IngestReport:
+    def submit_request(
+        self, readings: Readings, watermark_ns: int | None, stream: InputStream, body_digest: bytes
+    ) -> IngestReport:
         """Apply an HTTP request, whose sender will not send the accepted readings again."""
         if self.is_closed:
             raise HttpError(503, f"the input of {quote_value(self.name)} has restarted; the request was not applied")
-        self._record_early_readings(readings)
-        report, refused = self._submit_parts([(stream, readings)], "http")
-        if report.accepted < len(readings.sources):
-            report.refused = _encode_refused_ranges(readings.sources, refused)
+        if (first_report := self._request_log.get_report(body_digest)) is not None:
+            self._context.metrics.dropped_messages.labels("http", "duplicate").inc()
+            report = msgspec.structs.replace(msgspec.json.decode(first_report, type=IngestReport), duplicate=True)
+        else:
+            self._record_early_readings(readings)
+            report, refused = self._submit_parts([(stream, readings)], "http")
+            if report.accepted < len(readings.sources):
+                report.refused = _encode_refused_ranges(readings.sources, refused)
+            if report.accepted or report.repeated:
+                self._request_log.add_report(body_digest, msgspec.json.encode(report))
         if watermark_ns is not None:
             self.advance_watermark(watermark_ns, readings.sources, stream)
         return report
@@ -307,7 +318,9 @@ class PipelineInput:
             all_names = self._producer.source_names
             names = [all_names[index] for index in np.unique(sources[sent.refused]).tolist() if index >= 0]
             report.unknown_names += resolve_names(self._schema.sources, names)[1]
-        self.count_readings(protocol, {outcome: getattr(report, outcome) for outcome in _OUTCOMES})
+        report.repeated = sent.duplicate
+        counts = {outcome: getattr(report, outcome) for outcome in _OUTCOMES}
+        self.count_readings(protocol, counts | {"duplicate": sent.duplicate})
         return report, sent.refused
 
     def record_lag(self, stream: InputStream, reading_count: int, newest_ns: int) -> None:

@@ -58,3 +58,11 @@ def test_no_value_is_held_across_a_gap(pair):
 
 def test_a_metric_that_the_source_does_not_declare_is_refused(pair):
     assert pair.add_readings(0, 0, {500: 50}, metric=1).unknown == 1
+
+
+@pytest.mark.parametrize("update_time", [0.6, 1.6])
+def test_a_held_value_survives_an_update_of_the_metrics(pair, update_time):
+    pair.run_until(update_time)
+    source = Source("sub-0", rate=5, metrics=("power",), hold_ms=4000)
+    pair.update_pipeline(make_pipeline(1, 1, metrics=("voltage", "frequency", "power"), sources=(source,)))
+    assert describe_result(pair.wait_for_result(2)) == (0, 20, ["sub-0"])

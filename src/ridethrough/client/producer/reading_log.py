@@ -143,6 +143,15 @@ class ReadingLog:
         is_newest = is_newer & (timestamps == last_times[series])
         self.arrays.last_values[series[is_newest]] = values[is_newest]
 
+    def inherit_last_values(self, previous: "ReadingLog", previous_metric: int, metric: int) -> None:
+        """Take each source's newest value of one metric from `previous`."""
+        arrays, sources = previous.arrays, np.arange(len(previous.arrays.sealed_until))
+        old, new = previous._list_series(sources)[:, previous_metric], self._list_series(sources)[:, metric]
+        self.update_last_values(new, arrays.history[old, LAST_TIME], arrays.last_values[old])
+        is_buffered = arrays.headers[old, END] > arrays.headers[old, HEAD]
+        ends = arrays.headers[old[is_buffered], END]
+        self.update_last_values(new[is_buffered], arrays.times[2 * ends - 2], arrays.values[2 * ends - 1])
+
     def find_newest_times(self, sources: IndexArray) -> IntArray:
         """Return the newest timestamp that each of `sources` has had, or 0."""
         arrays, series = self.arrays, self._list_series(sources)

@@ -142,9 +142,15 @@ class WindowSealer:
         return np.maximum(self._log.find_newest_times(np.arange(len(self._gap_ends))) + 1, self._gap_ends)
 
     def inherit_windows(self, previous: "WindowSealer") -> None:
-        """Keep closed what `previous` has sealed, and cover no window of which it had readings."""
+        """Keep closed what `previous` has sealed, cover no window of which it had readings, and hold its values."""
         self.invalidate_windows(previous.find_input_ends())
         self._log.seal_until(np.arange(len(previous._gap_ends)), previous._log.arrays.sealed_until)
+        for metric, name in enumerate(self.layout.metrics):
+            if name in previous.layout.metrics:
+                self._log.inherit_last_values(previous._log, previous.layout.metrics.index(name), metric)
+        self._hold_floors[: len(previous._hold_floors)] = previous._hold_floors
+        holding = self._hold_sources[self._log.find_newest_times(self._hold_sources) > 0]
+        self._hold_starts[holding] = self._log.arrays.sealed_until[holding]
 
     def count_buffered_readings(self) -> int:
         headers = self._log.arrays.headers

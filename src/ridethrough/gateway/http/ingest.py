@@ -19,6 +19,7 @@ from ridethrough.gateway.http.common import HttpError, parse_query
 from ridethrough.gateway.http.limits import ExpiringMap, TokenBucket
 from ridethrough.gateway.ingest import FORMAT_COSTS, InputFormat, PipelineInput, load_decoder
 from ridethrough.gateway.inputs import InputRegistry
+from ridethrough.gateway.request_log import compute_body_digest
 from ridethrough.gateway.streams import InputStream
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
@@ -63,9 +64,10 @@ class IngestHandlers:
                 None if parameters.watermark_ns is None else pipeline.parse_watermark(parameters.watermark_ns)
             )
             stream = _open_stream(pipeline, request)
+            digest = await compute_body_digest(body)
             readings = await decode(body, pipeline.get_schema())
             stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
-            return create_json_response(pipeline.submit_request(readings, watermark_ns, stream))
+            return create_json_response(pipeline.submit_request(readings, watermark_ns, stream, digest))
 
     async def post_watermark(self, request: web.Request) -> web.Response:
         usage = self._admit_request(request)

@@ -1,0 +1,73 @@
+"""HTTP requests that meet a start, an update or shedding, on the in-memory data plane."""
+
+import numpy as np
+import pytest
+
+from ridethrough.client.producer.api import Producer
+from ridethrough.gateway import request_log
+from ridethrough.gateway.config import GatewayConfig
+from ridethrough.gateway.early_readings import EarlyReadingRecord
+from ridethrough.gateway.formats.json_lines import decode_json_lines
+from ridethrough.gateway.ingest import IngestContext, PipelineInput
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.overload import OverloadController
+from ridethrough.model.config import PlacerEndpoint
+from tests.client.producer.test_api import START_NS, MemoryClient
+from tests.client.test_updates import make_version, start_plane
+from tests.gateway.encoding import encode_json
+from tests.gateway.pipelines import make_rows
+
+
+@pytest.fixture
+def plane():
+    plane = start_plane(make_version("ab"))
+    plane.run_until(0.5)
+    return plane
+
+
+@pytest.fixture
+def pipeline(plane, tmp_path):
+    config = GatewayConfig(placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={})
+    record, client = EarlyReadingRecord(tmp_path / "early"), MemoryClient(plane)
+    context = IngestContext(config, GatewayMetrics(), lambda: plane.now.wall, record, OverloadController(0, 0))
+    return PipelineInput("grid", Producer(plane.producers[0], client, client), context, START_NS + 500_000_000)
+
+
+async def post_readings(pipeline, offset_ms, names, watermark_ms=None, client="first", after_decoding=lambda: None):
+    body = encode_json(make_rows(START_NS + offset_ms * 10**6, dict.fromkeys(names, 1)))
+    readings = await decode_json_lines(body, pipeline.get_schema())
+    after_decoding()
+    watermark_ns = START_NS + (offset_ms // 1000 * 1000 if watermark_ms is None else watermark_ms) * 10**6
+    return pipeline.submit_request(
+        readings, watermark_ns, pipeline.streams.open_stream(client, pipeline.start_ns), body
+    )
+
+
+@pytest.mark.parametrize("event", ["add", "restore", "shed"])
+async def test_a_watermark_covers_no_window_that_was_open_at_the_start_or_during_a_gap(plane, pipeline, event):
+    names = "ac" if event == "add" else "ab"
+    for offset_ms in range(600, 3200, 200):
+        plane.run_until(offset_ms / 1000 + 0.01)
+        if offset_ms in (1200, 1600) and event == "shed":
+            pipeline.set_shed_sources(np.array([False, offset_ms == 1200]))
+            plane.update_pipeline(make_version("ab", deadline_ms=4000))
+        elif offset_ms in (1200, 1600):
+            plane.update_pipeline(make_version(names if offset_ms == 1600 else "a"))
+        await post_readings(pipeline, offset_ms, names, client="first" if offset_ms < 1600 else "second")
+    plane.run_until(7)
+    assert [(result.coverage, result.metrics["value"].count) for result in plane.results] == [(0.5, 5), (1, 10)]
+
+
+async def test_a_report_includes_a_source_that_is_removed_during_its_request(plane, pipeline):
+    report = await post_readings(pipeline, 400, "ab", after_decoding=lambda: plane.update_pipeline(make_version("a")))
+    assert (report.accepted, report.unknown, report.unknown_names) == (1, 1, ("b",))
+
+
+async def test_a_repeated_body_gets_its_first_report_until_the_log_is_full(plane, pipeline, monkeypatch):
+    await post_readings(pipeline, 1000, "a", 2000)
+    plane.run_at(3600)
+    report = await post_readings(pipeline, 1000, "a", 2000)
+    assert (report.accepted, report.late, report.duplicate) == (1, 0, True)
+    monkeypatch.setattr(request_log, "MAX_LOG_BYTES", 500)
+    await post_readings(pipeline, 3_600_000, "a")
+    assert (await post_readings(pipeline, 1000, "a", 2000)).late == 1
