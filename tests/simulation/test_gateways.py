@@ -5,6 +5,7 @@ import pytest
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
 from ridethrough.testbed.history.report import Promise
+from ridethrough.worker.source_history import SourceHistory
 from tests.simulation.gateways import GATEWAY_COUNTS
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule
@@ -27,6 +28,8 @@ def test_no_result_lacks_or_repeats_a_reading_that_was_sent(producer_mode):
 @pytest.mark.parametrize("safeguard", [(StreamTable, "record_rows"), (EarlyReadingRecord, "record_timestamps")])
 def test_a_window_from_before_a_restart_is_reported_as_truncated(monkeypatch, safeguard):
     monkeypatch.setattr(*safeguard, lambda *_: None)
+    # A leaf that remembers the predecessor would otherwise refuse the window too.
+    monkeypatch.setattr(SourceHistory, "record_rows", lambda *_: None)
     promises = (violation.promise for outcome in run_restarts("gateway") for violation in outcome.violations)
     assert Promise.EXACT_COVERAGE in promises
 
