@@ -6,8 +6,4 @@
 
 **Cause:** An output was described again only when the source list changed.
 
-**Fix:** A new layout describes it again too. The fault was never released.
-
-**Tests:**
-
-- `tests/gateway/test_running_cluster.py::test_the_archive_follows_a_source_that_an_update_moves_between_outputs`
+**Fix:** The unreleased `--source` and `--interval` options were removed, with the descriptions and their tests.

@@ -20,7 +20,7 @@ None of the rejected options was built.
 
 - Two concentrators with `TIME_BASE` 1,000,000 and 16,777,215 gave 48 of 30 readings. A timestamp within 1 ms and one tick of a
   reporting instant now becomes that instant.
-- Treating every missing frame as a gap would cost 5% of coverage at 0.1% UDP loss, by calculation. So only a reconnection, or a
+- Treating every missing frame as a gap would cost 5% of coverage at 0.1% frame loss, by calculation. So only a reconnection, or a
   run of over a tenth of the window, is a gap.
 - A second configuration change while STAT bit 10 is set has no signal. Polling the configuration would still decode frames
   wrongly until the next poll. Such frames now wait, and are used only between two equal configurations.

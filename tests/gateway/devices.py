@@ -3,9 +3,7 @@
 import asyncio
 import collections.abc
 import itertools
-import socket
 import time
-from functools import partial
 
 from synchrophasor.frame import CommonFrame, ConfigFrame2, DataFrame
 
@@ -52,9 +50,8 @@ def encode_data(configuration, blocks, **time_fields):
 class Device:
     """A TCP server that obeys commands and sends 50 frames a second. `make_blocks` receives each frame's number."""
 
-    def __init__(self, configuration, make_blocks, *, has_one_connection=False, data_port=None):
+    def __init__(self, configuration, make_blocks, *, has_one_connection=False):
         self._has_one_connection = has_one_connection
-        self._data_port = data_port
         self.commands = []
         self.resume_time = 0.0  # before which it transmits nothing
         self._configuration = configuration
@@ -89,9 +86,7 @@ class Device:
                 if command == "cfg2":
                     self._send_reply(writer, encode_frame(self._configuration))
                 elif command == "start" and self._make_blocks is not None and sender is None:
-                    sender = asyncio.create_task(
-                        self._send_frames(self._send_datagram if self._data_port else writer.write)
-                    )
+                    sender = asyncio.create_task(self._send_frames(writer.write))
         except (asyncio.IncompleteReadError, ConnectionError):
             writer.close()
         finally:
@@ -101,33 +96,7 @@ class Device:
     def _send_reply(self, writer, frame):
         writer.write(frame)
 
-    def _send_datagram(self, frame):
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            sender.sendto(frame, ("127.0.0.1", self._data_port))
-
     async def _send_frames(self, send):
         for number in itertools.count(int(time.time() * 50)):
             await asyncio.sleep(max(number / 50, self.resume_time) - time.time())
             send(encode_data(self._configuration, self._make_blocks(number), timestamp_ns=number * 20_000_000))
-
-
-class UdpDevice(Device, asyncio.DatagramProtocol):
-    """Takes commands and sends frames over UDP."""
-
-    async def __aenter__(self):
-        loop = asyncio.get_running_loop()
-        self._transport, _ = await loop.create_datagram_endpoint(lambda: self, local_addr=("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self._transport.get_extra_info('sockname')[1]}"
-        self._sender = loop.create_future()
-        return self
-
-    async def __aexit__(self, *_):
-        self._sender.cancel()
-        self._transport.close()
-
-    def datagram_received(self, data, address):
-        if CommonFrame.convert2frame(data).get_command() == "cfg2":
-            self._transport.sendto(encode_frame(self._configuration), address)
-        else:
-            self._sender.cancel()
-            self._sender = asyncio.create_task(self._send_frames(partial(self._transport.sendto, addr=address)))

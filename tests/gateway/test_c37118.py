@@ -231,31 +231,6 @@ def test_a_second_change_while_the_change_bit_is_set_decodes_no_frame_with_the_w
     assert session.output.dropped == {"configuration": 1}
 
 
-@pytest.mark.parametrize("fragment_size", [1000, 40])
-def test_a_cfg_3_supplies_long_names_and_scales(fragment_size):
-    names = [b"VA", b"IA", b"MW", b"MVAR", *["disjoncteur numéro un, côté nord".encode()] * 16]
-    body = b"".join(
-        [
-            struct.pack(">IHB5sH16x4H", 10**6, 1, 5, b"sub-0", 1, 0, 2, 2, 1),
-            *(bytes([len(name)]) + name for name in names),
-            struct.pack(">4xff4xff4f4x", 2.0, 0.5, 0.25, 0, 1.5, -10, 1, 0),
-            struct.pack(">3fciiHHh", 0, 0, 0, b"M", 0, 0, 1, 1, 50),
-        ]
-    )
-    fragments = [body[start : start + fragment_size] for start in range(0, len(body), fragment_size)]
-    indices = [*range(1, len(fragments)), 0xFFFF] if len(fragments) > 1 else [0]
-    session = PmuSession(STREAM_ID, 3)
-    reply = b"".join(
-        repair_frame(b"\xaa\x52" + DATA_FRAME[2:14] + index.to_bytes(2) + fragment + bytes(2))
-        for index, fragment in zip(indices, fragments, strict=True)
-    )
-    session.receive_data(reply + encode_data(make_configuration(NAMES[:1]), [make_block()]) + reply)
-    assert session.output.commands == [Command.SEND_CONFIGURATION_3, Command.START_DATA, Command.SEND_CONFIGURATION_3]
-    assert decode_output(session)[0]["sub-0"] == pytest.approx(
-        {"frequency": 50, "rocof": 0, "kilovolts": 29.27, "angle": -0.5, "amperes": 273, "power": 140, "reactive": 7}
-    )
-
-
 def test_an_angle_channel_is_refused_for_a_metric_without_circular_statistics():
     config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels={"power": CHANNELS["angle"]})
     configuration = decode_configuration(CONFIGURATION_FRAME)
@@ -301,7 +276,7 @@ def test_a_stream_declares_its_gaps_and_advances_its_watermark(numbers, expected
     assert track_frames(FrameDecoder(1), numbers) == expected
 
 
-@pytest.mark.parametrize(("backup_numbers", "expected_gaps"), [((), {11}), (range(11), set())])
+@pytest.mark.parametrize(("backup_numbers", "expected_gaps"), [((), {11}), (range(11), set()), (range(8), set())])
 def test_a_reconnection_is_a_gap_unless_another_device_bridged_it(backup_numbers, expected_gaps):
     decoder = FrameDecoder(2)
     track_frames(decoder, range(10))
@@ -333,7 +308,7 @@ def test_polling_leaves_everything_but_ordinary_data_frames_to_the_session(tail)
     decode_frame(DATA_FRAME, decode_configuration(CONFIGURATION_FRAME), decoder=decoder)
     poller, (device, gateway) = SocketPoller(1, decoder), socket.socketpair()
     with device, gateway:
-        poller.sockets[0] = (gateway.fileno(), 0, False, True)
+        poller.sockets[0] = (gateway.fileno(), True)
         device.sendall(DATA_FRAME * 2 + tail)
         _, frames, [(_, start, end)] = poller.poll_sockets(np.arange(1))
     assert (frames.tolist(), poller.buffer[start:end].tobytes()) == ([[0, 0], [0, len(DATA_FRAME)]], tail)

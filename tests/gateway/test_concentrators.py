@@ -105,6 +105,15 @@ def test_an_unconfirmed_configuration_is_used_after_half_a_second_and_a_late_cor
     assert session.output.dropped == {"configuration": 1} and session.is_steady
 
 
+def test_a_request_whose_reply_was_corrupted_is_repeated_and_costs_no_frame():
+    session = start_streaming(0, 0)
+    session.receive_data(encode_134_kilovolts(OLD_UNIT, CHANGE, 0) + encode_reply(OLD_UNIT).replace(b"VA", b"VB"))
+    session.output.commands.clear()
+    session.repeat_request()
+    answer_requests(session, OLD_UNIT)
+    assert list_kilovolts(session) == [134] * 4
+
+
 def track_station(frames, get_arrival_number=lambda number: 150):
     """`frames` has a device, a frame number and the first station's STAT. Return its gaps and watermarks."""
     decoder, configuration, gaps, watermarks = FrameDecoder(2), decode_configuration(CONFIGURATION_FRAME), [], []

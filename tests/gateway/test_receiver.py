@@ -24,7 +24,7 @@ async def test_a_device_is_closed_only_while_all_of_its_sources_are_shed():
         for device, rows in enumerate(np.zeros((2, 2), FIELD_DTYPE)):
             rows["source"] = 2 * device, 2 * device + 1
             receiver.decoder.configure_device(device, config, Configuration(1, [], 16, 1), rows)
-            connections.append(receiver.add_connection(device, [sockets[device]]))
+            connections.append(receiver.add_connection(device, sockets[device]))
         for entry in sockets:
             entry.recv(100)  # the other connection's command
         task = asyncio.create_task(receiver.receive_frames())
@@ -46,7 +46,7 @@ async def test_a_silent_device_is_closed_after_exactly_its_timeout(monkeypatch):
     config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels={}, timeout_s=10)
     receiver, (device, gateway) = FrameReceiver(pipeline, [config], GatewayMetrics()), socket.socketpair()
     with device, gateway:
-        connection, task = receiver.add_connection(0, [gateway]), asyncio.create_task(receiver.receive_frames())
+        connection, task = receiver.add_connection(0, gateway), asyncio.create_task(receiver.receive_frames())
         now = 109.9
         await asyncio.sleep(0.1)
         assert not connection.closed.done()

@@ -7,7 +7,6 @@ import io
 import json
 import multiprocessing.connection
 import os
-import socket
 import subprocess
 import time
 
@@ -34,7 +33,7 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.config import ClientConfig, load_config, write_config
 from ridethrough.model.pipeline import Source
-from tests.gateway.devices import STREAM_ID, Device, UdpDevice, encode_data, make_block, make_configuration
+from tests.gateway.devices import STREAM_ID, Device, encode_data, make_block, make_configuration
 from tests.gateway.encoding import ARROW_HEADERS, encode_arrow, encode_json, encode_table
 from tests.gateway.pipelines import (
     WINDOW_MS,
@@ -353,20 +352,6 @@ async def wait_for_whole_windows(events, window_count, source_count):
             run_length = run_length + 1 if is_whole else 0
 
 
-async def test_frames_arrive_over_udp_with_commands_over_either_transport(cluster, tmp_path):
-    await deploy_pipeline(cluster, make_pipeline("udp", "ab"))
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        port = probe.getsockname()[1]
-    async with (
-        UdpDevice(make_configuration(["a"]), lambda _: [make_block()]) as first,
-        Device(make_configuration(["b"]), lambda _: [make_block()], data_port=port) as second,
-    ):
-        pmus = configure_pmu(first, "udp", transport="udp"), configure_pmu(second, "udp", data_port=port)
-        async with start_gateway(cluster, tmp_path, pmus=pmus) as gateway, gateway.open_stream("udp") as events:
-            await wait_for_whole_windows(events, 3, 2)
-
-
 class BufferingDevice(Device):
     """Sends several frames at once, and always ends within one."""
 
@@ -411,15 +396,12 @@ async def test_a_stalled_device_keeps_its_connection_and_loses_no_window_before_
         assert device.commands.count("cfg2") == 2 and device.commands.count("start") > 1
 
 
-@pytest.mark.parametrize("transport", ["tcp", "udp"])
-async def test_one_gateway_keeps_a_single_connection_device_and_the_other_takes_over(
-    cluster, tmp_path_factory, transport
-):
-    name, device_type = f"single-{transport}", Device if transport == "tcp" else UdpDevice
+async def test_one_gateway_keeps_a_single_connection_device_and_the_other_takes_over(cluster, tmp_path_factory):
+    name = "single"
     await deploy_pipeline(cluster, make_pipeline(name, "ab"))
     async with contextlib.AsyncExitStack() as stack:
-        device = device_type(make_configuration(["a", "b"]), lambda _: [make_block()] * 2, has_one_connection=True)
-        pmus = (configure_pmu(await stack.enter_async_context(device), name, transport=transport),)
+        device = Device(make_configuration(["a", "b"]), lambda _: [make_block()] * 2, has_one_connection=True)
+        pmus = (configure_pmu(await stack.enter_async_context(device), name),)
         gateways = [
             await stack.enter_async_context(start_gateway(cluster, tmp_path_factory.mktemp("gateway"), pmus=pmus))
             for _ in range(2)
@@ -536,22 +518,6 @@ async def test_a_damaged_archive_stops_no_result_and_its_losses_fail_the_stop(cl
         gateway.process.terminate()
         assert await asyncio.to_thread(gateway.process.wait, TIMEOUT_S) == 1
     assert "1 for sink archive" in (tmp_path / "gateway.log").read_text()
-
-
-async def test_the_archive_follows_a_source_that_an_update_moves_between_outputs(cluster, tmp_path):
-    pipeline = make_pipeline("moved", "abc")
-    pipeline = replace(pipeline, outputs=(*pipeline.outputs, replace(pipeline.outputs[0], operator="leaf-0")))
-    archive, start_ms = ArchiveConfig(data_directory=str(tmp_path), outputs=("moved/leaf-0",)), []
-    async with start_gateway(cluster, tmp_path, archive=archive) as gateway:
-        for groups in (("ac", "b"), ("a", "bc")):
-            leaves = [replace(pipeline.operators[index], sources=tuple(names)) for index, names in enumerate(groups)]
-            await deploy_pipeline(cluster, replace(pipeline, operators=(*leaves, pipeline.operators[2])), gateway)
-            start_ms.append(get_next_window_ns() // 10**6 + 1000 * len(start_ms))
-            await post_window(gateway, "moved", start_ms[-1] * 10**6, dict.fromkeys("abc", 1))
-            await gateway.wait_for_metric("sink_results_total", len(start_ms), outcome="written")
-        _, body = await gateway.send_request("GET", "/v1/pipelines/moved/outputs/leaf-0/results?source=c")
-    states = {entry["window_start_ms"]: entry.get("state") for entry in map(json.loads, body.splitlines())}
-    assert [states[time_ms] for time_ms in start_ms] == ["covered", "not_deployed"]
 
 
 async def test_a_first_reader_gets_results_while_no_placer_answers(cluster, tmp_path):

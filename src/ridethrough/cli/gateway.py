@@ -44,8 +44,6 @@ def query_archive(
     coverage_below: Annotated[
         float | None, typer.Option(min=0, max=1, help="Only entries below this coverage; late or absent is 0.")
     ] = None,
-    source: Annotated[str | None, typer.Option(help="Report the coverage of this one source.")] = None,
-    interval: Annotated[str | None, typer.Option(help="Roll the windows up, for example by 1m or 15m.")] = None,
     limit: Annotated[int | None, typer.Option(min=1, max=2**62, help="Stop after this many entries.")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print each entry as one line of JSON.")] = False,
 ) -> None:
@@ -53,33 +51,26 @@ def query_archive(
     import msgspec
 
     from ridethrough.gateway.sinks.archive import build_query, list_outputs
-    from ridethrough.gateway.sinks.archive_reports import ArchiveReport, ReportOptions, parse_interval
+    from ridethrough.gateway.sinks.archive_reports import ArchiveReport
     from ridethrough.model.documents.messages import quote_value
 
     query = build_query(pipeline, output, since, until)
-    options = ReportOptions(coverage_below, source, parse_interval(interval))
     if (pipeline, output) not in (outputs := list_outputs(directory)):
         available = ", ".join(map("/".join, outputs)) or "none"
         raise InvalidInputError(
             f"the archive has no results of {quote_value(f'{pipeline}/{output}')}; it has: {available}"
         )
-    report = ArchiveReport(directory, query, options, time.time_ns() // 10**6)
+    report = ArchiveReport(directory, query, coverage_below, time.time_ns() // 10**6)
     if as_json:
         sys.stdout.buffer.writelines(islice(filter(None, report.generate_lines()), limit))
         return
-    if interval is not None:
-        columns, format_entry = "COVERAGE   MINIMUM    LATE  NO RESULT  MEAN TOTAL", _format_interval
-    elif source is not None:
-        columns, format_entry = "STATE", _format_source
-    else:
-        columns, format_entry = " EPOCH  COVERAGE  MISSING", _format_result
-    print(f"{'INTERVAL START' if interval else 'WINDOW START':<24}  {columns}")
+    print(f"{'WINDOW START':<24}   EPOCH  COVERAGE  MISSING")
     row_count = 0
     for entry in filter(report.is_selected, report.generate_entries()):
         if entry.is_gap:
             print(f"{format_timestamp(entry.start_ms)}  no result until {format_timestamp(entry.end_ms)}")
         else:
-            print(f"{format_timestamp(entry.start_ms)}  {format_entry(msgspec.json.decode(entry.data))}".rstrip())
+            print(f"{format_timestamp(entry.start_ms)}  {_format_result(msgspec.json.decode(entry.data))}".rstrip())
             if (row_count := row_count + 1) == limit:
                 return
 
@@ -94,16 +85,3 @@ def _format_result(result: dict[str, Any]) -> str:
     reasons = ", ".join(f"{count} {reason}" for reason, count in Counter(missing.values()).most_common())
     suffix = ", ..." if len(missing) > _LISTED_SOURCE_COUNT else ""
     return f"{line}  {reasons}: {', '.join(islice(missing, _LISTED_SOURCE_COUNT))}{suffix}"
-
-
-def _format_source(entry: dict[str, Any], /) -> str:
-    return f"{entry['state']}{'' if entry['on_time'] else '  LATE'}"
-
-
-def _format_interval(entry: dict[str, Any], /) -> str:
-    totals = {name: statistics["total"] for name, statistics in entry["metrics"].items()}
-    return (
-        f"{format_coverage(entry['coverage']):>8}  {format_coverage(entry['min_coverage']):>8}  "
-        f"{entry['late_count']:>6}  {entry['gap_ms'] / 1000:>7g} s  "
-        + ", ".join(f"{name} {total:.6g}" for name, total in totals.items() if total is not None)
-    )

@@ -54,9 +54,6 @@ class PmuConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     sources: dict[str, str] = {}  # station IDCODE or name to source; by default the station name is the source
     max_time_error_s: PositiveFloat = 0.01
     timeout_s: PositiveFloat = 5.0  # for which a data frame may be overdue before the gateway reconnects
-    transport: Literal["tcp", "udp"] = "tcp"
-    data_port: Annotated[int, Meta(ge=1, le=65535)] | None = None  # a local UDP port to which the device sends data
-    configuration_frame: Literal[2, 3] = 2
 
     def __post_init__(self) -> None:
         split_address(self.address)

@@ -14,10 +14,9 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from ridethrough.gateway.config import MEBIBYTE
 from ridethrough.gateway.metrics import NAMESPACE, GatewayMetrics
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.gateway.sinks.archive import EncodedResult, OutputDescription
+from ridethrough.gateway.sinks.archive import EncodedResult
 from ridethrough.gateway.sinks.archive_sink import ArchiveSink
 from ridethrough.model.data.result import Result
-from ridethrough.model.layout import Layout
 
 MAX_BUFFERED_RESULTS = 3600
 MAX_BUFFERED_BYTES = 64 * MEBIBYTE
@@ -98,9 +97,6 @@ class _Subscription:
     window_end_ms: int = 0
     coverage: float = 0.0
     expiry_time: float = 0.0  # monotonic; the next window's deadline
-    # The archive's description of the output is based on these two.
-    source_names: tuple[str, ...] = ()
-    layout: Layout | None = None
 
 
 class ResultHub:
@@ -203,12 +199,8 @@ class ResultHub:
         encoded = EncodedResult(result.pipeline, result.output, *window, result.coverage, data)
         if subscription.archive is None:
             self._publish_result(encoded)
-            return
-        if subscription.source_names is not result.source_names or subscription.layout is not result.layout:
-            subscription.source_names, subscription.layout = result.source_names, result.layout
-            sources = sorted([*map(result.source_names.__getitem__, result.covered), *result.missing])
-            subscription.archive.enqueue_description(encoded, OutputDescription(sources, result.layout.angle_metrics))
-        subscription.archive.enqueue_result(encoded)
+        else:
+            subscription.archive.enqueue_result(encoded)
 
     def _publish_result(self, result: EncodedResult) -> None:
         if subscription := self._subscriptions.get((result.pipeline, result.output)):

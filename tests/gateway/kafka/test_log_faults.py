@@ -196,6 +196,17 @@ async def test_a_new_sink_writes_the_archived_results_that_its_predecessor_had_q
     assert [message.value() for message in kafka.read_messages("resumed")] == [result.data for result in results[1:]]
 
 
+async def test_an_expired_message_causes_no_seek(kafka):
+    kafka.create_topic("expired")
+    send_values(kafka, "expired", [1])
+    send_values(kafka, "expired", [2], timestamp=time.time_ns() // 10**6 - HOUR_MS)
+    async with run_reader(kafka, "expired") as pipeline:
+        await wait_until(lambda: 2 in pipeline.values)
+        send_values(kafka, "expired", [3])
+        await wait_until(lambda: 3 in pipeline.values)
+    assert (pipeline.values, pipeline.get_gap_end_ns()) == ([1, 2, 3], 0)
+
+
 async def test_an_added_partition_is_read(kafka):
     kafka.create_topic("added")
     send_values(kafka, "added", [1])

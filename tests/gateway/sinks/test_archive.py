@@ -15,7 +15,6 @@ from ridethrough.gateway.sinks.archive import (
     FILE_NAME,
     ArchiveWriter,
     EncodedResult,
-    OutputDescription,
     ResultQuery,
     list_outputs,
     parse_time,
@@ -165,9 +164,7 @@ def query_incident(tmp_path):
         make_result(index, "root", {"a": "silent"} if index in (2, 3) else None, PAST_MS, 1500 if index == 4 else 100)
         for index in (0, 1, 2, 3, 4, 7)
     ]
-    descriptions = [(results[0], OutputDescription(["a", "b"], ["angle"])), (results[5], OutputDescription(["a"], []))]
-    with closing(ArchiveWriter(ArchiveConfig(data_directory=str(tmp_path)))) as writer:
-        writer.append_results(results, PAST_MS, descriptions)
+    write_results(tmp_path, results, PAST_MS)
     return partial(run_archive, tmp_path, "grid", "root", "--until", PAST_MS + 10_000)
 
 
@@ -185,25 +182,6 @@ def test_the_incident_query_includes_late_and_absent_windows(query_incident):
         "no result until 2023-11-14T22:15:10.000Z",
     ]
     assert list_fields(query_incident("--since", PAST_MS + 9000, "--coverage-below", 1, "--json"), "gap") == [(9, True)]
-
-
-def test_a_source_has_its_own_state_in_each_window(query_incident):
-    expected = [(2, "silent"), (3, "silent"), (4, "covered"), (5, None), (8, None)]
-    assert list_fields(query_incident("--source", "a", "--coverage-below", 1, "--json"), "state") == expected
-    assert list_fields(query_incident("--source", "b", "--json"), "state")[::6] == [(0, "covered"), (7, "not_deployed")]
-    process = query_incident("--source", "typo")
-    assert process.returncode == 2 and 'has no source "typo"' in process.stderr
-
-
-def test_an_interval_has_its_on_time_coverage_and_its_merged_statistics(query_incident):
-    process = query_incident("--interval", "6s", "--json")
-    assert list_fields(process, "coverage", "late_count", "gap_ms") == [
-        (0, pytest.approx(3.99998 / 6), 1, 1000),
-        (6, 0.25, 0, 3000),
-    ]
-    expected = {"power": {"count": 10, "sum": 20, "min": -1, "max": 5, "mean": 2, "total": 2}}
-    assert list_fields(process, "metrics")[0] == (0, expected)
-    assert query_incident("--interval", "15m", "--source", "a").stdout.split("\n")[1].split()[1] == "30.00%"
 
 
 def test_the_command_names_the_archived_outputs_when_given_another(tmp_path):

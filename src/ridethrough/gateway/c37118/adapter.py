@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 
 from ridethrough.gateway.c37118.fields import find_refused_channels
-from ridethrough.gateway.c37118.receiver import CLOSED_BY_DEVICE, PROTOCOL, REDIRECTED, SHED, FrameReceiver
+from ridethrough.gateway.c37118.receiver import CLOSED_BY_DEVICE, PROTOCOL, SHED, FrameReceiver
 from ridethrough.gateway.c37118.standby import StandbyMonitor
-from ridethrough.gateway.config import MEBIBYTE, PmuConfig
+from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.config import split_address
@@ -74,14 +74,14 @@ class _Connector:
             is_displaced = was_configured and cause == CLOSED_BY_DEVICE
             displacement_count = displacement_count + is_displaced if is_brief else 0
             is_isolated = is_displaced and not self._standby.is_connected()
-            if displacement_count >= _DISPLACEMENT_COUNT or is_isolated or cause == REDIRECTED:
+            if displacement_count >= _DISPLACEMENT_COUNT or is_isolated:
                 logger.info("the PMU serves another client; standing by", extra={"address": config.address})
                 sources = decoder.list_sources(device), decoder.list_exclusive_sources(device)
                 await self._standby.wait_until_uncovered(*sources, standby_timeout_s)
                 displacement_count, standby_timeout_s = 0, min(2 * standby_timeout_s, _MAX_STANDBY_TIMEOUT_S)
             elif not is_brief:
                 standby_timeout_s = _MIN_STANDBY_TIMEOUT_S
-            has_worked = is_displaced or cause == REDIRECTED or (was_configured and not is_brief)
+            has_worked = is_displaced or (was_configured and not is_brief)
             delay = _MIN_RETRY_DELAY_S if has_worked else min(2 * delay, _MAX_RETRY_DELAY_S)
             await asyncio.sleep(delay * random.uniform(0.5, 1))
 
@@ -90,35 +90,23 @@ class _Connector:
         with ExitStack() as stack:
             try:
                 async with asyncio.timeout(config.timeout_s):
-                    sockets = [stack.enter_context(await _connect_socket(config))]
-                if config.data_port is not None:
-                    sockets.append(stack.enter_context(_create_socket(sockets[0].family, socket.SOCK_DGRAM)))
-                    sockets[1].bind((sockets[0].getsockname()[0], config.data_port))
-                    sockets[1].connect((sockets[0].getpeername()[0], 0))  # accepts any port of the device's host
+                    connected = stack.enter_context(await _connect_socket(config))
             except OSError as error:
                 return f"cannot connect: {error!r}", False
             stack.callback(self._receiver.close_connection, device, "cancelled")
-            connection = self._receiver.add_connection(device, sockets)
+            connection = self._receiver.add_connection(device, connected)
             return await connection.closed, connection.session.configuration is not None
-
-
-def _create_socket(family: int, socket_type: int) -> socket.socket:
-    created = socket.socket(family, socket_type)
-    created.setblocking(False)
-    if socket_type == socket.SOCK_DGRAM:
-        created.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, MEBIBYTE)
-    return created
 
 
 async def _connect_socket(config: PmuConfig) -> socket.socket:
     loop, (host, port) = asyncio.get_running_loop(), split_address(config.address)
-    socket_type = socket.SOCK_STREAM if config.transport == "tcp" else socket.SOCK_DGRAM
     candidates = await resolve_host(host, port)
     while True:
         family, address = candidates.pop(0)
         with ExitStack() as stack:
             try:
-                connected = stack.enter_context(_create_socket(family, socket_type))
+                connected = stack.enter_context(socket.socket(family))
+                connected.setblocking(False)
                 await loop.sock_connect(connected, address)
             except OSError:
                 if candidates:

@@ -109,7 +109,7 @@ def build_field_table(configuration: Configuration, config: PmuConfig, schema: S
 def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[int, int, int, float, float]:
     """Return the conversion, size, offset, scale and bias that give `channel` in SI units."""
     if channel.quantity == "analog":
-        return SCALAR, station.analog_field_size, station.get_analog_offset(index), *station.analog_scales[index]
+        return SCALAR, station.analog_field_size, station.get_analog_offset(index), 1.0, 0.0
     size = station.frequency_field_size
     if channel.quantity == "frequency":
         scale, bias = (1e-3, station.nominal_frequency) if size == 2 else (1.0, 0.0)
@@ -121,5 +121,5 @@ def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[
         conversion = POLAR_MAGNITUDE if station.is_polar else RECTANGULAR_MAGNITUDE
         return conversion, size, offset, station.phasor_scales[index], 0.0
     if station.is_polar:
-        return SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, -station.angle_offsets[index]
-    return RECTANGULAR_ANGLE, size, offset, 1.0, -station.angle_offsets[index]
+        return SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, 0.0
+    return RECTANGULAR_ANGLE, size, offset, 1.0, 0.0

@@ -1,4 +1,4 @@
-"""IEEE C37.118.2 framing, commands, and CFG-2 and CFG-3 frames. Performs no I/O.
+"""IEEE C37.118.2 framing, commands, and CFG-2 frames. Performs no I/O.
 
 Upper-case names in comments are the standard's field names. All fields are big-endian.
 """
@@ -15,9 +15,7 @@ CHECKSUM_SIZE = 2
 SYNC_BYTE = 0xAA
 CHECKSUM_SEED = 0xFFFF
 _NAME_SIZE = 16
-_LAST_FRAGMENT = 0xFFFF
 _CACHED_CONFIGURATION_COUNT = 256  # a readmitted concentrator repeats its own, which takes milliseconds to decode
-_MAX_CONFIGURATION_BYTES = 2**22
 
 
 class FrameError(Exception):
@@ -28,13 +26,11 @@ class FrameType(IntEnum):
     DATA = 0
     CONFIGURATION_2 = 3
     COMMAND = 4
-    CONFIGURATION_3 = 5
 
 
 class Command(IntEnum):
     START_DATA = 2
     SEND_CONFIGURATION_2 = 5
-    SEND_CONFIGURATION_3 = 6
 
 
 class Station(NamedTuple):
@@ -48,9 +44,7 @@ class Station(NamedTuple):
     analog_field_size: int
     phasor_names: list[str]
     phasor_scales: list[float]  # volts or amperes per transmitted unit
-    angle_offsets: list[float]  # radians to subtract
     analog_names: list[str]
-    analog_scales: list[tuple[float, float]]  # factor and offset
     nominal_frequency: float
     status_offset: int
     frequency_offset: int
@@ -108,30 +102,6 @@ class FrameSplitter:
         self.remainder = data[start:]
 
 
-class FragmentJoiner:
-    """Joins the frames into which a device may divide a CFG-3."""
-
-    def __init__(self) -> None:
-        self._body = b""
-        self._next_index = 1
-
-    def add_frame(self, frame: bytes) -> Configuration | None:
-        """Return the configuration if `frame` completes it."""
-        index = int.from_bytes(frame[HEADER.size : HEADER.size + 2])  # CONT_IDX
-        if index <= 1:
-            self._body = b""
-        elif not self._body or index not in (self._next_index, _LAST_FRAGMENT):
-            raise FrameError(f"a CFG-3 frame has CONT_IDX {index}; expected {self._next_index}")
-        self._body += frame[HEADER.size + 2 : -CHECKSUM_SIZE]
-        self._next_index = index + 1
-        if len(self._body) > _MAX_CONFIGURATION_BYTES:
-            raise FrameError(f"a CFG-3 exceeds the limit of {_MAX_CONFIGURATION_BYTES} bytes")
-        if index not in (0, _LAST_FRAGMENT):
-            return None
-        body, self._body, self._next_index = self._body, b"", 1
-        return _ConfigurationReader(body, 3).read_configuration()
-
-
 def decode_configuration(frame: bytes) -> Configuration:
     """Decode a CFG-2 frame whose checksum is valid."""
     return _decode_body(bytes(frame[HEADER.size : -CHECKSUM_SIZE]))
@@ -139,18 +109,17 @@ def decode_configuration(frame: bytes) -> Configuration:
 
 @lru_cache(_CACHED_CONFIGURATION_COUNT)
 def _decode_body(body: bytes) -> Configuration:
-    return _ConfigurationReader(body, 2).read_configuration()
+    return _ConfigurationReader(body).read_configuration()
 
 
 class _ConfigurationReader:
-    def __init__(self, body: bytes, frame_number: int) -> None:
+    def __init__(self, body: bytes) -> None:
         self._body = body
-        self._frame_number = frame_number
         self._offset = 0
         self._data_offset = HEADER.size  # of the next station, in a data frame
 
     def read_configuration(self) -> Configuration:
-        label = f"a CFG-{self._frame_number} body of {len(self._body)} bytes"
+        label = f"a CFG-2 body of {len(self._body)} bytes"
         try:
             time_base, station_count = self._read_fields("IH")
             stations = [self._read_station() for _ in range(station_count)]
@@ -169,25 +138,16 @@ class _ConfigurationReader:
         return fields
 
     def _read_name(self) -> str:
-        size = _NAME_SIZE if self._frame_number == 2 else self._read_fields("B")[0]
-        field: bytes = self._read_fields(f"{size}s")[0]
+        field: bytes = self._read_fields(f"{_NAME_SIZE}s")[0]
         return field.partition(b"\0")[0].decode(errors="replace").strip()
 
     def _read_station(self) -> Station:
         name = self._read_name()
-        # IDCODE, G_PMU_ID in a CFG-3, FORMAT, PHNMR, ANNMR, DGNMR
-        header = self._read_fields("5H" if self._frame_number == 2 else "H16x4H")
+        header = self._read_fields("5H")  # IDCODE, FORMAT, PHNMR, ANNMR, DGNMR
         id_code, formats, phasor_count, analog_count, digital_count = header
         phasor_field_size, analog_field_size, frequency_field_size = (4 if formats & bit else 2 for bit in (2, 4, 8))
         names = [self._read_name() for _ in range(phasor_count + analog_count + 16 * digital_count)]
-        if self._frame_number == 2:
-            units = self._read_fields(f"{phasor_count}I{4 * (analog_count + digital_count)}x")
-            phasor_factors = [((unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0, 0.0) for unit in units]
-            analog_scales = [(1.0, 0.0)] * analog_count
-        else:
-            phasor_factors = [self._read_fields("4xff") for _ in range(phasor_count)]  # PHSCALE
-            analog_scales = [self._read_fields("ff") for _ in range(analog_count)]  # ANSCALE
-            self._read_fields(f"{4 * digital_count}x21x")  # DIGUNIT, the location, SVC_CLASS, WINDOW, GRP_DLY
+        units = self._read_fields(f"{phasor_count}I{4 * (analog_count + digital_count)}x")
         frequency_code, _ = self._read_fields("HH")  # FNOM, CFGCNT
         station = Station(
             name=name,
@@ -197,10 +157,8 @@ class _ConfigurationReader:
             frequency_field_size=frequency_field_size,
             analog_field_size=analog_field_size,
             phasor_names=names[:phasor_count],
-            phasor_scales=[scale for scale, _ in phasor_factors],
-            angle_offsets=[offset for _, offset in phasor_factors],
+            phasor_scales=[(unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0 for unit in units],
             analog_names=names[phasor_count : phasor_count + analog_count],
-            analog_scales=analog_scales,
             nominal_frequency=50.0 if frequency_code & 1 else 60.0,
             status_offset=self._data_offset,
             frequency_offset=self._data_offset + 2 + 2 * phasor_count * phasor_field_size,

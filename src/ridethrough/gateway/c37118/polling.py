@@ -21,7 +21,6 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 
 CLOSED = -1
 _MAX_BYTES_PER_SOCKET = MEBIBYTE // 2  # in one poll; it allows 400 frames of the maximum size a second
-_MAX_DATAGRAM_BYTES = 2**16
 _MAX_SESSION_BYTES = 2**16  # in one poll, because a session costs far more per frame
 _BUFFER_BYTES = 3 * MEBIBYTE // 2
 _MIN_FRAME_BYTES = 16
@@ -32,7 +31,7 @@ _CHECKSUM_TABLES = np.array(
     [[crc_hqx(bytes([byte]) + bytes(zero_count), 0) for byte in range(256)] for zero_count in range(8)], np.uint16
 )
 
-SOCKET_DTYPE = np.dtype([("descriptor", "i4"), ("device", "i4"), ("is_datagram", "?"), ("is_steady", "?")], align=True)
+SOCKET_DTYPE = np.dtype([("descriptor", "i4"), ("is_steady", "?")], align=True)  # by device
 
 
 class SocketPoller:
@@ -152,20 +151,15 @@ def _poll_sockets(
         entry, count = sockets[index], count + 1
         if entry["descriptor"] == CLOSED:
             continue
-        device = devices[entry["device"]]
+        device = devices[index]
         limit = _MAX_BYTES_PER_SOCKET
         if not entry["is_steady"]:
             limit = min(limit, _MAX_SESSION_BYTES + 256 * device["frame_size"])
         size = receive_bytes(entry["descriptor"], buffer, end, limit)
         end += max(size, 0)
-        while entry["is_datagram"] and size > 0 and end + _MAX_DATAGRAM_BYTES <= start + limit:
-            size = receive_bytes(entry["descriptor"], buffer, end, _MAX_DATAGRAM_BYTES)
-            end += max(size, 0)
         if entry["is_steady"]:
-            frame_count, start = _find_frames(
-                buffer, start, end, entry["device"], devices, fields, quotient, frames, frame_count
-            )
-        if start < end or (size == 0 and not entry["is_datagram"]):
+            frame_count, start = _find_frames(buffer, start, end, index, devices, fields, quotient, frames, frame_count)
+        if start < end or size == 0:
             remainders[remainder_count, 0] = index
             remainders[remainder_count, 1], remainders[remainder_count, 2] = start, end
             remainder_count += 1

@@ -26,11 +26,9 @@ logger = logging.getLogger(__name__)
 
 PROTOCOL = "c37118"
 CLOSED_BY_DEVICE = "the device closed the connection"
-REDIRECTED = "the device sends its datagrams to another client"
 SHED = "the gateway is overloaded and has shed its sources"
 MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.02, 0.1
 _READS_PER_SECOND = 20_000  # above this, the poll interval grows
-_SOCKETS_PER_DEVICE = 2  # for commands, and optionally for data
 _SOCKETS_PER_BATCH = 2000
 _REQUEST_INTERVAL_S = 0.1  # between the configuration requests of one connection
 _PROBE_INTERVAL_S = 1.0
@@ -39,11 +37,10 @@ _FIXED_COST = 0.22
 
 @dataclass
 class Connection:
-    sockets: Sequence[socket.socket]
+    socket: socket.socket
     session: PmuSession
     closed: "asyncio.Future[str]"  # the result is the cause
     is_streaming: bool = False
-    was_probed: bool = False
     request_time: float = -math.inf
 
 
@@ -53,7 +50,7 @@ class FrameReceiver:
         self._pipeline = pipeline
         self._configs = configs
         self._metrics = metrics
-        self._poller = SocketPoller(_SOCKETS_PER_DEVICE * len(configs), self.decoder)
+        self._poller = SocketPoller(len(configs), self.decoder)
         self._stream = pipeline.streams.open_stream(PROTOCOL, 0)  # each connection's first frame declares its gap
         self._stream.fixed_cost = _FIXED_COST
         self._connections: dict[int, Connection] = {}  # by device
@@ -66,20 +63,19 @@ class FrameReceiver:
         # Monotonic, by device: when its next data frame is due, and when it is asked again to send if none has come.
         self._due_times, self._probe_times = np.full((2, len(configs)), math.inf)
 
-    def add_connection(self, device: int, sockets: Sequence[socket.socket]) -> Connection:
-        """Start the session. The caller must call `close_connection` before it closes `sockets`."""
+    def add_connection(self, device: int, connected: socket.socket) -> Connection:
+        """Start the session. The caller must call `close_connection` before it closes `connected`."""
         config = self._configs[device]
-        session = PmuSession(config.id_code, config.configuration_frame)
-        connection = self._connections[device] = Connection(sockets, session, asyncio.Future())
-        for index, entry in enumerate(sockets, _SOCKETS_PER_DEVICE * device):
-            self._poller.sockets[index] = (entry.fileno(), device, entry.type == socket.SOCK_DGRAM, False)
+        session = PmuSession(config.id_code)
+        connection = self._connections[device] = Connection(connected, session, asyncio.Future())
+        self._poller.sockets[device] = (connected.fileno(), False)
         self._due_times[device], self._probe_times[device] = time.monotonic(), math.inf
         self._send_commands(device)
         return connection
 
     def close_connection(self, device: int, cause: str) -> None:
         if connection := self._connections.pop(device, None):
-            self._poller.sockets["descriptor"].reshape(-1, _SOCKETS_PER_DEVICE)[device] = CLOSED
+            self._poller.sockets["descriptor"][device] = CLOSED
             self._due_times[device] = self._probe_times[device] = math.inf
             self._commanded_devices.discard(device)
             self.decoder.interrupt_device(device)
@@ -93,7 +89,7 @@ class FrameReceiver:
             start_time = time.monotonic()
             self._apply_shedding()
             indices = (self._poller.sockets["descriptor"] != CLOSED).nonzero()[0]
-            polled_devices = indices // _SOCKETS_PER_DEVICE
+            polled_devices = indices
             while len(indices):
                 indices = indices[self._receive_batch(indices[:_SOCKETS_PER_BATCH]) :]
                 await asyncio.sleep(0)
@@ -111,16 +107,11 @@ class FrameReceiver:
     def _check_silence(self, devices: IntArray, now: float) -> None:
         """A stalled device keeps its connection and backlog. A restarted one answers the command with a reset."""
         for device in devices[self._due_times[devices] + self._timeouts[devices] < now].tolist():
-            remedy = "check id_code, transport and configuration_frame"
-            self.close_connection(device, f"no data frame for {self._timeouts[device]:g} s; {remedy}")
-        for device in set(devices[self._probe_times[devices] < now].tolist()):
+            self.close_connection(device, f"no data frame for {self._timeouts[device]:g} s; check id_code")
+        for device in devices[self._probe_times[devices] < now].tolist():
             connection, self._probe_times[device] = self._connections[device], now + _PROBE_INTERVAL_S
-            has_streamed_briefly = 0 < self._due_times[device] - connection.request_time < 2 * _PROBE_INTERVAL_S
-            if connection.was_probed and has_streamed_briefly and connection.sockets[-1].type == socket.SOCK_DGRAM:
-                self.close_connection(device, REDIRECTED)
-                continue
-            connection.was_probed = True
             connection.session.output.commands.append(Command.START_DATA)
+            connection.session.repeat_request()
             self._send_commands(device)
 
     async def wait_until_admitted(self, device: int) -> None:
@@ -151,7 +142,7 @@ class FrameReceiver:
         count, frames, remainders = self._poller.poll_sockets(indices)
         parts = [self._decode_frames(self._poller.buffer, frames)] if len(frames) else []
         for index, start, end in remainders.tolist():
-            if index // _SOCKETS_PER_DEVICE in self._connections:
+            if index in self._connections:
                 parts += self._decode_remainder(index, start, end)
         for part in parts:
             self._pipeline.count_readings(PROTOCOL, part.unusable_counts)
@@ -163,28 +154,27 @@ class FrameReceiver:
             self._pipeline.set_watermarks(boundaries, sources)
         return count
 
-    def _decode_remainder(self, index: int, start: int, end: int) -> list[DecodedFrames]:
+    def _decode_remainder(self, device: int, start: int, end: int) -> list[DecodedFrames]:
         """Every read of a backlog splits a frame. The session gets only that frame, or it would never catch up."""
-        device, buffer, parts = index // _SOCKETS_PER_DEVICE, self._poller.buffer, []
-        is_datagrams = bool(self._poller.sockets["is_datagram"][index])
+        buffer, parts = self._poller.buffer, []
         frame_end = start + self._connections[device].session.missing_byte_count
-        if start < frame_end < end and not is_datagrams:
-            parts, start = self._run_session(device, buffer[start:frame_end].tobytes(), is_datagrams), frame_end
+        if start < frame_end < end:
+            parts, start = self._run_session(device, buffer[start:frame_end].tobytes()), frame_end
             if device not in self._connections:
                 return parts
-            if self._poller.sockets["is_steady"][index]:
+            if self._poller.sockets["is_steady"][device]:
                 frames, start = self._poller.find_frames(device, start, end)
                 parts.append(self._decode_frames(buffer, frames))
                 if start == end:
                     return parts
-        return parts + self._run_session(device, buffer[start:end].tobytes(), is_datagrams)
+        return parts + self._run_session(device, buffer[start:end].tobytes())
 
-    def _run_session(self, device: int, data: bytes, is_datagrams: bool) -> list[DecodedFrames]:
+    def _run_session(self, device: int, data: bytes) -> list[DecodedFrames]:
         connection, parts = self._connections[device], []
         commands, frames, dropped = connection.session.output
         cause = "" if data else CLOSED_BY_DEVICE
         try:
-            connection.session.receive_data(data, is_datagrams)
+            connection.session.receive_data(data)
         except FrameError as error:
             dropped["malformed"] += 1
             cause = str(error)
@@ -209,7 +199,7 @@ class FrameReceiver:
             self._expect_frame(device)
         frames.clear()
         is_steady = connection.is_streaming and connection.session.is_steady
-        self._poller.sockets["is_steady"].reshape(-1, _SOCKETS_PER_DEVICE)[device] = is_steady
+        self._poller.sockets["is_steady"][device] = is_steady
         if cause:
             self.close_connection(device, cause)
         elif commands:
@@ -246,7 +236,7 @@ class FrameReceiver:
         connection.request_time, wall_time = now, self._pipeline.read_time_ns() / 1e9
         try:
             while commands:
-                connection.sockets[0].sendall(encode_command(commands.pop(0), self._configs[device].id_code, wall_time))
+                connection.socket.sendall(encode_command(commands.pop(0), self._configs[device].id_code, wall_time))
         except (BrokenPipeError, ConnectionResetError):
             self.close_connection(device, CLOSED_BY_DEVICE)
         except OSError as error:

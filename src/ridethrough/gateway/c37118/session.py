@@ -6,7 +6,6 @@ from typing import NamedTuple
 from ridethrough.gateway.c37118.frames import (
     Command,
     Configuration,
-    FragmentJoiner,
     FrameError,
     FrameSplitter,
     FrameType,
@@ -35,13 +34,11 @@ class PmuSession:
     configurations before and after them are equal.
     """
 
-    def __init__(self, id_code: int, configuration_frame: int = 2) -> None:
-        self._request = Command.SEND_CONFIGURATION_2 if configuration_frame == 2 else Command.SEND_CONFIGURATION_3
-        self.output = SessionOutput([self._request], [], Counter())
+    def __init__(self, id_code: int) -> None:
+        self.output = SessionOutput([Command.SEND_CONFIGURATION_2], [], Counter())
         self.configuration: Configuration | None = None
         self._id_code = id_code.to_bytes(2)
         self._splitter = FrameSplitter()
-        self._joiner = FragmentJoiner()
         self._is_requested = True
         self._is_changed = True  # the held frames belong to the next configuration
         self._held_frames: list[bytes] = []
@@ -65,9 +62,9 @@ class PmuSession:
         remainder = self._splitter.remainder
         return int.from_bytes(remainder[2:4]) - len(remainder) if len(remainder) >= 4 else 0
 
-    def receive_data(self, data: bytes, is_datagrams: bool = False) -> None:
+    def receive_data(self, data: bytes) -> None:
         """Raise FrameError if the connection must be closed. `output` then has the frames before the error."""
-        for frame in (FrameSplitter() if is_datagrams else self._splitter).split_frames(data):
+        for frame in self._splitter.split_frames(data):
             if not has_valid_checksum(frame):
                 self.output.dropped["checksum"] += 1
             elif frame[4:6] != self._id_code:
@@ -75,14 +72,15 @@ class PmuSession:
                 raise FrameError(f"the device has IDCODE {received}, but id_code is {expected}")
             elif (frame_type := get_frame_type(frame)) == FrameType.DATA:
                 self._handle_data_frame(frame)
-            elif frame_type == FrameType.CONFIGURATION_2 and self._request == Command.SEND_CONFIGURATION_2:
+            elif frame_type == FrameType.CONFIGURATION_2:
                 self._handle_configuration(decode_configuration(frame))
-            elif frame_type == FrameType.CONFIGURATION_3 and self._request == Command.SEND_CONFIGURATION_3:
-                self._handle_configuration(self._joiner.add_frame(frame))
 
-    def _handle_configuration(self, configuration: Configuration | None) -> None:
-        if configuration is None:
-            return
+    def repeat_request(self) -> None:
+        """Request the configuration again if it is outstanding. Its reply may have had a wrong checksum."""
+        if self._is_requested:
+            self.output.commands.append(Command.SEND_CONFIGURATION_2)
+
+    def _handle_configuration(self, configuration: Configuration) -> None:
         if self.configuration is None:
             self.output.commands.append(Command.START_DATA)
         self._is_requested, is_equal = False, configuration == self.configuration
@@ -111,7 +109,7 @@ class PmuSession:
     def _request_configuration(self) -> None:
         if not self._is_requested:
             self._is_requested = True
-            self.output.commands.append(self._request)
+            self.output.commands.append(Command.SEND_CONFIGURATION_2)
 
     def _release_frames(self, configuration: Configuration | None, count: int | None = None) -> None:
         """Output the first `count` held frames, by default all. Drop those that `configuration` does not describe."""

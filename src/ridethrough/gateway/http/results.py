@@ -22,7 +22,7 @@ from ridethrough.gateway.sinks.archive import (
     parse_time,
     read_pages,
 )
-from ridethrough.gateway.sinks.archive_reports import ArchiveReport, ReportOptions, parse_interval
+from ridethrough.gateway.sinks.archive_reports import ArchiveReport
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.fields import Probability
@@ -45,8 +45,6 @@ class ArchiveParameters(msgspec.Struct, forbid_unknown_fields=True):
     since: str = "0"
     until: str | None = None
     coverage_below: Probability | None = None
-    source: str | None = None
-    interval: str | None = None
     limit: PositiveInt = 2**62
 
 
@@ -102,12 +100,11 @@ class ResultHandlers:
         key = _get_output_key(request)
         parameters = parse_query(request, ArchiveParameters)
         query, directory = build_query(*key, parameters.since, parameters.until), self._archive.data_directory
-        options = ReportOptions(parameters.coverage_below, parameters.source, parse_interval(parameters.interval))
 
         def open_report() -> Iterator[bytes]:
             if key not in list_outputs(directory):
                 raise HttpError(404, f"the archive has no results of output {quote_value('/'.join(key))}")
-            return ArchiveReport(directory, query, options, now_ms).generate_lines()
+            return ArchiveReport(directory, query, parameters.coverage_below, now_ms).generate_lines()
 
         loop, now_ms = asyncio.get_running_loop(), int(self._read_time() * 1000)
         lines = await loop.run_in_executor(self._query_executor, open_report)

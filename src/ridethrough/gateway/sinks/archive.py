@@ -7,7 +7,6 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-import msgspec
 import zstandard
 
 from ridethrough.model.documents.messages import quote_value
@@ -41,20 +40,6 @@ CREATE INDEX results_by_time ON results (window_end_ms);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
-# Optional: an archive that lacks this table gains it when a gateway opens it.
-_CREATE_DESCRIPTIONS = """
-CREATE TABLE IF NOT EXISTS descriptions (
-    pipeline TEXT NOT NULL,
-    output TEXT NOT NULL,
-    since_ms INTEGER NOT NULL,
-    data BLOB NOT NULL,  -- an OutputDescription as JSON, compressed with Zstandard
-    UNIQUE (pipeline, output, since_ms)
-)
-"""
-_INSERT_CHANGED_DESCRIPTIONS = """
-INSERT OR REPLACE INTO descriptions SELECT * FROM (VALUES {}) WHERE column4 IS NOT
-    (SELECT data FROM descriptions WHERE pipeline = column1 AND output = column2 ORDER BY since_ms DESC LIMIT 1)
-"""
 _DELETE_EXPIRED = f"""
 DELETE FROM results WHERE rowid IN
     (SELECT rowid FROM results WHERE window_end_ms < ? ORDER BY window_end_ms LIMIT {_ROWS_PER_DELETION})
@@ -64,13 +49,6 @@ _DELETE_OLDEST = "DELETE FROM results WHERE window_end_ms = (SELECT min(window_e
 
 class ArchiveConfigurationError(RidethroughError):
     """The path, its permissions or the format version is wrong. Unlike a disk fault, this prevents a start."""
-
-
-class OutputDescription(NamedTuple):
-    """What a result's JSON omits, because only a pipeline update changes it."""
-
-    sources: Sequence[str]
-    angle_metrics: Sequence[str]
 
 
 class EncodedResult(NamedTuple):
@@ -152,7 +130,7 @@ class ArchiveWriter:
             self._connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304;"
             )
-            self._connection.execute(_CREATE_DESCRIPTIONS)
+            self._count_bytes()  # the first access in this mode creates the write-ahead log
             self._file_ids = self._read_file_ids()
             cleanup.pop_all()
 
@@ -160,21 +138,11 @@ class ArchiveWriter:
         statuses = [Path(f"{self._path.resolve()}{suffix}").stat() for suffix in ("", "-wal")]
         return [(status.st_dev, status.st_ino) for status in statuses]
 
-    def append_results(
-        self,
-        results: Sequence[EncodedResult],
-        now_ms: int,
-        descriptions: Sequence[tuple[EncodedResult, OutputDescription]] = (),
-    ) -> int:
-        """Store `results`, delete the oldest windows past the limits, and return the archive's size in bytes.
-
-        Each of `descriptions` applies from the window of its result.
-        """
-        description_rows = [(*result[:3], msgspec.json.encode(description)) for result, description in descriptions]
+    def append_results(self, results: Sequence[EncodedResult], now_ms: int) -> int:
+        """Store `results`, delete the oldest windows past the limits, and return the archive's size in bytes."""
         expiry_ms = now_ms - int(self._config.retention_days * 86_400_000)
         with _translate_errors(self._path):
             with self._connection:
-                self._insert_rows(_INSERT_CHANGED_DESCRIPTIONS, description_rows)
                 self._insert_rows("INSERT OR IGNORE INTO results VALUES {}", results)
                 byte_count = self._delete_old_rows(expiry_ms)
             if self._read_file_ids() != self._file_ids:  # a write to an unlinked file succeeds
@@ -247,18 +215,6 @@ def list_outputs(directory: Path | str) -> list[tuple[str, str]]:
         while row := connection.execute(statement, (*outputs[-1], MAX_TIME_MS)).fetchone():
             outputs.append(row)
     return outputs[1:]
-
-
-def read_descriptions(directory: Path | str, query: ResultQuery) -> dict[int, OutputDescription]:
-    """Return the descriptions of the query's output, by the ascending time from which each applies."""
-    statement = "SELECT since_ms, data FROM descriptions WHERE pipeline = ? AND output = ? ORDER BY since_ms"
-    with _open_for_reading(directory) as connection:
-        if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'descriptions'").fetchone() is None:
-            return {}
-        return {
-            since_ms: OutputDescription(*msgspec.json.decode(zstandard.decompress(data)))
-            for since_ms, data in connection.execute(statement, (query.pipeline, query.output))
-        }
 
 
 def find_previous_window(directory: Path | str, query: ResultQuery) -> tuple[int, int] | None:

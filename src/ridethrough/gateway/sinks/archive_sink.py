@@ -16,7 +16,7 @@ from itertools import islice
 
 from ridethrough.gateway.config import MEBIBYTE, ArchiveConfig
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.sinks.archive import ArchiveConfigurationError, ArchiveWriter, EncodedResult, OutputDescription
+from ridethrough.gateway.sinks.archive import ArchiveConfigurationError, ArchiveWriter, EncodedResult
 from ridethrough.model.errors import RidethroughError
 
 logger = logging.getLogger(__name__)
@@ -45,7 +45,6 @@ class ArchiveSink:
         self._batch_bytes = _MAX_BATCH_BYTES
         self._pending: deque[EncodedResult] = deque()
         self._pending_bytes = 0
-        self._descriptions: list[tuple[EncodedResult, OutputDescription]] = []
         self._unpublished: deque[EncodedResult] = deque()  # a suffix of `_pending`
         self._is_behind = False  # the last write failed, or the current one has timed out
         self._clock_offset: float | None = None  # the first known fleet time minus the monotonic time
@@ -67,9 +66,6 @@ class ArchiveSink:
 
     def accepts_output(self, key: tuple[str, str]) -> bool:
         return self._outputs is None or "/".join(key) in self._outputs
-
-    def enqueue_description(self, first_result: EncodedResult, description: OutputDescription) -> None:
-        self._descriptions.append((first_result, description))
 
     def enqueue_result(self, result: EncodedResult) -> None:
         self._unpublished.append(result)
@@ -118,7 +114,7 @@ class ArchiveSink:
 
     async def _write_batch(self, max_count: int) -> int:
         """Commit the oldest queued results, and return their count."""
-        results, descriptions, batch_bytes = [], list(self._descriptions), 0
+        results, batch_bytes = [], 0
         for result in islice(self._pending, max_count):
             results.append(result)
             if (batch_bytes := batch_bytes + len(result.data)) >= self._batch_bytes:
@@ -127,14 +123,13 @@ class ArchiveSink:
 
         def append_results() -> int:
             try:
-                return self._open_writer().append_results(results, now_ms, descriptions)
+                return self._open_writer().append_results(results, now_ms)
             except RidethroughError:
                 self._close_writer()  # the next attempt opens or creates the file that is then at the path
                 raise
 
         self._metrics.archive_bytes.set(await asyncio.wrap_future(self._executor.submit(append_results)))
         self._metrics.sink_results.labels(self.name, "written").inc(len(results))
-        del self._descriptions[: len(descriptions)]
         for _ in results:
             self._pending.popleft()
         self._pending_bytes -= batch_bytes
