@@ -19,7 +19,7 @@ async def wait_until_ready(
     max_down_workers: int = 0,
     report_progress: Callable[[str], None] = lambda _: None,
 ) -> None:
-    """Return once at most `max_down_placers` are not ready and at most `max_down_workers` are absent from the epoch."""
+    """Return once at most `max_down_placers` are not ready and at most `max_down_workers` are absent or silent."""
     deadline, next_report_time = time.monotonic() + timeout, time.monotonic() + _REPORT_INTERVAL
     while pending := await _describe_pending_work(admin, max_down_placers, max_down_workers):
         if not time.monotonic() < deadline:
@@ -43,9 +43,15 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
     placer_states = [
         f"placer {index} {'is not ready' if index in readiness else 'does not answer'}" for index in unready
     ]
-    if len(placer_states) > max_down_placers:
+    ready_count = sum(readiness.get(index, False) for index in members)
+    if len(placer_states) > max_down_placers or 2 * ready_count <= len(members):
         return ", ".join(placer_states)
-    down_counts = {name: cluster.worker_count - cluster.workers_up for name, cluster in status.clusters.items()}
+    if status.is_stale:
+        return "the placers cannot confirm the current epoch"
+    down_counts = {
+        name: cluster.worker_count - cluster.workers_up + cluster.unheard_worker_count
+        for name, cluster in status.clusters.items()
+    }
     if sum(down_counts.values()) <= max_down_workers:
         names = status.unreplicated_operators[:_LISTED_OPERATOR_COUNT]  # the next host may have their only copy
         return f"operator states are being copied: {', '.join(names)}" if names else None

@@ -55,6 +55,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     domains: tuple[str, ...]
     relays: tuple[int, ...]  # worker indices
     resources: dict[str, ResourceLoad] = {}  # other than `units`
+    unheard_worker_count: int = 0  # of `workers_up`, which the epoch names: those that this placer does not hear
 
 
 class PipelineStatus(msgspec.Struct, frozen=True):

@@ -5,7 +5,7 @@ import numpy as np
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.reports.status import ClusterState, ClusterStatus, Health, PipelineStatus, PlacerStatus, Status
 from ridethrough.placer.api.liveness import build_liveness_status
-from ridethrough.placer.api.operator_health import list_unready_operators
+from ridethrough.placer.api.operator_health import list_unready_operators, list_unreplicated_operators
 from ridethrough.placer.api.reports import list_assignments
 from ridethrough.placer.api.resources import list_measured_demands, list_resource_loads, list_standbys
 from ridethrough.placer.core import PlacerCore
@@ -44,6 +44,8 @@ def build_cluster_statuses(core: PlacerCore, state: State) -> dict[str, ClusterS
     offsets = epoch.slot_offsets.tolist()
     up_counts = np.add.reduceat((epoch.incarnations > 0).astype(np.int64), offsets[:-1]).tolist()
     schedulable_counts = np.add.reduceat(epoch.schedulable.astype(np.int64), offsets[:-1]).tolist()
+    detector, failed = core.detector, core.detector.get_votes().failed
+    is_unheard = [key > 0 and (key in failed or not detector.get_identity(key)) for key in epoch.incarnations.tolist()]
     relay_bounds, relay_slots = epoch.relay_slots.searchsorted(offsets).tolist(), epoch.relay_slots.tolist()
     returning = {identity.cluster for identity in core.reconciler.membership.list_candidates()}
     statuses, resource_loads = {}, list_resource_loads(state)
@@ -63,6 +65,7 @@ def build_cluster_statuses(core: PlacerCore, state: State) -> dict[str, ClusterS
             worker_count=worker_count,
             domains=cluster.domains,
             resources=resource_loads[index],
+            unheard_worker_count=sum(is_unheard[offsets[index] : offsets[index + 1]]),
             relays=tuple(map(epoch.get_machine_index, relay_slots[relay_bounds[index] : relay_bounds[index + 1]])),
         )
     return statuses
@@ -101,5 +104,6 @@ def build_status(core: PlacerCore, state: State, pipelines: dict[str, PipelineSt
         clusters=build_cluster_statuses(core, state),
         drained=epoch.drained_targets,
         measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
+        unreplicated_operators=list_unreplicated_operators(core.controller.reports, state),
         unready_operators=list_unready_operators(core.operator_reports, epoch),
     )
