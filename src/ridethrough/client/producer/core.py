@@ -65,6 +65,7 @@ class ProducerCore:
         self._hold_delay = 0.0
         self._max_wall_time = self._sealer_start_time = -math.inf
         self._clock_offset = math.nan  # fleet time minus the monotonic clock
+        self._accepted_at_step: int | None = None  # `counters.accepted` at a long step forward of fleet time
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
         self._next_hold_time = self._next_silence_time = -math.inf
@@ -141,7 +142,9 @@ class ProducerCore:
             self.sealer.advance_clock(now.wall)
         if now.monotonic >= self._next_hold_time:
             self._next_hold_time = now.find_next_multiple(layout.window_ms / 1000, self._hold_delay)
-            self.sealer.seal_hold_sources(now.wall + SEAL_INTERVAL - self._hold_delay)  # a timer may fire early
+            # Unless a sender's clock confirms a step, a future window's result would block all earlier ones.
+            if self.counters.accepted != self._accepted_at_step:
+                self.sealer.seal_hold_sources(now.wall + SEAL_INTERVAL - self._hold_delay)  # a timer may fire early
         if self.sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
             self._next_seal_time = now.monotonic + SEAL_INTERVAL
             self._route_sealed(now)
@@ -171,6 +174,7 @@ class ProducerCore:
             self._replace_sealer(view, now)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
+            self._accepted_at_step = None if is_far_behind else self.counters.accepted
         expiry_ns = layout.find_first_open_window(self._max_wall_time) * layout.window_ms * 10**6
         self.sealer.invalidate_windows(np.full(len(self.source_indices), max(expiry_ns, int(gap_end * 1e9))))
 
