@@ -1,0 +1,23 @@
+# H45: slow uplink
+
+**Found by:** An independent model tester.
+
+**Symptom:** One drain, with a producer's uplink 57% utilized, started false evictions and lost most windows.
+
+**Cause:** Originally, pings queued behind the replay. Reduced batches then removed the script's trigger, so it was ported to
+user-defined leaves, which still get raw readings, with the same limits. The port showed a second cause: frames timed out while
+their link was moving bytes, their copies saturated the uplink, and two producers' reports evacuated a healthy cluster.
+
+**Fix:** Before a timeout, the sender reads the link's progress from `TCP_INFO`. It postpones the timeout if the backlog is large,
+not urgent or shared by most links, and a client does not report that time as delay.
+
+**Tests:**
+
+- `tests/transport/delivery/test_endpoint.py::test_a_client_on_a_slow_uplink_neither_copies_its_frames_nor_reports_their_receiver`
+- `tests/transport/delivery/test_endpoint.py::test_small_frames_to_many_workers_are_not_copied_while_they_share_a_slow_uplink`
+
+**Attempts:** With two producers and a 10 s deadline, the port lost 14.5 of 35 windows before and 0.6 of 28 after. With a 1 s
+deadline, judging each link alone lost 10.0 of 35, adding the shared backlog 5.2 of 35, and remembering the saturation for 3 s 1.3
+of 28. These are single runs. The remainder comes from copies that are sent before the saturation is evident.
+
+**Cost:** Behind a saturated uplink, a cut link is detoured after 2 s. Only Linux reports the progress.

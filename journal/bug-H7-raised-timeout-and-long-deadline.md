@@ -1,0 +1,14 @@
+# H7: raised timeout and long deadline
+
+**Found by:** An earlier acceptance check or one of the project's own runs.
+
+**Symptom:** Brief pauses elsewhere delayed the next failover, and a one-hour deadline turned a crash into 40 epochs.
+
+**Cause:** Each late reply raised the fleet's probe timeout, and each epoch recomputed thousands of windows at once.
+
+**Fix:** Only the median raises the timeout's bound, and work on old windows is paced. See evacuation.md.
+
+**Tests:**
+
+- `tests/simulation/test_evacuation.py::test_pauses_elsewhere_do_not_delay_a_failover`
+- `tests/transport/delivery/test_pacing.py`
