@@ -143,6 +143,22 @@ def create_undrain_request(target: str) -> ChangeRequest:
     return ChangeRequest("undrain", AdminObject("drains", target), b"", apply)
 
 
+def _check_drains_kept(draft: Draft, inventory: Inventory) -> None:
+    """Refuse an `inventory` without the name of a drained target, unless it clearly retires that target's machines."""
+    previous = draft.base.specification.inventory
+    clusters = {cluster.name for cluster in inventory.clusters}
+    names = clusters.union(*(cluster.domains for cluster in inventory.clusters))
+    has_new_cluster = not clusters <= {cluster.name for cluster in previous.clusters}  # it may be a renamed one
+    for target in draft.drained:
+        name = target.removeprefix("worker:").partition("/")[0]
+        members = {cluster.name for cluster in previous.clusters if name in (cluster.name, *cluster.domains)}
+        if members and name not in names and (members & clusters or has_new_cluster):
+            raise InvalidInputError(
+                f"the inventory no longer uses the name {name!r}, which could end the drain of {target!r}; "
+                f"undrain it first, after draining its machines by a name that stays if they must remain empty"
+            )
+
+
 def create_inventory_request(inventory: Inventory) -> ChangeRequest:
     blob = encode_document(inventory)
 
@@ -151,6 +167,7 @@ def create_inventory_request(inventory: Inventory) -> ChangeRequest:
         for name, version in current.pipelines.items():
             with prefix_errors(f"the inventory does not fit the deployed pipeline {name}"):
                 validate_deployment(version.graph.pipeline, inventory)
+        _check_drains_kept(draft, inventory)
         draft.inventory_blob = blob
 
     return ChangeRequest("inventory", AdminObject("inventory"), blob.digest, apply)
