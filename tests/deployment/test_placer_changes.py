@@ -6,6 +6,7 @@ import psutil
 import pytest
 
 import ridethrough
+from ridethrough.deployment.directory import read_state
 from ridethrough.deployment.placers import apply_placers
 from ridethrough.model.errors import RidethroughError
 from tests.deployment.running import require_complete_results, start_cluster
@@ -52,12 +53,28 @@ async def test_single_placer_moves_and_gets_peers(machines):
     (old_host,) = (await start_cluster(machines)).placer_hosts
     async with require_complete_results(machines):
         assert await change_placers(machines, NEW_HOSTS[:1]) == [1]
+        assert read_state(machines.output_directory).removed_placer_indices == (0,)
         await machines.destroy_placer(old_host)
         await machines.install_host(NEW_HOSTS[0], "--restart")  # it continues on its replica, without etcd
         await machines.run_command("wait")
         assert await change_placers(machines, NEW_HOSTS) == [1, 2, 3]
         await machines.destroy_placer(NEW_HOSTS[0])
         assert (await machines.run_command("drain", "power-1", "--json"))["committed"]
+
+
+async def test_host_whose_removal_was_not_recorded_gets_a_new_index(machines):
+    machines.hosts_file["placer_count"] = 1
+    (old_host,) = (await start_cluster(machines)).placer_hosts
+    await install_placers(machines, NEW_HOSTS[:1])
+    state_path = machines.output_directory / "secrets.json"
+    state = state_path.read_bytes()
+    assert await change_placers(machines, NEW_HOSTS[:1]) == [1]
+    state_path.write_bytes(state)
+    await install_placers(machines, [NEW_HOSTS[0], old_host])
+    with pytest.raises(RidethroughError, match=r"the placers \[0\] were removed"):
+        await apply_placers(machines.output_directory, 90, print)
+    machines.configure_hosts()
+    assert read_state(machines.output_directory).placer_indices == (1, 2)
 
 
 async def test_change_is_repeated_after_each_interruption_and_a_restart_of_every_placer(machines):

@@ -34,6 +34,12 @@ class RotationChoice(StrEnum):
     RETIRE = "retire"
 
 
+class KernelUser(StrEnum):
+    PLACER = "placer"
+    GATEWAY = "gateway"
+    PRODUCER = "producer"
+
+
 @app.command("configure", rich_help_panel=DEPLOYMENT_PANEL)
 def configure_hosts(
     inventory: InventoryArgument,
@@ -94,6 +100,19 @@ def wait_for_cluster(
     report = partial(print, "waiting:", file=sys.stderr)
     call_admin(config, lambda admin: wait_until_ready(admin, timeout, max_down_placers, max_down_workers, report))
     print("The cluster is ready.")
+
+
+@app.command("compile-kernels", rich_help_panel=DEPLOYMENT_PANEL)
+def compile_kernels(kind: Annotated[KernelUser, typer.Argument(help="The process that will load them.")]) -> None:
+    """Fill the kernel cache, so that the first start after an upgrade does not compile."""
+    match kind:
+        case KernelUser.PLACER:
+            from ridethrough.placer.planning.kernel_loading import load_kernels
+        case KernelUser.GATEWAY:
+            from ridethrough.gateway.kernels import load_kernels
+        case KernelUser.PRODUCER:
+            from ridethrough.client.producer.api import load_kernels
+    load_kernels()
 
 
 @placers_app.command("apply")

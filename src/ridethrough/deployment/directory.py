@@ -58,6 +58,8 @@ class DirectoryState(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     known_placers: tuple[Placer, ...] = ()  # also the removed ones, which `placers apply` may still have to call
     worker_hosts: dict[str, list[str]] = {}  # by cluster and index; "" where a machine was retired
     unreported_files: tuple[str, ...] = ()  # that an interrupted run may have changed
+    removed_placer_indices: tuple[int, ...] = ()  # that the running cluster never accepts again
+    site_ids: tuple[str, ...] = ()  # `Keyring.list_authority_ids` of the first run; a rotation keeps them
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -110,13 +112,17 @@ def configure_deployment(
             indices = dict(zip(previous.placer_hosts, previous.placer_indices or itertools.count(), strict=False))
             next_index = 1 + max([-1, *indices.values(), *(placer.index for placer in previous.known_placers)])
             worker_hosts = previous.worker_hosts or _tabulate_workers(_read_workers(output_directory))
-            processes = keep_identities(processes, indices, next_index, worker_hosts)
+            usable_indices = _select_placer_indices(previous, indices, options.backup_path is not None)
+            processes = keep_identities(processes, usable_indices, next_index, worker_hosts)
             placers = [process for process in processes if process.kind == "placer"]
             placer_hosts = [placer.host for placer in placers]
-        renderer = _Renderer(output_directory, hosts_file, placers, keyring, options)
+        state = _update_state(previous, keyring, processes, indices, hosts_file)
+        if options.backup_path is not None:  # a restore replaces the members without `placers apply`
+            removed = tuple(item.index for item in state.known_placers if item.index not in state.placer_indices)
+            state = msgspec.structs.replace(state, removed_placer_indices=removed)
+        renderer = _Renderer(output_directory, hosts_file, placers, state, options)
         renderer.add_hosts(processes, inventory, hosts_path.parent, tier)
         renderer.add_clients()
-        state = _update_state(previous, keyring, processes, indices, hosts_file)
         changed_files = _write_files(output_directory, renderer.files, state)
     hosts = dict.fromkeys(process.host for process in processes)
     # Only a new store reads the inventory file, so a running placer does not need the update.
@@ -150,6 +156,15 @@ def _check_placer_ports(directory: Path, ports: Ports) -> None:
             )
 
 
+def _select_placer_indices(previous: DirectoryState, indices: dict[str, int], is_restore: bool) -> dict[str, int]:
+    """Return the index that each host keeps as a placer. `indices` are those of the previous run.
+
+    That run may never have been applied, so a host that it dropped keeps its index until the cluster has removed it.
+    """
+    earlier = {} if is_restore else {split_address(item.address)[0]: item.index for item in previous.known_placers}
+    return {host: index for host, index in (earlier | indices).items() if index not in previous.removed_placer_indices}
+
+
 def _update_state(
     previous: DirectoryState,
     keyring: Keyring,
@@ -173,7 +188,17 @@ def _update_state(
         placer_indices=tuple(indices.values()),
         known_placers=tuple(known.values()),
         worker_hosts=worker_hosts,
+        site_ids=previous.site_ids or previous.keyring.list_authority_ids(),
     )
+
+
+def record_removed_placers(directory: Path, indices: Iterable[int]) -> None:
+    with _lock_directory(directory):
+        state = read_state(directory)
+        removed = tuple(sorted({*state.removed_placer_indices, *indices}))
+        if removed != state.removed_placer_indices:
+            content = msgspec.json.encode(msgspec.structs.replace(state, removed_placer_indices=removed))
+            write_private_file(directory / SECRETS_FILE, content, sync=True)
 
 
 def _tabulate_workers(workers: Iterable[tuple[str, int, str]]) -> dict[str, list[str]]:
@@ -198,14 +223,14 @@ class _Renderer:
         output_directory: Path,
         hosts_file: HostsFile,
         placers: Sequence[Process],
-        keyring: Keyring,
+        state: DirectoryState,
         options: ConfigureOptions,
     ) -> None:
         self.files: dict[str, bytes] = {}  # by path within `output_directory`
         self.certificate_expiry = datetime.date.max
         self._output_directory, self._hosts_file = output_directory, hosts_file
-        self._keyring, self._options = keyring, options
-        self._builder = ConfigBuilder(hosts_file, placers, keyring)
+        self._state, self._keyring, self._options = state, state.keyring, options
+        self._builder = ConfigBuilder(hosts_file, placers, state.keyring)
         self._backup = None
         if options.backup_path is not None:
             with prefix_errors(options.backup_path):
@@ -231,8 +256,10 @@ class _Renderer:
             host_processes[process.host].append(process)
             self._add_process(process, inventory, base_directory, tier)
         for host, members in host_processes.items():
+            known_placers = self._state.known_placers if host in self._state.placer_hosts else ()
+            indices = [placer.index for placer in known_placers if split_address(placer.address)[0] == host]
             for name, text in render_service_files(
-                members, self._hosts_file.executable, self._hosts_file.ports
+                members, self._hosts_file.executable, self._hosts_file.ports, self._state.site_ids, indices
             ).items():
                 self.files[f"hosts/{host}/{name}"] = text.encode()
             if workers := [f"worker:{item.cluster}/{item.index}" for item in members if item.kind == "worker"]:

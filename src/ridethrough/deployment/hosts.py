@@ -171,7 +171,8 @@ def keep_identities(
 ) -> list[Process]:
     """Return `processes` with the indices of the previous run, whose `worker_hosts` are by cluster and index.
 
-    A new placer gets an index that none has had, and a new worker the lowest that is free in its cluster.
+    A new placer gets an index that none has had, and a new worker that of a host that this run removes from its
+    cluster, or else the lowest that is free.
     """
     previous: dict[tuple[str | None, str], list[int]] = {}
     for cluster, hosts in worker_hosts.items():
@@ -183,10 +184,11 @@ def keep_identities(
         if process.kind == "worker" and (kept := previous.get((process.cluster, process.host))):
             indices[position] = kept.pop(0)
             used.add((process.cluster, indices[position]))
-    new_placer_indices, counters = (
-        itertools.count(next_placer_index),
-        defaultdict[str | None, Iterator[int]](itertools.count),
-    )
+    new_placer_indices = itertools.count(next_placer_index)
+    counters = defaultdict[str | None, Iterator[int]](itertools.count)
+    for cluster, hosts in worker_hosts.items():
+        ranked = sorted((not host, index) for index, host in enumerate(hosts))
+        counters[cluster] = itertools.chain([index for _, index in ranked], itertools.count(len(hosts)))
     for position, process in enumerate(processes):
         if process.kind == "placer":
             indices[position] = (

@@ -3,22 +3,26 @@
 #   --bootstrap  also permit this host's placer to found a new store; use it only for a cluster's first start
 #   --restart    restart every service, as an upgrade needs
 #   --no-start   do not call systemctl, for an image build or another process supervisor
+#   --compile    only compile the kernels of the new executable, so that an upgrade restarts quickly
 # With DESTDIR set, it only stages the files under that directory.
 set -eu
 processes="@PROCESSES@"
 executable="@EXECUTABLE@"
+site_ids="@SITE_IDS@"
+placer_indices="@PLACER_INDICES@" # that this host has had
 source_directory=$(dirname "$0")
 root=${DESTDIR:-}
 config_directory=$root/etc/ridethrough
 unit_directory=$root/etc/systemd/system
 
-bootstrap=false restart=false start=true
+bootstrap=false restart=false start=true compile=false
 for option; do
     case $option in
         --bootstrap) bootstrap=true ;;
         --restart) restart=true ;;
         --no-start) start=false ;;
-        *) echo "usage: install.sh [--bootstrap] [--restart] [--no-start]" >&2 && exit 2 ;;
+        --compile) compile=true ;;
+        *) echo "usage: install.sh [--bootstrap] [--restart] [--no-start] [--compile]" >&2 && exit 2 ;;
     esac
 done
 
@@ -32,9 +36,36 @@ for name in $processes; do
         exit 1
     fi
 done
+for path in "$config_directory"/*; do
+    case $path in *.new | *.old) continue ;; esac
+    # A unit of release 0.1 has no site ID, but each ID is a line of that release's ca.crt.
+    if is_generated "$path" && ! grep -qsF "$site_ids" "$unit_directory/ridethrough-${path##*/}.service" "$path/ca.crt"; then
+        echo "error: $path belongs to a site with another secrets.json, and a host runs one site; use another host," \
+            "or stop that site's services and move $config_directory and /var/lib/ridethrough-* away" >&2
+        exit 1
+    fi
+done
+if [ -n "$placer_indices" ] && is_generated "$config_directory/placer" && [ -d "$root/var/lib/ridethrough-placer" ]; then
+    installed_index=$(sed -n '/^\[/q; s/^index = //p' "$config_directory/placer/config.toml")
+    case " $placer_indices " in *" $installed_index "*) ;; *)
+        echo "error: this host is placer $installed_index under another name or address; restore that in the hosts file," \
+            "or first remove the placer with 'placers apply' and move /var/lib/ridethrough-placer away" >&2
+        exit 1 ;;
+    esac
+fi
 if ! run_on_host test -x "$executable"; then
     echo "error: $executable is not installed; install it, or set executable in the hosts file" >&2
     exit 1
+fi
+if $compile; then
+    for name in $processes; do
+        kind=${name%%-*}
+        if [ "$kind" != worker ] && is_generated "$config_directory/$name"; then
+            run_on_host runuser -u "ridethrough-$kind" -- \
+                env "NUMBA_CACHE_DIR=/var/cache/ridethrough-$name" "$executable" compile-kernels "$kind"
+        fi
+    done
+    exit
 fi
 umask 022
 mkdir -p "$config_directory" "$unit_directory"

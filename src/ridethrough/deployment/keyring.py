@@ -50,6 +50,11 @@ class Keyring(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def format_trust_bundle(self, authority: Authority) -> str:
         return "".join(sorted(cast(KeyPair, pair).certificate for pair in self._list_accepted(f"{authority}-ca")))
 
+    def list_authority_ids(self) -> tuple[str, ...]:
+        """Return the first Base64 line of each cluster authority's certificate, which has its random serial number."""
+        pairs = self._list_accepted(f"{Authority.CLUSTER}-ca")
+        return tuple(cast(KeyPair, pair).certificate.splitlines()[1] for pair in pairs)
+
     def compute_token_digests(self) -> dict[Role, tuple[str, ...]]:
         digests: dict[Role, list[str]] = {role: [] for role in Role}
         for name, roles in (TOKEN_ROLES | {name: (role,) for name, role in self.named_roles.items()}).items():

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from ridethrough.client.admin import AdminClient, load_client_config
-from ridethrough.deployment.directory import read_state
+from ridethrough.deployment.directory import read_state, record_removed_placers
 from ridethrough.model.config import ClientConfig, PlacerEndpoint
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.placers import Placer
@@ -23,7 +23,27 @@ async def apply_placers(directory: Path, timeout: float, report_progress: Callab
     if not target:
         raise InvalidInputError(f"{directory} is from an earlier release; run `ridethrough configure` first")
     endpoints = tuple(dict.fromkeys(PlacerEndpoint(placer.address, placer.url) for placer in state.known_placers))
-    await change_placers(msgspec.structs.replace(config, placers=endpoints), target, timeout, report_progress)
+    config = msgspec.structs.replace(config, placers=endpoints)
+    # A run that was interrupted may have removed placers without recording it.
+    removed_indices = await _fetch_removed_indices(config)
+    record_removed_placers(directory, removed_indices)
+    if reused := sorted(set(removed_indices) & set(state.placer_indices)):
+        raise InvalidInputError(
+            f"the placers {reused} were removed; run `ridethrough configure` for new indices, and install their hosts"
+        )
+    await change_placers(config, target, timeout, report_progress)
+    record_removed_placers(directory, (placer.index for placer in state.known_placers if placer not in target))
+
+
+async def _fetch_removed_indices(config: ClientConfig) -> tuple[int, ...]:
+    """Return no index if the placers do not answer; `change_placers` waits for them, and they check its target."""
+    admin = AdminClient(config)
+    try:
+        return (await admin.get_status()).removed_placers
+    except RidethroughError:
+        return ()
+    finally:
+        await admin.close()
 
 
 async def change_placers(

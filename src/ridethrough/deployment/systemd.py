@@ -65,14 +65,18 @@ def _deny_ports(process: Process, ports: Ports) -> str:
     return f"SocketBindDeny={first}-{last}\n{allowed}"
 
 
-def render_service_files(processes: Sequence[Process], executable: str, ports: Ports) -> dict[str, str]:
+def render_service_files(
+    processes: Sequence[Process], executable: str, ports: Ports, site_ids: Sequence[str], placer_indices: Sequence[int]
+) -> dict[str, str]:
     """Return the units and `install.sh` of the host that runs `processes`, by file name."""
     script = files("ridethrough.deployment").joinpath("install.sh").read_text()
     # The placer restarts last, because a worker's handover needs a placer majority.
     names = (process.name for process in sorted(processes, key=lambda process: process.kind == "placer"))
-    script = script.replace("@PROCESSES@", " ".join(names))
+    script = script.replace("@PROCESSES@", " ".join(names)).replace("@SITE_IDS@", "\n".join(site_ids))
+    script = script.replace("@PLACER_INDICES@", " ".join(map(str, placer_indices)))
     return {"install.sh": script.replace("@EXECUTABLE@", executable)} | {
         f"ridethrough-{process.name}.service": GENERATED_NOTICE
+        + f"# Site: {' '.join(site_ids)}\n"
         + _UNIT_TEMPLATE.format(
             name=process.name, kind=process.kind, executable=executable, denied_ports=_deny_ports(process, ports)
         )

@@ -127,6 +127,7 @@ class Status(msgspec.Struct, frozen=True):
     liveness: LivenessStatus = LivenessStatus()
     measured_demands: list[MeasuredDemand] = []
     unreplicated_operators: list[str] = []  # whose state is still being copied; at most 200
+    removed_placers: tuple[int, ...] = ()  # indices that never become members again
 
 
 class AdminChange(msgspec.Struct, frozen=True):

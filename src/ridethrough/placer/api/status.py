@@ -103,6 +103,7 @@ def build_status(core: PlacerCore, state: State, pipelines: dict[str, PipelineSt
         liveness=build_liveness_status(core, now),
         clusters=build_cluster_statuses(core, state),
         drained=epoch.drained_targets,
+        removed_placers=epoch.placers.removed_indices,
         measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
         unreplicated_operators=list_unreplicated_operators(core.controller.reports, state),
         unready_operators=list_unready_operators(core.operator_reports, epoch),
