@@ -64,7 +64,7 @@ def query_archive(
     if as_json:
         sys.stdout.buffer.writelines(islice(filter(None, report.generate_lines()), limit))
         return
-    print(f"{'WINDOW START':<24}   EPOCH  COVERAGE  MISSING")
+    print(f"{'WINDOW START':<24}  {'EPOCH':>13}  COVERAGE  MISSING")
     row_count = 0
     for entry in filter(report.is_selected, report.generate_entries()):
         if entry.is_gap:
@@ -77,7 +77,7 @@ def query_archive(
 
 def _format_result(result: dict[str, Any]) -> str:
     missing = result["missing"]
-    line = f"{result['epoch']:>6}  {format_coverage(result['coverage']):>8}"
+    line = f"{result['epoch']:>13}  {format_coverage(result['coverage']):>8}"
     if not result["on_time"]:
         line += f"  LATE ({result['latency_ms']:.0f} ms)"
     if not missing:

@@ -150,10 +150,10 @@ def test_the_command_lists_missing_sources_reasons_and_gaps(tmp_path):
     assert run_archive(tmp_path, "grid", "root", "--since", "2027-01-15T08:00:01Z", "--limit", 3).stdout.splitlines()[
         1:
     ] == [
-        "2027-01-15T08:00:01.000Z       3   100.00%",
-        "2027-01-15T08:00:02.000Z       3    99.99%  2 cut_off, 1 silent, 1 shed: sub-9, sub-2, sub-4, ...",
+        "2027-01-15T08:00:01.000Z              3   100.00%",
+        "2027-01-15T08:00:02.000Z              3    99.99%  2 cut_off, 1 silent, 1 shed: sub-9, sub-2, sub-4, ...",
         "2027-01-15T08:00:03.000Z  no result until 2027-01-15T08:00:05.000Z",
-        "2027-01-15T08:00:05.000Z       3   100.00%",
+        "2027-01-15T08:00:05.000Z              3   100.00%",
     ]
 
 
@@ -177,7 +177,7 @@ def test_the_incident_query_includes_late_and_absent_windows(query_incident):
     process = query_incident("--since", PAST_MS - 1500, "--coverage-below", 1, "--json")
     assert list_fields(process, "gap") == [(-2, True), (2, None), (3, None), (4, None), (5, True), (8, True)]
     assert [line[26:] for line in query_incident("--coverage-below", 0.5).stdout.splitlines()[1:]] == [
-        "     3   100.00%  LATE (1500 ms)",
+        "            3   100.00%  LATE (1500 ms)",
         "no result until 2023-11-14T22:15:07.000Z",
         "no result until 2023-11-14T22:15:10.000Z",
     ]
