@@ -1,0 +1,16 @@
+# L10: Epoch numbers reused
+
+**Found by:** An earlier acceptance check or one of the project's own runs.
+
+**Symptom:** After a restore or old disks, numbers were reused, and running clients ignored the cluster for good.
+
+**Cause:** The next number came from the stored epoch and the workers that answered. A first fix added 1,000 or 1,000,000, which repeats when one disk or backup is used twice, and it omitted SQLite.
+
+**Fix:** A restore, a new generation and a single placer's restart continue at Unix time in milliseconds, and at least 1,000 above the highest known epoch. The history checker links epochs by digest, so that a gap skips no check.
+
+**Cost:** Numbers have 13 digits. Passing an epoch that no reachable placer or worker holds relies on the clock being later than at the previous skip.
+
+**Tests:**
+
+- `tests/simulation/test_restores.py::test_clients_follow_a_store_that_returns_to_one_epoch_twice_without_any_worker_of_the_last`
+- `tests/testbed/history/test_epochs.py::test_an_epoch_that_skips_numbers_must_descend_from_the_acknowledged_one`
