@@ -153,15 +153,31 @@ async def test_a_request_that_lost_to_one_without_effect_stays_refused_after_a_r
     await restored_store.close()
 
 
-async def test_an_epoch_that_the_store_lacks_is_stored_before_it_is_acknowledged_or_backed_up(placer, store, tmp_path):
+@pytest.fixture
+async def recovered_log(placer, store, tmp_path):
+    """The log of a store that lost a drain, after its placer has adopted that epoch and acknowledged a repeat."""
     request, backup = requests.create_drain_request("c0"), await export_backup(store)
     await placer.submit_request(request)
     restored = Placer(restored_store := SqliteStore(tmp_path / "restored.sqlite"))
     await restored_store.put_all(decode_backup(backup))
     await restored.controller.load_record(placer.controller.state.record)
     await restored.submit_request(request)
-    assert (await restored.controller.log.read_verified_record()).epoch.drained_targets == ("c0",)
+    yield restored.controller.log
     await restored_store.close()
+
+
+async def test_an_epoch_that_the_store_lacks_is_stored_before_it_is_acknowledged(recovered_log):
+    assert (await recovered_log.read_verified_record()).epoch.drained_targets == ("c0",)
+
+
+async def test_the_history_lists_a_recovered_epoch(recovered_log):
+    assert [entry.cause for entry in await recovered_log.read_history(2)] == ["drain: c0", "restore"]
+
+
+@pytest.mark.xfail(reason="L37: an epoch does not carry its requester", raises=AssertionError, strict=True)
+async def test_the_history_names_the_requester_of_a_recovered_epoch(recovered_log):
+    entry, _ = await recovered_log.read_history(2)
+    assert [item.token_name for item in entry.changes] == ["alice"]
 
 
 async def test_no_commit_precedes_the_copy_of_a_replica_into_an_empty_store(placer, tmp_path):

@@ -23,6 +23,7 @@ from ridethrough.placer.epochs.commit_times import CommitTimes
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
 from ridethrough.placer.epochs.specification import Blob
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.planning.history import build_history_entry
 from ridethrough.store.base import (
     HEAD_KEY,
     HISTORY_PREFIX,
@@ -39,7 +40,7 @@ logger = logging.getLogger(__name__)
 ROLLBACK_KEY = "versions/rollback"  # the latest epoch at which the store was restored, or found to be behind
 CHUNK_BYTES = 400_000
 RETAINED_EPOCH_COUNT = 16
-MAX_DELETES_PER_COMMIT = 99  # with 4 puts and 25 admin requests, etcd's default limit of 128 operations
+MAX_DELETES_PER_COMMIT = 98  # with 5 puts and 25 admin requests, etcd's default limit of 128 operations
 
 
 class MissingDataError(RidethroughError):
@@ -74,6 +75,10 @@ def _get_head(record: EpochRecord) -> Head:
 def decode_head(value: bytes) -> Head:
     number, digest = value.decode().split("-")
     return Head(int(number), bytes.fromhex(digest))
+
+
+def _encode_entry(entry: StoredHistoryEntry) -> bytes:
+    return compress(msgspec.json.encode(entry))
 
 
 def _split_chunks(prefix: str, data: bytes) -> dict[str, bytes]:
@@ -177,6 +182,8 @@ class EpochLog:
             # `base` was committed, so a store that is behind it has been restored from a backup.
             logger.warning("the store is behind a committed epoch", extra={"epoch": base.epoch.number})
             puts[ROLLBACK_KEY] = b"%d" % base.epoch.number
+            if decode_epoch_number(actual) < base.epoch.number:  # its moves and requester are unknown
+                puts[format_history_key(base.epoch.number)] = _encode_entry(build_history_entry(base, base))
             actual = await self._swap_head(actual, state, entry, {}, transaction, puts)
         return actual == head
 
@@ -207,7 +214,7 @@ class EpochLog:
                 chunks |= _split_chunks(f"blobs/{digest.hex()}", data)
         chunks |= _split_chunks(f"epochs/{head.decode()}", compress(state.record.data))
         entry = msgspec.structs.replace(entry, changes=transaction.changes)
-        puts = dict([chunks.popitem(), (format_history_key(entry.epoch), compress(msgspec.json.encode(entry)))])
+        puts = dict([chunks.popitem(), (format_history_key(entry.epoch), _encode_entry(entry))])
         for key, value in chunks.items():
             await self._store.put(key, value)
         if transaction.is_cancelled():
