@@ -1,6 +1,6 @@
 import pytest
 
-from ridethrough.model.placers import StoreReport
+from ridethrough.model.placers import Founder, StoreReport
 from ridethrough.store.etcd.recovery import ClusterView, QuorumTimer
 
 
@@ -17,3 +17,13 @@ def test_disks_are_suspected_only_if_the_same_placers_were_heard_throughout(hear
     timer.record_view(create_view(heard_count, False), 11.0)
     timer.record_view(create_view(3, False), 16.0)
     assert timer.suspects_disks is expected
+
+
+@pytest.mark.parametrize(("state", "expected_time"), [("waiting", 1.0), ("stopped", 30.0)])
+def test_founders_without_a_quorum_start_again_with_a_placer_that_has_returned(state, expected_time):
+    founders = Founder(0, 1, ""), Founder(1, 2, "")
+    starting = StoreReport("starting", generation=2, founders=founders, member_indices=(0, 1, 2))
+    timer = QuorumTimer(view := ClusterView(0, {0: starting, 1: starting, 2: StoreReport(state, nonce=3)}), 0.0)
+    for now in (1.0, 30.0):
+        timer.record_view(view, now)
+    assert timer.viable_time == expected_time

@@ -69,6 +69,12 @@ class ClusterView:
             for digest in pending_digests
         )
 
+    def has_omitted_founder(self) -> bool:
+        """For a starting member: whether a placer that is no founder waits. It might reach those that are."""
+        founders = {founder.index for founder in self.local.founders}
+        waiting = {index for index, report in self.reports.items() if report.state == "waiting"}
+        return bool(founders and waiting - founders) and not self.list_live_peers()
+
     def is_generation_lost(self) -> bool:
         """For a running member without a quorum: whether the placers that it hears can have one only in another."""
         if live_peers := self.list_live_peers():
@@ -100,7 +106,8 @@ class QuorumTimer:
             self._change_time = now
         if view.local.has_quorum or not view.is_majority(len(view.reports)):
             self.quorum_time = now
-        if view.local.has_quorum or not view.is_generation_lost():
+        is_stuck = now - self.quorum_time > _STABLE_SECONDS and view.has_omitted_founder()
+        if view.local.has_quorum or not (is_stuck or view.is_generation_lost()):
             self.viable_time = now
         self._view = view
 

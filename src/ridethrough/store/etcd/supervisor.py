@@ -174,13 +174,15 @@ class EtcdSupervisor:
                 return await self._found_generation(invitation, invitation.generation, invitation.founders)
             live_peers, founders = view.list_live_peers(), view.select_founders()
             turn = (time.monotonic() - idle_time) / _RETRY_DELAY
+            # The founders of a failed attempt stop at slightly different times, and the next should include them all.
+            is_attempt_ending = any(report.state == "starting" for report in view.reports.values())
             if live_peers:
                 self.update_report(generation=live_peers[0].generation)
                 if turn >= _CALL_TIMEOUT * (earlier_count := view.count_earlier_joiners()):
                     return await self._join_generation(live_peers, is_overtaking=earlier_count > 0)
             elif not founders:
                 idle_time = time.monotonic()
-            elif turn >= [founder.index for founder in founders].index(self._index):
+            elif turn >= [founder.index for founder in founders].index(self._index) + is_attempt_ending:
                 timeout_ms = max(view.reports[founder.index].election_timeout_ms for founder in founders)
                 self.update_report(election_timeout_ms=timeout_ms)
                 return await self._found_generation(self.report, 2 + secrets.randbits(62), founders)
