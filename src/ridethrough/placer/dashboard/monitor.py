@@ -13,7 +13,6 @@ from aiohttp import web
 
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
-from ridethrough.model.config import Role
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -83,7 +82,7 @@ class Monitor:
         self._shutdown = shutdown
         self._placer_address = config.get_own_address()
         self._trackers: dict[str, dict[str, OutputTracker]] = {}  # by pipeline and output
-        self._epoch_network = TcpNetwork(config, Role.READER)
+        self._epoch_network = TcpNetwork(config)
         self._networks: dict[str, TcpNetwork] = {}  # by pipeline
         self._followers: dict[str, EpochFollower] = {}  # by pipeline
         self._record: EpochRecord | None = None
