@@ -35,7 +35,7 @@ async def test_the_placer_token_lacks_the_reader_role():
                     assert response.status == expected_status, path
         with pytest.raises(ridethrough.RidethroughError, match="reader role"):
             async with ridethrough.connect(replace(cluster.client_config, token=token)) as client:
-                await anext(client.watch_epochs())
+                await anext(client.subscribe("grid", "root"))
 
 
 async def test_a_dry_run_drains_several_workers_together():

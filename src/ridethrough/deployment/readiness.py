@@ -33,6 +33,9 @@ async def wait_until_ready(
 async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_down_workers: int) -> str | None:
     try:
         status = await admin.get_status()
+        for position, health in enumerate(await admin.get_health(configured_only=True) if status.is_stale else ()):
+            if status.is_stale and health and health.is_ready:  # the first answer came from a placer that is cut off
+                status = await admin.get_status(position)
     except RidethroughError as error:
         return str(error)
     readiness = {health.index: health.is_ready for health in await admin.get_health() if health}
