@@ -9,8 +9,7 @@ from pyroaring import FrozenBitMap
 
 from benchmarks.analytics_workload import AUDITED_WINDOWS, decode_members
 from examples.analytics.oscillation import OscillationDetector
-from ridethrough import OperatorContext, OperatorWindow
-from ridethrough.operators.interface import Readings
+from ridethrough.operators.interface import OperatorContext, OperatorWindow, Readings
 from ridethrough.testbed.history.index import History
 from ridethrough.testbed.history.ledger import COUNT, MINIMUM, SUM, Ledger, make_mask
 from ridethrough.testbed.load.model import RAMP_SLOPE

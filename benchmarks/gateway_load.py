@@ -38,7 +38,6 @@ class Traffic:
     readings_per_second: int
     message_size: int  # readings per message, at most
     sender_count: int = 4
-    shard_count: int = 1
     frames_per_write: int = 1  # of a device; it must divide PMU_FRAME_RATE
     is_lone_client: bool = False  # the HTTP senders share one IP address
     max_retry_delay_s: float = math.inf  # limits the Retry-After that an HTTP sender obeys

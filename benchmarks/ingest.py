@@ -1,6 +1,6 @@
 """Measures gateways on each input, with five workers and one placer, and checks every result.
 
-python -m benchmarks.ingest [CASE ...] [--rate READINGS_PER_SECOND] [--shards N] [--stall S] [--fault ACTION]
+python -m benchmarks.ingest [CASE ...] [--rate READINGS_PER_SECOND] [--stall S] [--fault ACTION]
 """
 
 import argparse
@@ -20,7 +20,6 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
-import tomli_w
 from msgspec.structs import replace
 
 import ridethrough
@@ -34,7 +33,7 @@ from benchmarks.gateway_load import (
     read_scheduling_ms,
     run_senders,
 )
-from ridethrough.deployment.gateway_tier import plan_gateway_tier
+from ridethrough.deployment.placer_selection import select_disjoint_clusters
 from ridethrough.gateway.sinks.archive import ResultQuery, list_outputs, read_pages
 from ridethrough.model.pipeline import Output
 from ridethrough.process.children import wrap_command
@@ -79,41 +78,24 @@ def make_workload(traffic, arguments):
     return LoadModel(PipelineIndex(pipeline), LoadProfile(seed=arguments.seed)), inventory
 
 
-def write_tier(traffic, pipeline, directory, addresses, arguments):
-    """Return the paths of the tier's settings and device table. `addresses` are those of the brokers or devices."""
-    settings, table_path = {} if arguments.no_archive else {"archive": {"data_directory": str(directory)}}, None
-    if traffic.protocol == "kafka":
-        topic = {"topic": KAFKA_TOPIC, "pipeline": pipeline.name, "format": traffic.encoding}
-        settings["kafka"] = {"brokers": addresses, "inputs": [topic]}
-    elif traffic.protocol == "c37118":
-        channels = {"value": {"quantity": "analog", "name": "MW"}}
-        settings["pmu_defaults"], table_path = {"pipeline": pipeline.name, "channels": channels}, directory / "pmus.csv"
-        devices = range(math.ceil(len(pipeline.sources) / traffic.message_size))
-        rows = (f"{addresses[device % len(addresses)]},{device + 1}" for device in devices)
-        table_path.write_text("\n".join(["address,id_code", *rows]))
-    (directory / "tier.toml").write_text(tomli_w.dumps(settings))
-    return directory / "tier.toml", table_path
-
-
-def configure_tier(traffic, pipeline, directory, arguments, stack):
-    """Start the broker or reserve the devices' ports. Return the tier's two paths, and those addresses."""
-    addresses = None
+def configure_gateway(traffic, pipeline, directory, arguments, stack):
+    """Start the broker or reserve the devices' ports. Return the gateway's settings, and those addresses."""
+    settings, addresses = {} if arguments.no_archive else {"archive": {"data_directory": str(directory)}}, None
     if traffic.protocol == "kafka":
         kafka = stack.enter_context(KafkaCluster())
         kafka.create_topic(KAFKA_TOPIC, [[0]] * traffic.sender_count, {"retention.ms": 20_000, "segment.bytes": 2**26})
         addresses = kafka.addresses
+        topic = {"topic": KAFKA_TOPIC, "pipeline": pipeline.name, "format": traffic.encoding}
+        settings["kafka"] = {"brokers": addresses, "inputs": [topic]}
     elif traffic.protocol == "c37118":
         allocator = stack.enter_context(contextlib.closing(PortAllocator(None)))
         addresses = [f"127.0.0.1:{allocator.allocate_port()}" for _ in range(traffic.sender_count)]
-    return *write_tier(traffic, pipeline, directory, addresses, arguments), addresses
-
-
-def describe_gateways(tier):
-    """Return the fields of `ClusterOptions` for `tier`."""
-    return {
-        "gateway_clusters": tuple(gateway.cluster for gateway in tier),
-        "gateway_settings": {index: gateway.settings for index, gateway in enumerate(tier)},
-    }
+        shared = {"pipeline": pipeline.name, "channels": {"value": {"quantity": "analog", "name": "MW"}}}
+        settings["pmus"] = [
+            shared | {"address": addresses[device % len(addresses)], "id_code": device + 1}
+            for device in range(math.ceil(len(pipeline.sources) / traffic.message_size))
+        ]
+    return settings, addresses
 
 
 async def find_root_domain(client, pipeline):
@@ -184,27 +166,30 @@ def measure_case(traffic, arguments):
     model, inventory = make_workload(traffic, arguments)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        *paths, addresses = configure_tier(traffic, model.index.pipeline, directory, arguments, stack)
+        settings, addresses = configure_gateway(traffic, model.index.pipeline, directory, arguments, stack)
 
         def start_senders(gateway_addresses, token):
             return run_senders(model, traffic, addresses or gateway_addresses, token)
 
-        return asyncio.run(measure_cluster(traffic, model, inventory, paths, start_senders, arguments))
+        return asyncio.run(measure_cluster(traffic, model, inventory, settings, start_senders, arguments))
 
 
-async def measure_cluster(traffic, model, inventory, paths, start_senders, arguments):
-    """`paths` are the tier's files. `start_senders` is None if the senders are running already."""
-    pipeline, duration_s, directory = model.index.pipeline, arguments.duration, paths[0].parent
+async def measure_cluster(traffic, model, inventory, settings, start_senders, arguments):
+    """`settings` are each gateway's. `start_senders` is None if the senders are running already."""
+    pipeline, duration_s = model.index.pipeline, arguments.duration
     async with contextlib.AsyncExitStack() as stack:
-        tier = plan_gateway_tier(inventory, *paths, traffic.shard_count)
-        tier = tier if arguments.fault else tier[: len(tier) // 2]
-        options = ClusterOptions(placer_count=5 if arguments.fault else 1, **describe_gateways(tier))
+        hosts = tuple(select_disjoint_clusters(inventory, 2 if arguments.fault else 1))
+        options = ClusterOptions(
+            placer_count=5 if arguments.fault else 1,
+            gateway_clusters=hosts,
+            gateway_settings=dict.fromkeys(range(len(hosts)), settings),
+        )
         cluster = await stack.enter_async_context(LocalCluster(inventory, options, arguments.data_dir))
         client = await stack.enter_async_context(ridethrough.connect(cluster.client_config))
         await client.admin.deploy(pipeline)
         log = stack.enter_context(contextlib.closing(ResultLog(client, model, traffic)))
         if start_senders:
-            addresses = [cluster.get_gateway_url(index).removeprefix("http://") for index in range(len(tier))]
+            addresses = [cluster.get_gateway_url(index).removeprefix("http://") for index in range(len(hosts))]
             stack.enter_context(start_senders(addresses, cluster.client_config.token))
         process_ids = (await cluster.get_process_status()).process_ids
         processes = {name: psutil.Process(process_id) for name, process_id in process_ids.items()}
@@ -224,7 +209,7 @@ async def measure_cluster(traffic, model, inventory, paths, start_senders, argum
         if arguments.stall or arguments.fault:
             figures["disturbance_loss_by_window"] = await measure_disturbance(cluster, client, log, pipeline, arguments)
         await asyncio.sleep(1)
-        archives = sorted(directory.glob("gateway-*"))[:1]
+        archives = [Path(settings["archive"]["data_directory"], "gateway-0")] if "archive" in settings else []
         archived_count = sum(count_archived_results(archive, windows) for archive in archives)
     results = [log.results[window] for window in windows if window in log.results]
     reading_count = sum(result.metrics["value"].count for result in results)
@@ -247,7 +232,6 @@ def select_traffic(name, arguments):
         CASES[name],
         readings_per_second=arguments.rate or CASES[name].readings_per_second,
         sender_count=arguments.senders or CASES[name].sender_count,
-        shard_count=arguments.shards or CASES[name].shard_count,
         is_lone_client=arguments.lone_client,
         frames_per_write=arguments.frames_per_write,
         max_retry_delay_s=arguments.max_retry_delay,
@@ -264,7 +248,6 @@ def create_parser():
     parser.add_argument("--senders", type=int, help="HTTP clients, Kafka partitions, or processes that serve devices")
     parser.add_argument("--lone-client", action="store_true", help="the HTTP senders are processes of one client")
     parser.add_argument("--frames-per-write", type=int, default=1, help="of a device")
-    parser.add_argument("--shards", type=int, help="of Kafka and C37.118.2 input")
     parser.add_argument("--all-outputs", action="store_true", help="archive every operator")
     parser.add_argument("--no-archive", action="store_true")
     parser.add_argument("--competitors", type=int, help="confine the gateway to a core with this many busy processes")

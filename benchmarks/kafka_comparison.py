@@ -53,7 +53,7 @@ def compare_encoding(encoding, command, arguments):
     model, inventory = ingest.make_workload(traffic, options)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        *paths, brokers = ingest.configure_tier(traffic, model.index.pipeline, directory, options, stack)
+        settings, brokers = ingest.configure_gateway(traffic, model.index.pipeline, directory, options, stack)
         stack.enter_context(run_senders(model, traffic, brokers, None))
         command = [*command, brokers[0], KAFKA_TOPIC, str(traffic.sender_count)]
         jobs = {name: stack.enter_context(KafkaJob([*command, job])) for name, job in FLINK_JOBS[encoding].items()}
@@ -64,7 +64,7 @@ def compare_encoding(encoding, command, arguments):
         for _ in range(arguments.rounds):
             for name, job in jobs.items():
                 costs[name].append(round(measure_flink(job, model, arguments.duration), 3))
-            figures = asyncio.run(ingest.measure_cluster(traffic, model, inventory, paths, None, options))
+            figures = asyncio.run(ingest.measure_cluster(traffic, model, inventory, settings, None, options))
             if figures["wrong_results"]:
                 sys.exit(f"{figures['wrong_results']} results are wrong")
             costs["ridethrough"].append(figures["cpu_seconds_per_million"])

@@ -1,4 +1,4 @@
-"""Measures the expected loss that `build-pipeline --restrict-level` adds, on the reference workload.
+"""Measures the expected loss that restricting each region to its domain adds, on the reference workload.
 
     python -m benchmarks.restricted_regions
 

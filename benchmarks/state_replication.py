@@ -12,11 +12,11 @@ from pyroaring import BitMap
 
 from benchmarks.analytics_workload import AreaModel
 from examples.analytics.oscillation import OscillationDetector
-from ridethrough import OperatorContext
 from ridethrough.model.data.summary import Summary
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.execution import Executor
 from ridethrough.operators.inputs import encode_arrays
+from ridethrough.operators.interface import OperatorContext
 
 RATE, MEASURED_WINDOWS = 50, 15
 GENERATOR = np.random.default_rng(1)

@@ -3,13 +3,14 @@
 import numpy as np
 
 import ridethrough
+from ridethrough.operators.interface import OperatorContext
 
 HISTORY_WINDOWS = 900
 LAG_COUNT = 8
 
 
 class LoadForecaster:
-    def __init__(self, context: ridethrough.OperatorContext) -> None:
+    def __init__(self, context: OperatorContext) -> None:
         from sklearn.linear_model import Ridge  # here, so that a cold standby does not pay for the import
 
         self._model_type = Ridge

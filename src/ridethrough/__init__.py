@@ -13,8 +13,7 @@ if TYPE_CHECKING:
     from ridethrough.model.documents.placement import Placement
     from ridethrough.model.inventory import Inventory
     from ridethrough.model.pipeline import Pipeline
-    from ridethrough.operators.interface import OperatorContext, OperatorWindow
-    from ridethrough.operators.testing import OperatorHarness
+    from ridethrough.operators.interface import OperatorWindow
     from ridethrough.solver.library import (
         Evaluation,
         evaluate_placement,
@@ -28,8 +27,6 @@ __all__ = [
     "Evaluation",
     "InvalidInputError",
     "Inventory",
-    "OperatorContext",
-    "OperatorHarness",
     "OperatorWindow",
     "Pipeline",
     "Placement",
@@ -60,8 +57,6 @@ _LAZY_MODULES = {
     **dict.fromkeys(
         ("Evaluation", "evaluate_placement", "plan_capacity", "plan_placement", "repair_placement"), "solver.library"
     ),
-    "OperatorContext": "operators.interface",
-    "OperatorHarness": "operators.testing",
     "OperatorWindow": "operators.interface",
 }
 

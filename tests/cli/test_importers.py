@@ -62,16 +62,6 @@ def test_demands_are_measured_without_a_cost_model():
     assert all(1 < operator.demand < 1_000_000 for operator in pipeline.operators)
 
 
-@pytest.mark.parametrize("options", ["--resource cpu", "--inventory cores.json"])
-def test_cpu_demands_are_the_default_units_in_cores(options):
-    cluster = {"name": "c1", "machines": 2, "capacity": {"cpu": 1}, "failure_probability": 0.01}
-    Path("cores.json").write_text(json.dumps({"clusters": [cluster]}))
-    run_command(f"build-pipeline substations.csv --anomaly-level district --cost-model costs.yaml {options} -o c.json")
-    expected = [{"cpu": operator.demand / 1e6} for operator in load_pipeline("pipeline.yaml").operators]
-    assert [operator.demand for operator in load_pipeline("c.json").operators] == expected
-    run_command("validate -p c.json -i cores.json")
-
-
 def test_metrics_come_from_the_table_unless_they_are_given():
     Path("mixed.csv").write_text("name,metrics\npmu,mw hz\nscada,mw\n")
     run_command("build-pipeline mixed.csv --cost-model costs.yaml -o mixed.json")

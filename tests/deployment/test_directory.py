@@ -106,19 +106,6 @@ def test_a_domain_with_a_placer_majority_is_reported(site):
     assert site.configure_hosts().quorum_risks == ["1", "power-1"]
 
 
-def test_a_gateway_tier_runs_on_worker_hosts(site):
-    site.hosts_file["gateway_tier"] = {"settings_file": "tier.toml", "device_table": "pmus.csv", "shard_count": 2}
-    settings = '[pmu_defaults]\npipeline = "grid"\nchannels = { value = { quantity = "frequency" } }'
-    (site.directory / "tier.toml").write_text(settings)
-    (site.directory / "pmus.csv").write_text("address,id_code\na.example:4712,1\nb.example:4712,2\n")
-    site.configure_hosts()
-    hosts = {1: set(), 2: set()}
-    for path in site.directory.glob("*/hosts/*/gateway*/config.toml"):
-        for pmu in load_process_config(site, "/".join(path.parts[-3:-1]), GatewayConfig).pmus:
-            hosts[pmu.id_code].add(path.parts[-3])
-    assert list(map(len, hosts.values())) == [2, 2]
-
-
 def test_gateway_settings_are_merged_and_validated(site):
     site.hosts_file["gateways"][0]["settings_file"] = "gateway.toml"
     path = site.directory / "gateway.toml"

@@ -4,9 +4,8 @@ from pyroaring import FrozenBitMap
 
 from examples.analytics.forecast import LoadForecaster
 from examples.analytics.oscillation import OscillationDetector
-from ridethrough import OperatorContext, OperatorWindow
 from ridethrough.model.data.result import Statistics
-from ridethrough.operators.interface import InputResult, Readings
+from ridethrough.operators.interface import InputResult, OperatorContext, OperatorWindow, Readings
 
 
 def make_leaf_window(second, oscillating_source):

@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import ridethrough
 from ridethrough.model.documents.loading import load_pipeline
@@ -34,12 +35,17 @@ INVENTORY = Inventory(
 )
 
 
-def build_pipeline(directory, options):
+def build_pipeline(directory, is_restricted):
     rows = [f"{region}-{index},{region},{index % 2},1" for region in REGIONS for index in range(SOURCE_COUNT)]
     (directory / "table.csv").write_text("\n".join(["name,region,district,rate", *rows]))
     command = [sys.executable, "-m", "ridethrough", "build-pipeline", "table.csv", "-o", "pipeline.yaml"]
-    subprocess.run([*command, "--output-level", "region", *options], cwd=directory, check=True)
-    return load_pipeline(directory / "pipeline.yaml")
+    subprocess.run([*command, "--output-level", "region"], cwd=directory, check=True)
+    pipeline = load_pipeline(directory / "pipeline.yaml")
+    operators = tuple(
+        replace(operator, allowed=tuple(region for region in REGIONS if f"-{region}" in operator.name) or None)
+        for operator in pipeline.operators
+    )
+    return replace(pipeline, operators=operators) if is_restricted else pipeline
 
 
 async def send_readings(client, pipeline):
@@ -60,7 +66,7 @@ async def record_results(client, pipeline, results):
 
 @pytest.mark.parametrize("is_restricted", [True, False])
 async def test_a_cut_off_region_keeps_its_own_result_only_if_its_operators_are_restricted(tmp_path, is_restricted):
-    pipeline, results = build_pipeline(tmp_path, ["--restrict-level", "region"] if is_restricted else []), []
+    pipeline, results = build_pipeline(tmp_path, is_restricted), []
     async with (
         LocalCluster(INVENTORY, ClusterOptions(placer_count=3)) as cluster,
         ridethrough.connect(cluster.client_config) as client,

@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from ridethrough import OperatorHarness
+from ridethrough.operators.testing import OperatorHarness
 
 
 class RunningSum:

@@ -173,7 +173,7 @@ def show_history(
         console.print(render_history(entries, lists_all_moves=epoch is not None), soft_wrap=True)
 
 
-@app.command("explain", rich_help_panel=CLUSTER_PANEL)
+@app.command("explain", hidden=True)
 def explain_source(
     pipeline: Annotated[str, typer.Argument(help="The name of a deployed pipeline, or its file.")],
     source: Annotated[str, typer.Argument(help="The source's name.")],

@@ -68,15 +68,6 @@ def build_pipeline_file(
     ] = None,
     output_level: Annotated[str | None, typer.Option(help="Also publish each aggregate of this level.")] = None,
     anomaly_level: Annotated[str | None, typer.Option(help="Add a classifier over this level's aggregates.")] = None,
-    restrict_level: Annotated[
-        str | None, typer.Option(help="Run each group of this level only in the cluster or domain of its name.")
-    ] = None,
-    inventory_path: Annotated[
-        Path | None,
-        typer.Option(
-            "--inventory", help="Inventory with the spelling of those names (default: lower case) and the resources."
-        ),
-    ] = None,
     max_leaf_sources: Annotated[int, typer.Option(help="Most substations in one leaf.")] = 16,
     max_leaf_rate: Annotated[float, typer.Option(help="Most readings/s per metric in one leaf.")] = 5000,
     max_fan_in: Annotated[int, typer.Option(help="Most inputs of one aggregate.")] = 16,
@@ -84,12 +75,6 @@ def build_pipeline_file(
     units_per_core: Annotated[
         int, typer.Option(min=1, max=10**12, help="Demand of an operator that keeps one core busy.")
     ] = 1_000_000,
-    resources: Annotated[
-        list[str] | None,
-        typer.Option(
-            "--resource", help="units or cpu; repeatable. Default: those that --inventory declares, or units."
-        ),
-    ] = None,
     cost_model_path: Annotated[
         Path | None, typer.Option("--cost-model", help="Output of measure-costs. Default: measure on this machine.")
     ] = None,
@@ -98,16 +83,11 @@ def build_pipeline_file(
     from ridethrough.importers.cost_model import CostModel
     from ridethrough.importers.pipeline_builder import BuildOptions, build_pipeline
     from ridethrough.importers.substations import read_substations
-    from ridethrough.model.documents.loading import load_document, load_inventory
-    from ridethrough.model.resources import CPU, UNITS, expand_resources
+    from ridethrough.model.documents.loading import load_document
 
     _check_output_path(output_path, substations_path)
     level_names = None if levels is None else [level for level in levels.split(",") if level.strip()]
     table = read_substations(substations_path, level_names, _parse_column_overrides(columns), decimal_mark)
-    inventory = load_inventory(inventory_path) if inventory_path else None
-    declared = (
-        {name for item in inventory.clusters for name in expand_resources(item.capacity)} if inventory else {UNITS}
-    )
     options = BuildOptions(
         name=name,
         window_ms=window_ms,
@@ -120,11 +100,6 @@ def build_pipeline_file(
         units_per_core=units_per_core,
         output_level=output_level,
         anomaly_level=anomaly_level,
-        restrict_level=restrict_level,
-        resources=tuple(resources or declared.intersection((UNITS, CPU))),
-        location_names=(*(item.name for item in inventory.clusters), *(item.name for item in inventory.failure_domains))
-        if inventory
-        else (),
     )
     if cost_model_path is None:
         from ridethrough.testbed.cost_measurement import measure_costs

@@ -67,12 +67,6 @@ def start_cluster(
     gateways: Annotated[
         list[str] | None, typer.Option("--gateway", metavar="CLUSTER", help="Also start a gateway in this cluster.")
     ] = None,
-    gateway_tier: Annotated[
-        Path | None,
-        typer.Option(metavar="SETTINGS", help="Also start two gateways for each shard, with these settings."),
-    ] = None,
-    device_table: Annotated[Path | None, typer.Option(help="CSV of the tier's C37.118.2 devices.")] = None,
-    shard_count: Annotated[int | None, typer.Option(min=1, max=1000, help="Shards of the tier.")] = None,
     settings: SettingsOption = None,
 ) -> None:
     """Start every process of an inventory on this machine, and write DIR/client.toml."""
@@ -81,21 +75,12 @@ def start_cluster(
 
     from ridethrough.cli.views.testbed import print_cluster, show_progress
     from ridethrough.client.connection import connect
-    from ridethrough.deployment.gateway_tier import plan_gateway_tier
     from ridethrough.model.documents.loading import load_inventory
     from ridethrough.testbed.cluster import LocalCluster
 
-    if gateway_tier is None and (device_table or shard_count):
-        raise typer.BadParameter("--device-table and --shard-count need --gateway-tier")
-    inventory, gateways = load_inventory(inventory_path), gateways or []
-    tier = plan_gateway_tier(inventory, gateway_tier, device_table, shard_count) if gateway_tier else []
+    inventory = load_inventory(inventory_path)
     options = create_cluster_options(
-        placer_count,
-        workers_per_cluster,
-        tls,
-        settings,
-        gateway_clusters=(*gateways, *(gateway.cluster for gateway in tier)),
-        gateway_settings={index: gateway.settings for index, gateway in enumerate(tier, len(gateways))},
+        placer_count, workers_per_cluster, tls, settings, gateway_clusters=tuple(gateways or ())
     )
     cluster = LocalCluster(inventory, options, data_directory)
 

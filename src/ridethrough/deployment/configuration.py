@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from ridethrough.deployment.credentials import Authority, CertificateFiles
-from ridethrough.deployment.gateway_tier import build_gateway_config
+from ridethrough.deployment.gateway_settings import build_gateway_config
 from ridethrough.deployment.hosts import HostsFile, Process, format_address, is_ip_address
 from ridethrough.deployment.keyring import Keyring
 from ridethrough.deployment.systemd import get_state_directory

@@ -19,12 +19,7 @@ from cryptography.exceptions import InvalidSignature
 
 from ridethrough.deployment.configuration import CERTIFICATE_FILES, INVENTORY_FILE, RESTORE_FILE, ConfigBuilder
 from ridethrough.deployment.credentials import Authority, KeyPair, sign_certificate, write_private_file
-from ridethrough.deployment.gateway_tier import (
-    TierGateway,
-    list_shard_clusters,
-    plan_gateway_tier,
-    read_gateway_settings,
-)
+from ridethrough.deployment.gateway_settings import read_gateway_settings
 from ridethrough.deployment.hosts import (
     HostsFile,
     Ports,
@@ -89,15 +84,6 @@ def configure_deployment(
     """Create or update `output_directory`. A second run with the same input changes no file."""
     options = options or ConfigureOptions()
     inventory, hosts_file = load_inventory(inventory_path), load_document(hosts_path, HostsFile)
-    tier = []
-    if (entry := hosts_file.gateway_tier) is not None:
-        table_path = hosts_path.parent / entry.device_table if entry.device_table else None
-        tier = plan_gateway_tier(inventory, hosts_path.parent / entry.settings_file, table_path, entry.shard_count)
-        settings = hosts_file.placer_settings
-        settings = msgspec.structs.replace(
-            settings, gateway_clusters=settings.gateway_clusters or list_shard_clusters(tier)
-        )
-        hosts_file = msgspec.structs.replace(hosts_file, placer_settings=settings)
     with _lock_directory(output_directory):
         previous = read_state(output_directory)
         with prefix_errors(hosts_path):
@@ -108,7 +94,7 @@ def configure_deployment(
         if options.rotation_step is not None:
             keyring = keyring.rotate_credentials(options.rotation_step, options.credential_names)
         with prefix_errors(hosts_path):
-            processes = plan_processes(inventory, hosts_file, previous.placer_hosts, [item.cluster for item in tier])
+            processes = plan_processes(inventory, hosts_file, previous.placer_hosts)
             indices = dict(zip(previous.placer_hosts, previous.placer_indices or itertools.count(), strict=False))
             next_index = 1 + max([-1, *indices.values(), *(placer.index for placer in previous.known_placers)])
             worker_hosts = previous.worker_hosts or _tabulate_workers(_read_workers(output_directory))
@@ -121,7 +107,7 @@ def configure_deployment(
             removed = tuple(item.index for item in state.known_placers if item.index not in state.placer_indices)
             state = msgspec.structs.replace(state, removed_placer_indices=removed)
         renderer = _Renderer(output_directory, hosts_file, placers, state, options)
-        renderer.add_hosts(processes, inventory, hosts_path.parent, tier)
+        renderer.add_hosts(processes, inventory, hosts_path.parent)
         renderer.add_clients()
         changed_files = _write_files(output_directory, renderer.files, state)
     hosts = dict.fromkeys(process.host for process in processes)
@@ -248,13 +234,11 @@ class _Renderer:
             # `curl -H @FILE` keeps the token out of the process's arguments.
             self.files[f"{directory}/header"] = f"Authorization: Bearer {token}\n".encode()
 
-    def add_hosts(
-        self, processes: Sequence[Process], inventory: Inventory, base_directory: Path, tier: Sequence[TierGateway]
-    ) -> None:
+    def add_hosts(self, processes: Sequence[Process], inventory: Inventory, base_directory: Path) -> None:
         host_processes: dict[str, list[Process]] = defaultdict(list)
         for process in processes:
             host_processes[process.host].append(process)
-            self._add_process(process, inventory, base_directory, tier)
+            self._add_process(process, inventory, base_directory)
         for host, members in host_processes.items():
             known_placers = self._state.known_placers if host in self._state.placer_hosts else ()
             indices = [placer.index for placer in known_placers if split_address(placer.address)[0] == host]
@@ -266,16 +250,12 @@ class _Renderer:
                 self.files[f"hosts/{host}/workers.txt"] = f"{','.join(workers)}\n".encode()
         self.files["hosts.txt"] = "".join(f"{host}\n" for host in host_processes).encode()
 
-    def _add_process(
-        self, process: Process, inventory: Inventory, base_directory: Path, tier: Sequence[TierGateway]
-    ) -> None:
+    def _add_process(self, process: Process, inventory: Inventory, base_directory: Path) -> None:
         directory = f"hosts/{process.host}/{process.name}"
         config: ClientConfig
         match process.kind:
             case "worker":
                 config = self._builder.create_worker_config(process)
-            case "gateway" if (tier_index := process.index - len(self._hosts_file.gateways)) >= 0:
-                config = self._builder.create_gateway_config(process, tier[tier_index].settings)
             case "gateway":
                 settings_file = self._hosts_file.gateways[process.index].settings_file
                 settings = read_gateway_settings(base_directory / settings_file) if settings_file else {}

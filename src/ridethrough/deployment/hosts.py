@@ -18,7 +18,6 @@ from ridethrough.placer.config import PlacerSettings
 
 MAX_PLACER_COUNT = 9
 MAX_WORKER_COUNT = 200_000
-MAX_SHARD_COUNT = 1000
 
 Port = Annotated[int, Meta(ge=1024, le=65535)]  # the services run unprivileged
 TokenName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z")]
@@ -55,14 +54,6 @@ class GatewayHost(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     settings_file: str | None = None  # TOML with further keys of `GatewayConfig`, relative to the hosts file
 
 
-class GatewayTier(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Two gateways for each shard, on worker hosts. Paths are relative to the hosts file."""
-
-    settings_file: str
-    device_table: str | None = None
-    shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] | None = None
-
-
 class HostsFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """The machines of a deployment."""
 
@@ -71,7 +62,6 @@ class HostsFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     placers: Annotated[tuple[PlacerHost, ...], Meta(max_length=MAX_PLACER_COUNT)] = ()
     placer_count: Annotated[int, Meta(ge=1, le=MAX_PLACER_COUNT)] | None = None
     gateways: tuple[GatewayHost, ...] = ()
-    gateway_tier: GatewayTier | None = None
     tokens: Annotated[dict[TokenName, Literal["admin", "producer", "reader"]], Meta(max_length=1000)] = {}
     ports: Ports = Ports()
     listen_host: str | None = None  # by default a host's own IP address, or 0.0.0.0 for a host name
@@ -119,7 +109,6 @@ def plan_processes(
     inventory: Inventory,
     hosts_file: HostsFile,
     previous_placer_hosts: Sequence[str] = (),
-    tier_clusters: Sequence[str] = (),
 ) -> list[Process]:
     """Return the placers, workers and gateways, in that order. An earlier selection of placer hosts is kept."""
     if not re.fullmatch(r"/[\w./+@-]+", hosts_file.executable, re.ASCII):
@@ -157,9 +146,6 @@ def plan_processes(
     for index, gateway in enumerate(hosts_file.gateways):
         with prefix_errors(f"gateways[{index}]"):
             add_process("gateway", _normalize_host(gateway.host), index, None)
-    for index, cluster in enumerate(tier_clusters, len(hosts_file.gateways)):
-        host = min(worker_hosts[cluster], key=lambda host: process_counts[host, "gateway"])
-        add_process("gateway", host, index, cluster)
     return processes
 
 

@@ -87,17 +87,6 @@ class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return f"KafkaConfig(brokers={self.brokers!r}, properties=<redacted>)"
 
 
-class Shard(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A gateway reads the Kafka partitions whose number modulo `count` is `index`."""
-
-    index: Annotated[int, Meta(ge=0)] = 0
-    count: PositiveInt = 1
-
-    def __post_init__(self) -> None:
-        if self.index >= self.count:
-            raise ValueError(f"index ({self.index}) must be below count ({self.count})")
-
-
 class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     """`listen` is the HTTP address. `token` needs the producer role for inputs and the reader role for results."""
 
@@ -109,4 +98,3 @@ class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     archive: ArchiveConfig | None = None
     pmus: tuple[PmuConfig, ...] = ()
     kafka: KafkaConfig | None = None
-    shard: Shard = Shard()

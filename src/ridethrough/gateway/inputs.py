@@ -115,4 +115,4 @@ class InputRegistry:
             properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
             for entry in self._config.kafka.inputs:
                 if entry.pipeline == name:
-                    yield "kafka", partial(read_topic, entry, self._config.shard, pipeline, properties, self._metrics)
+                    yield "kafka", partial(read_topic, entry, pipeline, properties, self._metrics)

@@ -29,7 +29,6 @@ class InputStream:
     fixed_cost: float = 0.0  # the share of a reading's cost that remains if its source is shed but its stream is read
     poll_duration_s: float = 0.0  # for which a reading may wait, although each read returns the newest one
     is_shed: bool = False  # the adapter should not read or decode it
-    is_shard: bool = False  # a source that is new to it may have gone to another gateway until then
     total_cost: float = 0.0
 
     def record_messages(self, message_count: int, reading_count: int, costs: InputCosts) -> None:
@@ -86,9 +85,9 @@ class StreamTable:
         first_rows = np.empty(min(len(sources), len(self.source_streams)), np.int64)
         tables = self.source_streams, self.is_interrupted, self.reading_counts
         if count := _assign_sources(sources, stream.index, int(not is_watermark), *tables, first_rows):
-            rows, flags = np.divmod(first_rows[:count], 4)
+            rows, was_interrupted = np.divmod(first_rows[:count], 2)
             first_times, now_ns = timestamps if isinstance(timestamps, int) else timestamps[rows], self._read_time_ns()
-            limits = np.where(flags & 2, now_ns + self._max_lead_ns, now_ns * (flags & stream.is_shard))
+            limits = np.where(was_interrupted, now_ns + self._max_lead_ns, 0)
             until_ns = np.maximum(np.minimum(first_times, limits), stream.complete_since_ns)
             self._declare_gap(until_ns, sources[rows].astype(np.int64))
 
@@ -110,7 +109,7 @@ def _assign_sources(
 ) -> int:
     """Return the count of the sources that are new to `stream` or were interrupted.
 
-    For each, `first_rows` gets four times its first row, plus 2 if it was interrupted and 1 if it had no stream.
+    For each, `first_rows` gets twice its first row, plus 1 if it was interrupted.
     """
     new_count = 0
     for row in range(len(sources)):
@@ -118,7 +117,7 @@ def _assign_sources(
         if source >= 0:
             counts[source] += increment
             if source_streams[source] != stream or is_interrupted[source]:
-                first_rows[new_count] = 4 * row + 2 * is_interrupted[source] + (source_streams[source] == NO_STREAM)
+                first_rows[new_count] = 2 * row + is_interrupted[source]
                 source_streams[source], is_interrupted[source] = stream, False
                 new_count += 1
     return new_count

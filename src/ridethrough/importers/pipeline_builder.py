@@ -61,7 +61,7 @@ def build_pipeline(table: SubstationTable, costs: CostModel, options: BuildOptio
         )
     if not options.resources or not {UNITS, CPU}.issuperset(options.resources):
         names = ", ".join(map(quote_value, options.resources)) or "neither in the inventory"
-        raise InvalidInputError(f"--resource: expected {UNITS} or {CPU}, got {names}")
+        raise InvalidInputError(f"resources: expected {UNITS} or {CPU}, got {names}")
     table_metrics = dict.fromkeys(metric for source in table.sources for metric in source.metrics or ())
     options = dataclasses.replace(options, metrics=options.metrics or tuple(table_metrics) or ("value",))
     builder = _TreeBuilder(table, costs, options)
@@ -143,7 +143,7 @@ class _TreeBuilder:
         matches = [item for item in names or (name,) if normalize_header(item) == normalize_header(name)]
         if len(matches) != 1:
             raise InvalidInputError(
-                f"--restrict-level: the group {quote_value(group)} matches {len(matches)} clusters or domains; "
+                f"restrict_level: the group {quote_value(group)} matches {len(matches)} clusters or domains; "
                 "give exactly one of them the group's name"
             )
         return matches[0]

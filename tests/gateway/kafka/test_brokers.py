@@ -1,7 +1,6 @@
 """The gateway command against real Kafka brokers, placers and workers."""
 
 import asyncio
-import contextlib
 import itertools
 import json
 import os
@@ -21,7 +20,7 @@ from confluent_kafka.admin import (
 from msgspec.structs import replace
 
 import ridethrough
-from ridethrough.gateway.config import KafkaConfig, KafkaInput, KafkaOutput, Shard
+from ridethrough.gateway.config import KafkaConfig, KafkaInput, KafkaOutput
 from tests.gateway.encoding import encode_arrow, encode_json
 from tests.gateway.kafka.brokers import PASSWORD
 from tests.gateway.pipelines import (
@@ -99,25 +98,18 @@ async def test_kafka_messages_become_kafka_results_despite_duplicates_and_invali
     assert messages == [(b"kafka/root", result) for result in results]
 
 
-async def test_shards_divide_the_partitions_and_replay_a_window_from_before_their_start(
-    cluster, kafka, tmp_path_factory
-):
-    await deploy_pipeline(cluster, replace(make_pipeline("shards"), deadline_ms=60_000))
-    kafka.create_topic("shards", [[0]] * 4)
+async def test_a_window_from_before_the_start_is_replayed_from_every_partition(cluster, kafka, tmp_path):
+    await deploy_pipeline(cluster, replace(make_pipeline("earlier"), deadline_ms=60_000))
+    kafka.create_topic("earlier", [[0]] * 4)
     producer, start_ns = kafka.create_producer(), get_next_window_ns()
-    for partition, source in enumerate("abcd"):
-        send_readings(producer, "shards", start_ns, {source: 1 << partition}, start_ns + WINDOW_NS, partition)
-    async with contextlib.AsyncExitStack() as stack:
-        for index in range(2):
-            fields = {"kafka": configure_input(kafka, "shards"), "shard": Shard(index, 2)}
-            gateway = await stack.enter_async_context(
-                start_gateway(cluster, tmp_path_factory.mktemp("shard"), **fields)
-            )
-            await gateway.wait_for_metric("readings_total", 2)
-            if not index:
-                first, events = gateway, await stack.enter_async_context(gateway.open_stream("shards"))
-        assert summarize_metric((await anext(events))[2]) == (4, 15)
-        assert [await entry.read_metric("readings_total") for entry in (first, gateway)] == [2, 2]
+    for partition, source in enumerate("abc"):
+        send_readings(producer, "earlier", start_ns, {source: 1 << partition}, start_ns + WINDOW_NS, partition)
+    async with start_gateway(cluster, tmp_path, kafka=configure_input(kafka, "earlier")) as gateway:
+        await gateway.wait_for_metric("readings_total", 3)
+        async with gateway.open_stream("earlier") as events:
+            send_readings(producer, "earlier", start_ns, {"d": 8}, start_ns + WINDOW_NS, 3)
+            assert summarize_metric((await anext(events))[2]) == (4, 15)
+        assert await gateway.read_metric("readings_total") == 4
 
 
 async def test_an_expired_reading_shows_that_a_replayed_window_is_whole(cluster, kafka, tmp_path):

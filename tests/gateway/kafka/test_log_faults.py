@@ -12,7 +12,7 @@ import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException
 from confluent_kafka.admin import NewPartitions
 
-from ridethrough.gateway.config import KafkaConfig, KafkaInput, Shard
+from ridethrough.gateway.config import KafkaConfig, KafkaInput
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.kafka.clients import build_properties
 from ridethrough.gateway.kafka.reader import read_topic
@@ -92,7 +92,7 @@ async def run_adapter(run):
 @contextlib.asynccontextmanager
 async def run_reader(kafka, topic):
     pipeline, config = RecordingPipeline(), KafkaInput(topic=topic, pipeline="grid")
-    async with run_adapter(partial(read_topic, config, Shard(), pipeline, create_properties(kafka), GatewayMetrics())):
+    async with run_adapter(partial(read_topic, config, pipeline, create_properties(kafka), GatewayMetrics())):
         yield pipeline
 
 

@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 import msgspec
 from confluent_kafka import KafkaError, KafkaException, Message, TopicPartition
 
-from ridethrough.gateway.config import KafkaInput, Shard
+from ridethrough.gateway.config import KafkaInput
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.kafka.clients import PROTOCOL, REQUEST_TIMEOUT_S, create_consumer, list_partitions
 from ridethrough.gateway.kafka.offsets import EARLIEST_TIMESTAMP, LATEST_TIMESTAMP, OffsetClient
@@ -90,14 +90,12 @@ class PartitionSet:
     def __init__(
         self,
         config: KafkaInput,
-        shard: Shard,
         pipeline: PipelineInput,
         properties: dict[str, Any],
         metrics: GatewayMetrics,
     ) -> None:
         self.assigned: dict[int, InputStream] = {}
         self._config = config
-        self._shard = shard
         self._pipeline = pipeline
         self._metrics = metrics
         self._statistics: list[str] = []
@@ -275,11 +273,10 @@ class PartitionSet:
                 self._needs_positions.clear()
                 try:
                     leaders = await self._run_call(self._list_partitions)
-                    own = {index for index in leaders if index % self._shard.count == self._shard.index}
-                    self._update_blocked({index for index in own if leaders[index] < 0})
+                    self._update_blocked({index for index in leaders if leaders[index] < 0})
                     queries = {broker: task for broker, task in queries.items() if not task.done()}
-                    for broker in {leaders[index] for index in own} - {-1, *queries}:
-                        partitions = {index for index in own if leaders[index] == broker}
+                    for broker in set(leaders.values()) - {-1, *queries}:
+                        partitions = {index for index in leaders if leaders[index] == broker}
                         queries[broker] = tasks.create_task(self._query_broker(broker, partitions))
                 except KafkaException as error:
                     self._metrics.errors.labels(PROTOCOL).inc()
@@ -380,9 +377,7 @@ class PartitionSet:
             self._positions[partition] = self._create_cursor(offset, end), gap_end_ns
 
     def _open_stream(self, partition: int) -> InputStream:
-        stream = self._pipeline.streams.open_stream((PROTOCOL, self._config.topic, partition), 0)
-        stream.is_shard = self._shard.count > 1
-        return stream
+        return self._pipeline.streams.open_stream((PROTOCOL, self._config.topic, partition), 0)
 
     def _find_open_transactions(self, report: str) -> None:
         topic = msgspec.json.decode(report, type=_Statistics).topics.get(self._config.topic, _TopicStatistics({}))

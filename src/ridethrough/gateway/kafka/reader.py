@@ -12,7 +12,7 @@ from typing import Any
 
 from confluent_kafka import Message
 
-from ridethrough.gateway.config import MEBIBYTE, KafkaInput, Shard
+from ridethrough.gateway.config import MEBIBYTE, KafkaInput
 from ridethrough.gateway.formats.json_lines import CHUNK_BYTES
 from ridethrough.gateway.formats.readings import Readings
 from ridethrough.gateway.ingest import FORMAT_COSTS, PipelineInput, load_decoder
@@ -36,10 +36,10 @@ _call_headers = methodcaller("headers")
 
 
 async def read_topic(
-    config: KafkaInput, shard: Shard, pipeline: PipelineInput, properties: dict[str, Any], metrics: GatewayMetrics
+    config: KafkaInput, pipeline: PipelineInput, properties: dict[str, Any], metrics: GatewayMetrics
 ) -> None:
-    """Feed `pipeline` from the partitions of `shard` until cancelled."""
-    partitions = PartitionSet(config, shard, pipeline, properties, metrics)
+    """Feed `pipeline` from `config.topic` until cancelled."""
+    partitions = PartitionSet(config, pipeline, properties, metrics)
     reader = _MessageReader(config, pipeline, partitions, metrics)
     try:
         async with asyncio.TaskGroup() as tasks:

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from ridethrough.deployment.credentials import Authority, Credentials, ensure_credentials, write_private_file
-from ridethrough.deployment.gateway_tier import build_gateway_config
+from ridethrough.deployment.gateway_settings import build_gateway_config
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, TlsConfig, hash_token, write_config
 from ridethrough.model.errors import InvalidInputError, RidethroughError
