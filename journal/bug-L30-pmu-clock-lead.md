@@ -6,8 +6,7 @@
 
 **Cause:** Every frame over 50 ms ahead was ignored as an outlier.
 
-**Fix:** Only a jump ahead of both the clock and the stream is an outlier, for at most two frames. The fault was never
-released.
+**Fix:** Only a jump ahead of both the clock and the stream is an outlier. The fault was never released.
 
 **Tests:**
 

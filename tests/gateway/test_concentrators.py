@@ -214,3 +214,14 @@ def test_a_stream_of_one_frame_per_second_seals_each_window_with_its_frame():
         frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=START_NS + second * 10**9)
         watermarks = decode_frame(frame, configuration, decoder=decoder).watermarks
     assert watermarks.tolist() == [[source, START_NS + 2 * 10**9] for source in range(2)]
+
+
+@pytest.mark.parametrize(("wrong_count", "last_gap"), [(3, 0), (30, 40)])
+def test_frames_with_a_wrong_time_uncover_no_later_window(wrong_count, last_gap):
+    decoder, configuration, gap_ends = FrameDecoder(1), decode_configuration(CONFIGURATION_FRAME), []
+    for number in range(100):
+        now_ns = START_NS + number * PERIOD_NS
+        timestamp_ns = now_ns + 4 * 10**9 * (10 <= number < 10 + wrong_count)
+        frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=timestamp_ns)
+        gap_ends += decode_frame(frame, configuration, decoder=decoder, now_ns=now_ns).gaps[:, 1].tolist()
+    assert max(gap_ends) == START_NS + last_gap * PERIOD_NS

@@ -23,7 +23,7 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 
 MAX_MISSING_SHARE = 0.1  # of a window; a longer run without readings is a gap, and `min_completeness` judges the rest
 MAX_TRACKED_LEAD_NS = 50_000_000  # a jump to further ahead of the fleet's time may be a wrong timestamp
-_MAX_OUTLIER_COUNT = 2  # consecutive frames; more show that the device's clock has stepped
+_MAX_OUTLIER_COUNT = 2  # consecutive frames; more may be the true end of a gap in a stream that leads the clock
 _ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
 _ABSENT_INTEGER = 0x8000
 _UNUSABLE_OUTCOMES = ("invalid", "time_quality", "late", "shed")
@@ -252,15 +252,21 @@ def _remove_carriers(
 def _is_outlier(device: Any, timestamp: int, now_ns: int) -> bool:
     """Whether a frame jumps ahead of both the fleet's time and its stream. A steady lead is a clock offset."""
     max_step = 2 * max(device["period_ns"], now_ns - device["arrival_ns"])
-    is_jump = timestamp > now_ns + MAX_TRACKED_LEAD_NS and timestamp - device["previous_ns"] > max_step
-    return bool(is_jump and device["outlier_count"] < _MAX_OUTLIER_COUNT)
+    return bool(timestamp > now_ns + MAX_TRACKED_LEAD_NS and timestamp - device["previous_ns"] > max_step)
+
+
+@compile_inline
+def _estimate_stream_time(device: Any, now_ns: int) -> int:
+    """Return the timestamp that an outlier should have had. A gap up to its own would uncover later, whole windows."""
+    estimate_ns = device["previous_ns"] + now_ns - device["arrival_ns"]
+    return int(max(estimate_ns, now_ns) if device["outlier_count"] > _MAX_OUTLIER_COUNT else estimate_ns)
 
 
 @compile_inline
 def _record_reading(series: Any, progress: Any, timestamp: int, period: int, window_ns: int, is_tracked: bool) -> bool:
     """Record a usable reading, and return whether it ends a gap of its series."""
     max_step = period + period // 2 + (int(MAX_MISSING_SHARE * window_ns) if series["carrier_count"] else 0)
-    ends_gap = (is_tracked or not progress["is_carrier"]) and timestamp - series["latest_ns"] > max_step
+    ends_gap = (period > 0 or not progress["is_carrier"]) and timestamp - series["latest_ns"] > max_step
     series["carrier_count"] += 1 - progress["is_carrier"]
     progress["is_carrier"] = 1
     if is_tracked:
@@ -314,6 +320,7 @@ def _decode_frames(
         device["outlier_count"] += 1
         if is_tracked:
             device["previous_ns"], device["arrival_ns"], device["outlier_count"] = timestamp, now_ns, 0
+        stream_ns = timestamp if is_tracked or period == 0 else _estimate_stream_time(device, now_ns)
         if device["is_interrupted"]:
             device["is_interrupted"] = 0
             _remove_carriers(devices, frames[row, 0], fields, all_progress, all_series)
@@ -340,8 +347,8 @@ def _decode_frames(
                 and max(frame_error, station_error) <= device["max_time_error_s"]
             )
             is_recorded = is_usable and timestamp <= latest_ns
-            if is_recorded and _record_reading(series, progress, timestamp, period, window_ns, is_tracked):
-                _append_row(output.gaps, counts, _GAP_COUNT, source, timestamp)
+            if is_recorded and _record_reading(series, progress, stream_ns, period, window_ns, is_tracked):
+                _append_row(output.gaps, counts, _GAP_COUNT, source, stream_ns)
             if timestamp < earliest_ns:
                 counts[_LATE] += 1
                 continue
