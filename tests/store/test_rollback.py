@@ -142,15 +142,16 @@ async def test_corrupt_replica_is_replaced_and_no_acknowledged_change_is_lost():
 
 async def test_hung_etcd_makes_its_placer_unready_and_is_restarted():
     async def is_ready(expected):
-        return (await client.admin.get_health())[0].is_ready is expected
+        health = (await client.admin.get_health())[0]
+        return health and health.leader is not None and health.is_ready is expected  # an election ends readiness too
 
     async with start_cluster(3) as (cluster, client):
         path = str(cluster.directory.get_placer_path(0) / ETCD_DIRECTORY)
         (process,) = (item for item in psutil.process_iter(["cwd"]) if item.info["cwd"] == path)
         process.suspend()
         await wait_until(partial(is_ready, False))
+        await wait_until(lambda: not process.is_running())
         await wait_until(partial(is_ready, True))
-        assert not process.is_running()
 
 
 async def test_change_that_too_few_relays_could_hold_is_refused_until_the_override(monkeypatch):
