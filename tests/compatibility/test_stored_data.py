@@ -107,6 +107,16 @@ async def test_store_moves_to_the_latest_etcd_after_one_start_on_its_own(tmp_pat
     assert len(list(tmp_path.glob("placer-*/etcd/etcd-data-0.1-*/member/snap/db"))) == 3
 
 
+async def test_load_check_passes_on_a_stored_pipeline(tmp_path):
+    extract_fixture("sqlite", tmp_path)
+    path = tmp_path / "pipeline.json"
+    async with LocalCluster(INVENTORY, ClusterOptions(), tmp_path) as cluster, connect(cluster.client_config) as client:
+        path.write_bytes(await client.admin.get_pipeline_json("grid"))
+        config = ("--config", cluster.directory.client_config_path)
+        report = json.loads(await run_command("loadgen", path, "--check", "--duration", "4", *config))
+    assert report["violations"] == []
+
+
 async def test_backup_produces_results(tmp_path):
     store = SqliteStore(tmp_path / "placer-0" / "store.sqlite")
     await store.put_all(decode_backup((FIXTURES / "grid.backup").read_bytes()))

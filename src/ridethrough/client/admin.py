@@ -118,6 +118,10 @@ class AdminClient:
         """With `allow_stale`, it needs no placer majority, and may miss an acknowledged change."""
         return await self._request_json(Pipeline, "GET", _format_path("pipelines", name) + "?stale=true" * allow_stale)
 
+    async def get_pipeline_json(self, name: str) -> bytes:
+        """Return the pipeline as the release that deployed it encoded it."""
+        return await self._request("GET", _format_path("pipelines", name))
+
     async def get_inventory(self) -> Inventory:
         return await self._request_json(Inventory, "GET", "/v1/inventory")
 

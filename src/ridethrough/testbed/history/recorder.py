@@ -13,9 +13,10 @@ import msgspec
 
 import ridethrough
 from ridethrough.model.config import ClientConfig
-from ridethrough.model.encoding import ENCODER, compute_digest
+from ridethrough.model.encoding import ENCODER, compress, compute_digest
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.errors import RidethroughError
+from ridethrough.model.pipeline import Pipeline
 from ridethrough.model.reports.status import Health
 from ridethrough.process.children import exit_with_parent
 from ridethrough.process.setup import run_process
@@ -69,7 +70,10 @@ def _fetch_pipeline(config: ClientConfig, name: str) -> tuple[bytes, bytes]:
 
     async def fetch_definition() -> records.PipelineDefined:
         async with ridethrough.connect(config) as client:
-            return describe_pipeline(await client.admin.get_pipeline(name))
+            document = await client.admin.get_pipeline_json(name)
+        definition = describe_pipeline(msgspec.json.decode(document, type=Pipeline))
+        # An epoch names the stored bytes, which lack the fields that were added after the deployment.
+        return msgspec.structs.replace(definition, digest=compute_digest(compress(document)))
 
     definition = asyncio.run(fetch_definition())
     return definition.digest, encode_record(definition)
