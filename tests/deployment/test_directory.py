@@ -323,7 +323,7 @@ def test_the_guides_roll_out_stops_before_a_host_whose_workers_cannot_be_drained
     guide = (PROJECT_DIRECTORY / "docs/deployment.md").read_text()
     functions = re.search(r"^roll_out\(\) \{.*?^\}", guide, re.DOTALL | re.MULTILINE)[0]
     functions += """
-        install_host() { echo "$1"; }
+        install_host() { [ -n "$2" ] || echo "$1"; }
         ridethrough() { [ "$*" != "drain --dry-run worker:2/0,worker:2/1" ]; }
     """
 
@@ -333,3 +333,17 @@ def test_the_guides_roll_out_stops_before_a_host_whose_workers_cannot_be_drained
 
     assert run_roll_out("roll_out") == (1, hosts[: hosts.index("127.0.2.1")])
     assert run_roll_out("SKIPPED_HOSTS=127.0.2.1; roll_out") == (0, [host for host in hosts if host != "127.0.2.1"])
+
+
+def test_the_guides_roll_out_waits_for_a_hosts_worker_before_it_restarts_the_placer(site):
+    del site.hosts_file["gateways"]
+    site.configure_hosts()
+    guide = (PROJECT_DIRECTORY / "docs/deployment.md").read_text()
+    script = re.search(r"^roll_out\(\) \{.*?^\}", guide, re.DOTALL | re.MULTILINE)[0]
+    script += """
+        install_host() { DESTDIR=$PWD/$1 sh "site/hosts/$1/install.sh" $2; }
+        ridethrough() { echo "$1"; }
+        roll_out
+    """
+    steps = subprocess.check_output(["sh", "-c", script], cwd=site.directory, text=True).splitlines()
+    assert steps[:4] == ["updating ridethrough-worker", "wait", "updating ridethrough-placer", "wait"]

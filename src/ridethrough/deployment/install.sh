@@ -4,6 +4,7 @@
 #   --restart    restart every service, as an upgrade needs
 #   --no-start   do not call systemctl, for an image build or another process supervisor
 #   --compile    only compile the kernels of the new executable, so that an upgrade restarts quickly
+#   --no-placer  leave the placer as it is, so that a roll-out can wait for the workers before it restarts
 # With DESTDIR set, it only stages the files under that directory.
 set -eu
 processes="@PROCESSES@"
@@ -15,14 +16,15 @@ root=${DESTDIR:-}
 config_directory=$root/etc/ridethrough
 unit_directory=$root/etc/systemd/system
 
-bootstrap=false restart=false start=true compile=false
+bootstrap=false restart=false start=true compile=false placer=true
 for option; do
     case $option in
         --bootstrap) bootstrap=true ;;
         --restart) restart=true ;;
         --no-start) start=false ;;
+        --no-placer) placer=false ;;
         --compile) compile=true ;;
-        *) echo "usage: install.sh [--bootstrap] [--restart] [--no-start] [--compile]" >&2 && exit 2 ;;
+        *) echo "usage: install.sh [--bootstrap] [--restart] [--no-start] [--no-placer] [--compile]" >&2 && exit 2 ;;
     esac
 done
 
@@ -83,6 +85,7 @@ for kind in placer worker gateway; do
 done
 
 for name in $processes; do
+    $placer || [ "$name" != placer ] || continue
     user=ridethrough-${name%%-*} unit=ridethrough-$name.service path=$config_directory/$name
     # The marker outlives an interrupted run, so the next run still restarts the service.
     restart_marker=$config_directory/.$name.restart
