@@ -34,19 +34,18 @@ def assert_conflicting(result):
     assert result.metrics["value"].count == 10
 
 
-def test_equal_copies_count_once_without_waiting_or_raw_readings():
-    pair = ProducerPair(make_pipeline(1, 2))
+@pytest.mark.parametrize(("rate", "max_latency_ms"), [(10, 50), (None, 100)])  # the second copy is sealed after 50 ms
+def test_equal_copies_count_once_without_raw_readings_and_wait_only_below_their_rate(rate, max_latency_ms):
+    pair = ProducerPair(make_pipeline(1, 2, rate))
     result = run_window(pair, 0, ALL, reversed(ALL))
     assert_whole(result)
-    assert result.latency_ms < 50 and not any(batch.raw for batch in pair.list_delivered(Batch))
+    assert result.latency_ms < max_latency_ms and not any(batch.raw for batch in pair.list_delivered(Batch))
 
 
 @pytest.mark.parametrize("rate", [None, 10])
 def test_a_split_source_is_united_also_after_its_leaf_moves(rate):
     pair = ProducerPair(make_pipeline(1, 2, rate))
-    first = run_window(pair, 0, EVEN, ODD)
-    if rate:
-        assert_whole(first)
+    assert_whole(run_window(pair, 0, EVEN, ODD))
     assert_whole(run_window(pair, 1, ODD, EVEN))
     pair.assign_operators([1] * 3)
     for window in range(2, 15):
@@ -130,7 +129,7 @@ def make_batch(sources=(0, 1), **columns):
         replace(make_batch(), rows=make_batch().rows[:-1]),
         replace(make_batch(), is_packed=True),
         replace(make_batch(), rows=pack_rows(make_batch().rows[:-1], 1), is_packed=True),
-        replace(make_batch(), rows=pack_rows(bytes(57 << 21), 1), is_packed=True),
+        replace(make_batch(), rows=pack_rows(bytes(58 << 21), 1), is_packed=True),
         replace(make_batch(), merge_delay=np.nan),
         replace(make_batch(), raw=None),
         *(
@@ -197,3 +196,14 @@ def test_a_sender_that_returns_to_a_producer_within_a_window_does_not_cover_it(h
 
 def test_a_sender_that_returns_to_a_producer_at_a_boundary_covers_the_next_window():
     assert send_through_gateways(lambda tick: 25 <= tick < 60, 7)[6] == 10
+
+
+@pytest.mark.parametrize("parity", [0, 1])
+def test_the_window_in_which_a_load_balancer_starts_to_split_a_source_is_whole(parity):
+    counts = send_through_gateways(lambda tick: tick >= 24 and tick % 2 == parity, 5)
+    assert counts == dict.fromkeys(range(1, 5), 10)
+
+
+@pytest.mark.xfail(reason="W4: the second producer never seals its part", raises=AssertionError, strict=True)
+def test_a_window_is_not_covered_without_the_readings_that_went_to_another_producer_once():
+    assert send_through_gateways(lambda tick: 23 <= tick < 26, 4).get(2, 10) == 10

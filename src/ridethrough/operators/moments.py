@@ -29,7 +29,8 @@ HAS_RAW = 16  # its raw readings accompany it
 CONTESTED = 32  # producers' copies of this source have recently differed
 SPLIT = 64  # and each held only a part of its readings
 CONFLICTING = 128  # set by a leaf, with INCOMPLETE, if it could not unite the copies
-RESUMED = 128  # set by a producer that had no reading of the source in the previous window; a worker clears it
+RESUMED = 256  # its producer had no reading of the source in the previous window
+PARTIAL = 512  # with INCOMPLETE: its producer observed only a part of the window
 RECENT_WINDOW_COUNT = 2  # after a producer's last row of a source, for which a leaf assumes that it has readings
 
 SourceRows = NDArray[np.void]  # of `get_row_type`
@@ -49,7 +50,7 @@ def get_row_type(metric_count: int, has_angles: bool) -> np.dtype[np.void]:
     """`fingerprint` is the sum of a hash of each reading's metric and timestamp."""
     moments = ("moments", "<f8", (metric_count, Y_SUM + has_angles))
     return np.dtype(
-        [("source", "<i4"), ("flags", "u1"), ("fingerprint", "<i8"), ("counts", "<i4", (metric_count,)), moments]
+        [("source", "<i4"), ("flags", "<u2"), ("fingerprint", "<i8"), ("counts", "<i4", (metric_count,)), moments]
     )
 
 

@@ -293,6 +293,7 @@ class Batch(DataMessage, frozen=True):
     raw: RawReadings | None = None
     is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`
     released: BitMap | None = None  # sources that this producer has recently sent, and has no reading of in `window`
+    claimed: BitMap | None = None  # sources that are new to this producer, with unsealed readings in `window`
 
 
 class CopyConflict(DataMessage, frozen=True):

@@ -153,10 +153,8 @@ class CopySelector:
         reported = sources | released if released else sources
         self._reported.setdefault(batch.producer, BitMap()).update(reported)
         merge_time = (self._window + 1) * self._layout.window_ms / 1000 + merge_delay
-        if (is_resumed := rows["flags"] & RESUMED > 0).any():
-            batch = batch._replace(rows=(rows := rows.copy()))
-            rows["flags"] &= ~np.uint8(RESUMED)
         if awaited := self._history.find_awaited_sources(self._window, sources, self._reported):
+            is_resumed = rows["flags"] & RESUMED > 0
             is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & (AT_RATE | INCOMPLETE) == 0)
             self._hold_back(batch.take_rows((is_awaited & ~is_resumed).nonzero()[0]), merge_time, merge_time)
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
@@ -255,6 +253,10 @@ class CopySelector:
         first, is_contested = copies[0], source in self._history.contested
         if len(copies) == 2 and first[2:] == copies[1][2:] and not (is_contested or first.flags & (HELD | SPLIT)):
             return first
+        observed = [copy for copy in copies if not copy.flags & moments.PARTIAL]
+        if not any(copy.fingerprint for copy in observed) or any(copy.flags & AT_RATE for copy in observed):
+            copies = observed or copies[:1]  # partial copies only add to another, and one at its rate needs nothing
+        is_handover = len(observed) < len(copies)  # which says nothing about later windows
         ranked = sorted(copies, key=_Copy.get_rank, reverse=True)
         distinct = list({copy.fingerprint: copy for copy in reversed(ranked) if copy.fingerprint}.values())
         producers = {copy.batch.producer for copy in copies if copy.fingerprint or copy.flags & HELD}
@@ -265,6 +267,7 @@ class CopySelector:
         choice: _Copy | None = distinct[0] if distinct else ranked[0]
         if len(distinct) > 1:
             choice, is_split = self._resolve_difference(distinct)
+            is_split &= not is_handover
             self._history.record_difference(source, self._window, len(producers) if is_split else 0)
             for producer in producers:
                 differing, split = self.conflicts.setdefault(producer, (BitMap(), BitMap()))

@@ -51,7 +51,7 @@ def list_batches_for_raw_leaf():
 
 def test_only_a_user_defined_leaf_gets_raw_readings_in_time_order():
     reduced, raw = list_batches_for_raw_leaf()
-    assert (reduced.rows["source"].tolist(), len(reduced.readings), reduced.rows.itemsize) == ([0, 1, 2, 3], 0, 57)
+    assert (reduced.rows["source"].tolist(), len(reduced.readings), reduced.rows.itemsize) == ([0, 1, 2, 3], 0, 58)
     assert raw.readings.tolist() == [reading for value in (2, 4, 8) for reading in ([value, 20e6], [0, 700e6])]
 
 

@@ -11,7 +11,7 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
 from ridethrough.model.layout import build_catalog, build_layout
 from ridethrough.operators.aggregate import summarize_leaves
-from ridethrough.operators.moments import HAS_RAW
+from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, PARTIAL
 from tests.pipelines import make_pipeline
 
 START = 1_800_000_000  # Unix seconds, and so the index of a 1 s window
@@ -20,6 +20,10 @@ SOURCE_COUNT = 4
 
 def to_nanoseconds(offset_ms):
     return START * 10**9 + np.asarray(offset_ms, dtype=np.int64) * 10**6
+
+
+def list_covered_counts(sealed):
+    return sealed.rows["counts"][sealed.rows["flags"] & INCOMPLETE == 0, 0].tolist()
 
 
 class Sealer(WindowSealer):
@@ -46,7 +50,7 @@ class Sealer(WindowSealer):
         for sealed in self.collect_sealed(START):
             for row, start in zip(sealed.rows, sealed.reading_starts, strict=True):
                 for metric, values in enumerate(np.split(sealed.readings[start:, 0], row["counts"].cumsum())[:-1]):
-                    if len(values):
+                    if len(values) and not row["flags"] & PARTIAL:
                         taken[sealed.window - START, row["source"], metric] = sorted(values)
         return taken
 
@@ -163,7 +167,7 @@ def test_a_reading_far_behind_its_series_is_counted_or_else_uncovers_its_window(
     assert (report.late, report.refused.tolist()) == ((1, [0]) if is_folded else (0, []))
     sealer.advance_watermark(int(to_nanoseconds(60_000)), np.arange(2), START + 60)
     (sealed,) = sealer.collect_sealed(START + 60)
-    assert sealed.rows["counts"].tolist() == [[0 if is_folded else 2502], [1]]
+    assert list_covered_counts(sealed) == ([1] if is_folded else [2502, 1])
 
 
 @pytest.mark.parametrize("lag_ms", [0, 600])
@@ -241,7 +245,8 @@ def test_a_reading_of_one_metric_is_no_observation_of_another():
 )
 def test_a_refused_reading_is_an_observation_unless_it_is_very_old(offset_ms, value, is_observed):
     sealer = Sealer()
-    assert sealer.send_readings([0, 0], [offset_ms, 50], [value, 2]).refused.tolist() == [0]
+    columns = np.zeros(2, int), to_nanoseconds([offset_ms, 50]), np.array([value, 2.0])
+    assert sealer.add_readings(*columns, 0, START + 1.9, is_forwarded=True).refused.tolist() == [0]
     sealer.set_watermark(1000)
     assert sealer.take_sealed() == ({(0, 0, 0): [2]} if is_observed else {})
 
@@ -262,14 +267,14 @@ def test_a_window_whose_tail_was_refused_as_future_is_whole_only_after_a_retry(r
     sealer.send_readings([0], [11_000], [1], wall_time=START + 10.5)
     sealer.advance_watermark(int(to_nanoseconds(10_000)), np.arange(1), START + 10.5)
     (sealed,) = sealer.collect_sealed(START + 10.5)
-    assert sealed.rows["counts"].tolist() == [[10 if is_resent else 0]]
+    assert list_covered_counts(sealed) == ([10] if is_resent else [])
 
 
 def test_one_refused_future_timestamp_leaves_its_window_whole():
     sealer = Sealer(window_ms=10_000)
     assert sealer.send_readings([0, 0], [0, 7777], [1, 1], wall_time=START).future == 1
     sealer.send_readings([0, 0], [5000, 10_100], [1, 1], wall_time=START + 10.2)
-    assert sealer.collect_sealed(START + 10.2)[0].rows["counts"].tolist() == [[2]]
+    assert list_covered_counts(sealer.collect_sealed(START + 10.2)[0]) == [2]
 
 
 def test_one_future_timestamp_seals_nothing_between_two_batches():

@@ -117,7 +117,9 @@ class Producer:
                 f"sources, timestamps and values must have equal lengths, got {len(indices)}, {len(times)} and "
                 f"{len(numbers)}"
             )
-        report = self.add_readings(indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers)
+        report = self.add_readings(
+            indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers, is_forwarded=False
+        )
         await self._yield_to_network()
         return report
 
@@ -131,13 +133,20 @@ class Producer:
         await self._yield_to_network()
 
     def add_readings(
-        self, sources: IndexArray, metrics: IndexArray | int, timestamps: IntArray, values: FloatArray
+        self,
+        sources: IndexArray,
+        metrics: IndexArray | int,
+        timestamps: IntArray,
+        values: FloatArray,
+        is_forwarded: bool = True,
     ) -> SendReport:
         """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
         self._driver.check_errors()
         sealer = self._core.sealer
         previous_seal_time = sealer.clock_seal_time
-        report = sealer.add_readings(sources, timestamps, values, metrics, self._network.read_clock().wall)
+        report = sealer.add_readings(
+            sources, timestamps, values, metrics, self._network.read_clock().wall, is_forwarded
+        )
         if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time:
             self._network.schedule_advance()
         return report

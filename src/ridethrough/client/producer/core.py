@@ -27,6 +27,7 @@ MAX_CLOCK_STEP = 5.0  # after a longer step back, nothing that was sealed under 
 # first two; leaves merge their held values the third later. What remains of the deadline is left for a failover.
 MIN_HOLD_SHARE, MAX_HOLD_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
 MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays held values no further
+CLAIM_LEAD = 0.02  # seconds before a window's end
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
@@ -68,7 +69,7 @@ class ProducerCore:
         self._accepted_at_step: int | None = None  # `counters.accepted` at a long step forward of fleet time
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
-        self._next_hold_time = self._next_silence_time = -math.inf
+        self._next_hold_time = self._next_silence_time = self._next_claim_time = -math.inf
 
     def reset_source_indices(self, now: Instant) -> None:
         """Number the sources as the current version does. Call this before the first reading."""
@@ -118,6 +119,11 @@ class ProducerCore:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
         next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.layout, now))
+        if now.monotonic >= self._next_claim_time:  # also just before a watermark can seal another producer's copy
+            window_end_time = now.find_next_multiple(self.view.layout.window_ms / 1000, -CLAIM_LEAD)
+            self._next_claim_time = min(self._next_maintenance_time, window_end_time)
+            for window, sources in self.sealer.collect_claims().items():
+                self._router.report_sources(window, "claimed", sources, now)
         if now.monotonic >= self._next_silence_time:
             self._report_overdue_sources(self.view.layout, now)
         next_time = min(next_time, self._router.send_windows(now))
@@ -132,7 +138,7 @@ class ProducerCore:
         if len(incomplete.rows):
             self._router.add_window(incomplete, now)
         self._router.send_windows(now)
-        self._router.report_released(window, released, now)
+        self._router.report_sources(window, "released", released, now)
         self._router.report_silence(window, now)
 
     def _seal_windows(self, layout: Layout, now: Instant) -> float:

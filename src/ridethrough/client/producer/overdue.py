@@ -3,7 +3,7 @@
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.client.producer.kernels import EVENT_TIME, LogArrays
+from ridethrough.client.producer.kernels import EVENT_TIME, NEVER, LogArrays
 from ridethrough.client.producer.reading_log import extend_array
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
@@ -13,10 +13,12 @@ from ridethrough.operators.moments import RECENT_WINDOW_COUNT
 class OverdueSources:
     def __init__(self) -> None:
         self._last_windows = NO_INDICES  # by source: the latest collected window that had readings
+        self._claimed_windows = NO_INDICES
         self._invalid_sources: dict[int, BitMap] = {}  # by window: those that had a non-finite or out-of-range value
 
     def set_source_count(self, source_count: int) -> None:
         self._last_windows = extend_array(self._last_windows, source_count)
+        self._claimed_windows = extend_array(self._claimed_windows, source_count)
 
     def record_window(self, window: int, sources: IntArray) -> None:
         self._last_windows[sources] = window
@@ -27,6 +29,15 @@ class OverdueSources:
 
     def mark_resumed(self, window: int, sources: IntArray) -> BoolArray:
         return self._last_windows[sources] < window - 1
+
+    def take_claims(self, log: LogArrays) -> dict[int, IntArray]:
+        """Return, by window and only once, the sources whose unsealed readings follow a window without any."""
+        sources = np.flatnonzero(log.oldest_times != NEVER)
+        windows = log.oldest_times[sources] // log.window_ns
+        is_new = (self._last_windows[sources] < windows - 1) & (self._claimed_windows[sources] != windows)
+        sources, windows = sources[is_new], windows[is_new]
+        self._claimed_windows[sources] = windows
+        return {window: sources[windows == window] for window in np.unique(windows).tolist()}
 
     def list_released(self, window: int, log: LogArrays) -> IntArray:
         """Return the sources that had readings in a recent window, and have none since, up to the end of `window`."""

@@ -7,6 +7,7 @@ unacknowledged, and those with the most value per byte go first.
 
 from functools import partial
 from itertools import pairwise
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
@@ -113,7 +114,7 @@ class Router:
         for retained in self._retained:
             is_old = len(retained.sealed.readings) and now.monotonic > retained.sealed_time + RAW_RETENTION
             if is_old and not self._view.layout.needs_raw_readings.any():
-                retained.sealed.rows["flags"] &= ~np.uint8(HAS_RAW)
+                retained.sealed.rows["flags"] &= ~np.uint16(HAS_RAW)
                 retained.sealed = retained.sealed._replace(readings=np.zeros((0, 2)))
         return undelivered_count
 
@@ -126,14 +127,16 @@ class Router:
                 self._send_retained(retained, now)
         return min([replay_time, *self._send_times.values()])
 
-    def report_released(self, window: int, sources: IntArray, now: Instant) -> None:
-        """Tell the workers of `sources` that this producer has none of their readings of `window`."""
+    def report_sources(
+        self, window: int, field: Literal["claimed", "released"], sources: IntArray, now: Instant
+    ) -> None:
+        """Send each worker its share of `sources`, in that field of an empty `Batch`."""
         sources = self._pipeline_indices[sources]
         indices, _, slots = self._find_receivers(sources)
         order = slots.argsort()
         for start, stop in pairwise([*find_run_starts(slots[order]).tolist(), len(slots)] if len(slots) else ()):
-            released = BitMap(convert_sources(sources[indices[order[start:stop]]]))
-            batch = replace(self._create_batch(window, b""), released=released)
+            share = BitMap(convert_sources(sources[indices[order[start:stop]]]))
+            batch = replace(self._create_batch(window, b""), **{field: share})
             self._send_batch(self._view.record.epoch.get_address(slots.item(order[start])), batch, now)
 
     def report_silence(self, window: int, now: Instant) -> None:
@@ -181,7 +184,7 @@ class Router:
         )
         if sealed.window < self._last_conflict_end:
             is_marked = sealed.window < self._conflict_ends[sealed.rows["source"]]
-            flags |= is_marked @ np.array([CONTESTED, SPLIT], dtype=np.uint8)
+            flags |= is_marked @ np.array([CONTESTED, SPLIT], dtype=np.uint16)
         indices, leaves, slots = self._find_receivers(sources)
         has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0)) & (
             flags[indices] & HAS_RAW > 0
@@ -200,7 +203,7 @@ class Router:
         retained.sent_keys = np.append(retained.sent_keys, keys)
         retained.sent_incarnations = np.append(retained.sent_incarnations, self._view.record.epoch.incarnations[slots])
         rows = sealed.rows.take(indices)
-        rows["source"], rows["flags"] = sources[indices], rows["flags"] & ~np.uint8(HAS_RAW) | (keys & 1) * HAS_RAW
+        rows["source"], rows["flags"] = sources[indices], rows["flags"] & ~np.uint16(HAS_RAW) | (keys & 1) * HAS_RAW
         self._send_rows(retained, rows, keys, now)
 
     def _limit_raw_readings(

@@ -28,6 +28,7 @@ from ridethrough.operators.moments import (
     HELD_VALUE,
     INCOMPLETE,
     MOMENT_COUNT,
+    PARTIAL,
     RESUMED,
     SourceRows,
     compute_flags,
@@ -56,11 +57,12 @@ class SealedWindow(NamedTuple):
         """Judge the rows' completeness by another pipeline version with the same metrics."""
         rows, sources = self.rows, pipeline_indices[self.rows["source"]]
         is_judged = (sources >= 0) & (rows["counts"].any(axis=1) | (rows["flags"] & HELD > 0))
+        is_judged &= rows["flags"] & PARTIAL == 0
         is_absent = (rows["counts"] == 0) & np.isnan(rows["moments"][..., HELD_VALUE])
         is_expected = _mark_expected_metrics(catalog, sources, rows["counts"].shape[1])
         rows["moments"][..., HELD_AGE][is_absent] = np.where(is_expected[is_absent], np.inf, 0)
         flags = compute_flags(rows["counts"], rows["moments"], catalog.get_rate_counts(sources))
-        rows["flags"] = np.where(is_judged, rows["flags"] & ~np.uint8(COMPLETENESS_FLAGS) | flags, rows["flags"])
+        rows["flags"] = np.where(is_judged, rows["flags"] & ~np.uint16(COMPLETENESS_FLAGS) | flags, rows["flags"])
 
 
 def _mark_expected_metrics(catalog: Catalog, sources: IntArray, metric_count: int) -> BoolArray:
@@ -157,7 +159,13 @@ class WindowSealer:
         return int((headers[:, kernels.END] - headers[:, kernels.HEAD] + headers[:, kernels.FOLDED_COUNT]).sum())
 
     def add_readings(
-        self, sources: IndexArray, timestamps: IntArray, values: FloatArray, metrics: IndexArray | int, wall_time: float
+        self,
+        sources: IndexArray,
+        timestamps: IntArray,
+        values: FloatArray,
+        metrics: IndexArray | int,
+        wall_time: float,
+        is_forwarded: bool = False,
     ) -> SendReport:
         """Accept the valid readings. Lateness is judged against the state before this call."""
         lengths = [len(sources), len(timestamps), len(values), *np.shape(metrics)]
@@ -166,8 +174,9 @@ class WindowSealer:
         if self._buffered_count + len(sources) > MAX_BUFFERED_READINGS:
             self._check_buffer_limit(len(sources))
         now_ns, earliest = int(wall_time * 1e9), self._find_expiry(wall_time)
-        # A late reading is an observation too, unless it is older than any replay of the open windows would send.
-        time_limits = earliest - self._lead_ns - self._window_ns, earliest, now_ns, now_ns + self._lead_ns
+        # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
+        observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
+        time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
         outcomes = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
         self._buffered_count += len(sources)
         if not np.count_nonzero(outcomes):
@@ -228,6 +237,10 @@ class WindowSealer:
         self._log.seal_until((self._log.arrays.oldest_times < earliest).nonzero()[0], earliest)
         self._refusals.discard_windows(earliest // self._window_ns)
 
+    def collect_claims(self) -> dict[int, IntArray]:
+        """Return the sources for `Batch.claimed`, by window."""
+        return self._overdue.take_claims(self._log.arrays)
+
     def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
         """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""
         sources = self._overdue.take_incomplete(window, self._log.arrays)
@@ -284,8 +297,10 @@ class WindowSealer:
         self._counters.incomplete_source_windows += int(
             np.count_nonzero(rows["flags"][is_sent & is_whole] & INCOMPLETE)
         )
+        is_partial = ~is_whole & (rows["flags"] & HAS_RAW > 0)  # another producer's copy may lack these readings
+        rows["flags"][is_partial] = INCOMPLETE | PARTIAL | HAS_RAW
         # A row without readings tells the leaf why the source is missing, and conflicts with no other producer's copy.
-        if len(empty := (~is_whole | (reduced.counts.max(axis=1) > MAX_WINDOW_READINGS)).nonzero()[0]):
+        if len(empty := (~is_whole & ~is_partial | (reduced.counts.max(axis=1) > MAX_WINDOW_READINGS)).nonzero()[0]):
             rows["flags"][empty], rows["fingerprint"][empty], rows["counts"][empty] = INCOMPLETE, 0, 0
         starts = compute_offsets(reduced.raw_counts)[:-1]
         return SealedWindow(window, rows if is_sent.all() else rows[is_sent], reduced.readings, starts[is_sent])
