@@ -128,6 +128,8 @@ def _open_stream(pipeline: PipelineInput, request: web.Request) -> InputStream:
 
 
 async def _receive_body(request: web.Request, timeout_s: float, reserve_bytes: Callable[[int], None]) -> bytes:
+    if not request.body_exists:  # all such requests share one reader, whose `iter_chunks` ends only the first time
+        return b""
     chunks, byte_count = [], 0
     try:
         async with asyncio.timeout(timeout_s):
