@@ -49,12 +49,7 @@ def make_inventory(cluster_count=3, machines=2, capacity=200):
 
 
 def make_mixed_devices(pipeline):
-    """Make the sources in turn a PMU, one without an angle, a 3 s SCADA point and a report-by-exception point."""
-    kinds = (
-        {},
-        {"metrics": ("power",)},
-        {"metrics": ("power",), "rate": 1 / 3, "hold_ms": 5000},
-        {"rate": None, "hold_ms": 15_000},
-    )
+    """Make the sources in turn a PMU, one without an angle, and one without a rate."""
+    kinds = ({}, {"metrics": ("power",)}, {"rate": None})
     sources = tuple(replace(source, **kinds[index % len(kinds)]) for index, source in enumerate(pipeline.sources))
     return replace(pipeline, metrics=("power", "angle"), angle_metrics=("angle",), sources=sources)

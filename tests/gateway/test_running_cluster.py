@@ -311,23 +311,6 @@ async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interrup
             assert (await anext(events))[2]["window_start_ms"] == (early_ns + WINDOW_NS) // 10**6
 
 
-async def test_a_change_in_an_expired_backlog_replaces_the_held_value(cluster, tmp_path):
-    pipeline = replace(make_pipeline("backlog", "ab"), deadline_ms=1000)
-    await deploy_pipeline(cluster, replace(pipeline, sources=(Source("a", hold_ms=60_000), Source("b"))))
-    path = "/v1/pipelines/backlog/readings"
-    async with start_gateway(cluster, tmp_path, min_coverage=0.5) as gateway, gateway.open_stream("backlog") as events:
-        start_ns = get_next_window_ns()
-        await gateway.send_request("POST", path, encode_json(make_rows(start_ns, {"a": 1})))
-        while (result := (await anext(events))[2])["window_start_ms"] < start_ns // 10**6 + 2000:
-            assert result["metrics"]["value"]["total"] == 1
-        rows = make_rows(start_ns + 1, {"b": 0}) * 1000 + make_rows(start_ns + 1, {"a": 2})
-        assert (await gateway.send_request("POST", path, encode_json(rows)))[1]["late"] == 1001
-        next_ms = get_next_window_ns() // 10**6
-        while (result := (await anext(events))[2])["window_start_ms"] < next_ms:
-            pass
-        assert (result["metrics"]["value"]["total"], result["held"]) == (2, ["a"])
-
-
 async def test_timestamps_in_milliseconds_get_a_hint(cluster, tmp_path):
     await deploy_pipeline(cluster, make_pipeline("hint"))
     async with start_gateway(cluster, tmp_path) as gateway:

@@ -135,11 +135,11 @@ def test_names_with_one_transliteration_stay_distinct_in_any_row_order(read_text
     assert table.sources == reversed_table.sources[::-1]
 
 
-def test_metrics_and_hold_times_are_read_for_each_source(read_text):
-    table = read_text("name;Metrics;Hold (ms)\na;mw, hz;\nb;mw;10 000\nc;;0")
+def test_metrics_are_read_for_each_source(read_text):
+    table = read_text("name;Metrics\na;mw, hz\nb;mw\nc;")
     assert table.sources == [
         Source("a", metrics=("mw", "hz")),
-        Source("b", metrics=("mw",), hold_ms=10_000),
+        Source("b", metrics=("mw",)),
         Source("c"),
     ]
 
@@ -148,11 +148,9 @@ def test_metrics_and_hold_times_are_read_for_each_source(read_text):
     ("content", "expected"),
     [
         ("name,metrics\na,mw\nb,power (MW)", 'line 3: metrics "power .MW." is not a list of names'),
-        ("name,hold_ms\na,0.5", 'line 2: hold_ms "0.5" is not a whole number'),
-        ("name,Hold (s)\na,10", 'resembles "hold_ms"'),
     ],
 )
-def test_invalid_metrics_and_hold_times_are_refused(read_text, content, expected):
+def test_invalid_metrics_are_refused(read_text, content, expected):
     with pytest.raises(InvalidInputError, match=expected):
         read_text(content)
 

@@ -14,6 +14,7 @@ from ridethrough.testbed.history import observation, records
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.transport.delivery.envelope import open_envelope
 from ridethrough.transport.messages import Envelope, EpochUpdate, Partials
+from ridethrough.transport.node import ProtocolError
 from tests.epochs import PlainKeychain
 from tests.simulation.workload import READINGS_PER_WINDOW
 
@@ -102,7 +103,10 @@ class Monitor(logging.Handler):
                 description = f"epoch {message.epoch} was distributed before its commit"
                 self.report_violation(Promise.EPOCH_DURABILITY, description)
         elif type(message) is Envelope and process.host.role == Role.WORKER:
-            sender, contents = open_envelope(PlainKeychain(incarnation=message.receiver), message)
+            try:
+                sender, contents = open_envelope(PlainKeychain(Role.WORKER, message.receiver), message)
+            except ProtocolError:  # only a producer accepts a `CopyConflict`
+                sender, contents = open_envelope(PlainKeychain(Role.PRODUCER, message.receiver), message)
             for content in contents if sender == process.identity.incarnation else ():
                 self.observe_message(process, content)
         elif type(message) is Partials and (epoch := self.epochs.get(message.epoch_digest)):

@@ -178,9 +178,6 @@ class PipelineInput:
         metrics = resolve_names(schema.metrics, view.layout.metrics)[0]
         self.source_values = np.zeros(len(names))
         self.source_values[sources] = view.catalog.source_values / view.catalog.source_values.sum()
-        schema.has_hold = np.zeros(0 if view.catalog.hold_ms is None else len(names), np.bool_)
-        if view.catalog.hold_ms is not None:
-            schema.has_hold[sources] = view.catalog.hold_ms > 0
         self.required_metrics = np.zeros((len(names), len(schema.metric_names)), np.bool_)
         mask = view.catalog.has_metrics
         self.required_metrics[np.ix_(sources, metrics)] = True if mask is None else mask.reshape(len(sources), -1)

@@ -12,7 +12,7 @@ from ridethrough.gateway.streams import InputStream, StreamTable
 
 
 def load_kernels() -> None:
-    schema, data = Schema(has_hold=np.ones(1, np.bool_)), np.frombuffer(b"\n" * BLOCK_SIZE, np.uint8)
+    schema, data = Schema(), np.frombuffer(b"\n" * BLOCK_SIZE, np.uint8)
     if lines := split_lines(data):
         parse_lines(data, lines, mark_skipped_lines(data, lines, schema, 1), schema)
     select_used_rows(np.zeros(0, np.int32), schema.is_shed, np.zeros(0, np.int64))

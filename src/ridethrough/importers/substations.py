@@ -18,14 +18,14 @@ from ridethrough.importers.table import Table, normalize_header, read_table
 from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.fields import MAX_MAGNITUDE, MAX_NAME_LENGTH, NAME_PATTERN
-from ridethrough.model.pipeline import MAX_HOLD_MS, MAX_RATE, Source
+from ridethrough.model.pipeline import MAX_RATE, Source
 
 DEFAULT_LEVELS = ("interconnection", "region", "area", "zone", "district")
 MAX_LEVEL_COUNT = 16
 
 _HEADERS = {
     "name": ("substation", "substation_name", "name", "source"),
-    **{role: (role,) for role in ("value", "rate", "metrics", "hold_ms")},
+    **{role: (role,) for role in ("value", "rate", "metrics")},
 }
 _NAME_REGEX = re.compile(NAME_PATTERN)
 _CONTROL_REGEX = re.compile(r"[\x00-\x08\x0e-\x1f\x7f]")
@@ -64,7 +64,7 @@ def read_substations(
         labels_by_level = {role: _read_labels(table, role) for role in found_levels}
         if levels is None:
             _check_level_order(labels_by_level)
-        sources = _read_sources(table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate", "hold_ms")))
+        sources = _read_sources(table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate")))
         reject_summed_values(table, list(labels_by_level.values()), [source.value for source in sources])
         return SubstationTable(
             sources=sources,
@@ -159,8 +159,7 @@ def _read_sources(table: Table, names: list[str], decimal_mark: DecimalMark) -> 
     if "rate" in table.columns:
         rates = parse_numbers(table, "rate", decimal_mark, MAX_RATE)
     metrics = _read_metrics(table) if "metrics" in table.columns else [None] * len(names)
-    hold_times = _read_hold_times(table, decimal_mark) if "hold_ms" in table.columns else [None] * len(names)
-    return list(map(Source, names, values, rates, metrics, hold_times))
+    return list(map(Source, names, values, rates, metrics))
 
 
 def _read_metrics(table: Table) -> list[tuple[str, ...] | None]:
@@ -171,11 +170,3 @@ def _read_metrics(table: Table) -> list[tuple[str, ...] | None]:
             cause = f"is not a list of names that match {NAME_PATTERN}; separate them with spaces"
             table.reject_cell("metrics", cells.index(cell), cause)
     return [metrics[cell] or None for cell in cells]
-
-
-def _read_hold_times(table: Table, decimal_mark: DecimalMark) -> list[int | None]:
-    numbers = parse_numbers(table, "hold_ms", decimal_mark, MAX_HOLD_MS)
-    for row_index, number in enumerate(numbers):
-        if number and not number.is_integer():
-            table.reject_cell("hold_ms", row_index, "is not a whole number of milliseconds")
-    return [int(number) if number else None for number in numbers]

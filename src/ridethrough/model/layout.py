@@ -190,7 +190,6 @@ class Catalog(msgspec.Struct, frozen=True, eq=False):
     required_counts: IntArray  # below this count a source-window is incomplete
     operator_names: tuple[str, ...]
     has_metrics: BoolArray | None = None  # source by metric, flattened; None if every source has every metric
-    hold_ms: IntArray | None = None  # 0 for a source without it; None if no source has it
 
     def get_rate_counts(self, sources: IndexArray) -> IntArray:
         """Return a row of the required and the declared count for each of `sources`."""
@@ -229,7 +228,7 @@ def build_layout(graph: PipelineGraph) -> Layout:
     source_names = [source.name for source in pipeline.sources]
     schema = pipeline.name, source_names, pipeline.metrics, pipeline.window_ms, angle_metrics
     operator_schema_digest = compute_digest(ENCODER.encode(schema))
-    completeness = [(float(source.rate or 0), source.metrics, bool(source.hold_ms)) for source in pipeline.sources]
+    completeness = [(float(source.rate or 0), source.metrics) for source in pipeline.sources]
     return Layout(
         schema_digest=compute_digest(
             ENCODER.encode((operator_schema_digest, float(pipeline.min_completeness), completeness))
@@ -275,8 +274,7 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
         subset: [subset is None or metric in subset for metric in pipeline.metrics]
         for subset in {source.metrics for source in pipeline.sources}
     }
-    hold_ms = np.array([source.hold_ms or 0 for source in pipeline.sources], dtype=np.int64)
-    required_counts = pipeline.min_completeness * counts * (hold_ms == 0)  # one reading is no worse than a held value
+    required_counts = pipeline.min_completeness * counts
     return Catalog(
         source_names=tuple(source.name for source in pipeline.sources),
         source_values=graph.source_values,
@@ -284,5 +282,4 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
         required_counts=np.maximum(np.floor(required_counts + tolerance), 1).astype(np.int64),
         operator_names=tuple(operator.name for operator in pipeline.operators),
         has_metrics=np.ravel([masks[source.metrics] for source in pipeline.sources]) if any(masks) else None,
-        hold_ms=hold_ms if hold_ms.any() else None,
     )

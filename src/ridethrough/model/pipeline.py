@@ -20,7 +20,6 @@ MAX_WINDOW_READINGS = 2_000_000_000  # of one source and metric; a batch counts 
 MAX_RAW_WINDOW_READINGS = 2_000_000  # of one source over all its metrics, if they are sent raw; they fill one frame
 MAX_BUFFERED_READINGS = 200_000_000  # in one producer
 REORDER_LIMIT_NS = 10 * 10**9  # a producer keeps a series' readings for this long, to recognize a repeat
-MAX_HOLD_MS = 366 * 86_400_000
 
 Milliseconds = Annotated[int, Meta(ge=50, le=86_400_000)]
 
@@ -32,7 +31,6 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     value: NonNegativeFloat = 1.0
     rate: Annotated[float, Meta(ge=0, le=MAX_RATE)] | None = None
     metrics: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None for all of the pipeline's
-    hold_ms: Annotated[int, Meta(ge=1, le=MAX_HOLD_MS)] | None = None
 
 
 class Operator(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

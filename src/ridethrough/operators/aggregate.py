@@ -16,12 +16,11 @@ from ridethrough.model.data.result import convert_sources
 from ridethrough.model.data.summary import Annotation, Moments, Summary, merge_provenances
 from ridethrough.model.layout import Layout
 from ridethrough.operators import moments
-from ridethrough.operators.moments import HELD_VALUE, INCOMPLETE, SQUARES, SUM, X_SUM, Y_SUM, SourceRows, merge_runs
+from ridethrough.operators.moments import INCOMPLETE, SQUARES, SUM, X_SUM, Y_SUM, SourceRows, merge_runs
 
 EMPTY_BITMAP = BitMap()  # shared; the bitmaps of a summary are never modified
 _ANNOTATIONS = {
     moments.BELOW_RATE: Annotation.BELOW_RATE,
-    moments.HELD: Annotation.HELD,
     INCOMPLETE: Annotation.INCOMPLETE,
     moments.CONFLICTING: Annotation.CONFLICTING,
 }
@@ -52,7 +51,7 @@ def summarize_leaves(rows: SourceRows, layout: Layout, leaves: IndexArray | None
     mean_rows = np.empty((len(rows), 1 + source_means.shape[1]))
     mean_rows[:, 0], mean_rows[:, 1:] = rows["source"], source_means
     run_leaves = leaves[leaf_starts]
-    annotations = _annotate_runs(rows, flags & (moments.BELOW_RATE | moments.HELD), leaf_starts, layout)
+    annotations = _annotate_runs(rows, flags & moments.BELOW_RATE, leaf_starts, layout)
     columns = (run_leaves.tolist(), layout.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
     for leaf, needs_means, start, stop, entries, merged in zip(*columns, annotations, leaf_moments, strict=False):
         means = mean_rows[start:stop].tobytes() if needs_means else b""
@@ -75,13 +74,13 @@ def _annotate_runs(rows: SourceRows, flags: int, run_starts: IntArray, layout: L
 
 @np.errstate(invalid="ignore")
 def _merge_rows(rows: SourceRows, starts: IntArray, layout: Layout) -> tuple[FloatArray, list[tuple[Moments, ...]]]:
-    """Return each source's means, with its held value or NaN for a metric without readings, and each run's moments."""
+    """Return each source's means, with NaN for a metric without readings, and each run's moments."""
     counts, table = rows["counts"].astype(np.int64), rows["moments"].transpose(2, 0, 1).copy()
     means = summands = table[SUM] / counts
     if layout.angle_metrics:
         np.arctan2(table[Y_SUM], table[X_SUM], out=means, where=layout.is_angle)
     if not counts.all():
-        np.copyto(means, table[HELD_VALUE], where=counts == 0)
+        np.copyto(means, np.nan, where=counts == 0)
         np.copyto(table[SQUARES:], 0, where=counts == 0)
         summands = np.where(np.isnan(means), 0, means)
     totals, merged = merge_runs(counts, table, starts, layout.is_angle)

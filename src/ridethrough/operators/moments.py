@@ -16,15 +16,12 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 
 MOMENT_COUNT = 6
 SUM, MINIMUM, MAXIMUM, SQUARES, X_SUM, Y_SUM = range(MOMENT_COUNT)  # rows have Y_SUM only if a metric is an angle
-# A metric without readings has its held value, or NaN, and that value's age in seconds at the window's end. Without a
-# held value the age is infinite, or 0 if the source does not have that metric.
-HELD_VALUE, HELD_AGE = X_SUM, SQUARES
+IS_EXPECTED = SQUARES  # of a metric without readings: 1 if the source has that metric, and otherwise 0
 
 INCOMPLETE = 1
 BELOW_RATE = 2
 AT_RATE = 4  # has exactly the readings of its declared rate
-HELD = 8
-COMPLETENESS_FLAGS = INCOMPLETE | BELOW_RATE | AT_RATE | HELD  # those of `compute_flags`
+COMPLETENESS_FLAGS = INCOMPLETE | BELOW_RATE | AT_RATE  # those of `compute_flags`
 HAS_RAW = 16  # its raw readings accompany it
 CONTESTED = 32  # producers' copies of this source have recently differed
 SPLIT = 64  # and each held only a part of its readings
@@ -68,13 +65,11 @@ def concatenate_rows(parts: Sequence[SourceRows]) -> SourceRows:
 def compute_flags(counts: IndexArray, moments: FloatArray, rate_counts: IndexArray) -> IntArray:
     """Return each source's completeness flags. `rate_counts` has its required and its declared count for a metric."""
     required, declared, is_empty = rate_counts[:, :1], rate_counts[:, 1:], counts == 0
-    is_expected = ~is_empty | (moments[..., HELD_AGE] > 0)
-    is_held = is_empty & np.isfinite(moments[..., HELD_VALUE])
+    is_expected = ~is_empty | (moments[..., IS_EXPECTED] > 0)
     flags: IntArray = (
-        INCOMPLETE * ((counts < required) & is_expected & ~is_held).any(axis=1)
-        | BELOW_RATE * ((counts < declared) & is_expected & ~is_held).any(axis=1)
+        INCOMPLETE * ((counts < required) & is_expected).any(axis=1)
+        | BELOW_RATE * ((counts < declared) & is_expected).any(axis=1)
         | AT_RATE * ((counts == declared) & ~is_empty | ~is_expected).all(axis=1)
-        | HELD * is_held.any(axis=1)
     )
     return flags
 
@@ -82,7 +77,7 @@ def compute_flags(counts: IndexArray, moments: FloatArray, rate_counts: IndexArr
 def merge_runs(
     counts: IntArray, table: FloatArray, starts: IntArray, is_angle: BoolArray
 ) -> tuple[IntArray, FloatArray]:
-    """Return the counts and the table of each run of rows. A table is moment by row by metric, without held values."""
+    """Return the counts and the table of each run of rows. A table is moment by row by metric."""
     lengths, totals = np.concatenate([starts[1:], [len(counts)]]) - starts, np.add.reduceat(counts, starts)
     merged = np.add.reduceat(table, starts, axis=1)
     np.minimum.reduceat(table[MINIMUM], starts, out=merged[MINIMUM])
@@ -107,7 +102,7 @@ def reduce_sources(windows: SourceWindows, is_angle: BoolArray | None = None) ->
     np.cos(values, out=table[X_SUM], where=is_angle_reading)
     np.sin(values, out=table[Y_SUM], where=is_angle_reading)
     starts = (counts.cumsum() - counts)[counts > 0]
-    moments = np.tile([0, np.inf, -np.inf, 0, np.nan, 0], (len(counts), 1))
+    moments = np.tile([0, np.inf, -np.inf, 0, 0, 0], (len(counts), 1))
     moments[counts > 0] = merge_runs(np.ones(values.shape, dtype=np.int64), table, starts, is_angle_reading)[1][
         ..., 0
     ].T

@@ -288,7 +288,7 @@ class Batch(DataMessage, frozen=True):
     incarnation: int
     schema_digest: bytes
     window: int
-    merge_delay: float  # seconds after the window's end at which its held and contested rows are merged
+    merge_delay: float  # seconds after the window's end at which its waiting rows are merged
     rows: bytes  # of `operators.moments.get_row_type`
     raw: RawReadings | None = None
     is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`

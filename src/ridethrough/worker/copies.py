@@ -1,13 +1,11 @@
 """Chooses the row that stands for each source of one window, among the copies that producers sent. Performs no I/O.
 
-Equal copies count once, and the first is used without waiting. Readings beat held values, and the newest held value
-wins. Copies whose fingerprints differ are united from their raw readings, which the worker asks their producers for.
+Equal copies count once. Copies whose fingerprints differ are united from raw readings, which the worker asks for.
 Until then, or without raw readings, the source is incomplete unless one copy has exactly its declared rate.
 
-A held value, and any copy of a source whose copies have recently differed, waits until a fixed time after the window's
-end, so that it cannot win by arriving first. Until that time, a copy without exactly its declared rate also waits
-for the source's other recent producers. A RESUMED one is incomplete until they report, because one of them may have
-received the window's first readings.
+A copy of a source whose copies have recently differed waits until a fixed time after the window's end, so that it
+cannot win by arriving first. Until that time, a copy without exactly its declared rate also waits for the source's
+other recent producers. A RESUMED one is incomplete until they report, because they may have its first readings.
 """
 
 import math
@@ -32,9 +30,8 @@ from ridethrough.operators.moments import (
     AT_RATE,
     CONTESTED,
     HAS_RAW,
-    HELD,
-    HELD_AGE,
     INCOMPLETE,
+    IS_EXPECTED,
     RESUMED,
     SPLIT,
     SourceRows,
@@ -96,14 +93,9 @@ class _Copy(NamedTuple):
     fingerprint: int  # 0 without readings
     flags: int
 
-    def get_rank(self) -> tuple[bool, float, int]:
-        """Among copies of the same readings, prefer a complete one, then newer held values, then raw readings."""
-        age = 0.0
-        if self.flags & HELD:
-            row = self.batch.rows[self.row]
-            age = sum(age for count, age in zip(row["counts"], row["moments"][:, HELD_AGE], strict=True) if not count)
-        # A producer sends an incomplete row only if it has accepted readings, which beat another's held value.
-        return bool(self.flags & INCOMPLETE) != bool(self.fingerprint), -age, self.flags & HAS_RAW
+    def get_rank(self) -> tuple[bool, int]:
+        """Among copies of the same readings, prefer a complete one, and then one with raw readings."""
+        return not self.flags & INCOMPLETE, self.flags & HAS_RAW
 
 
 class _HeldBackBatch(NamedTuple):
@@ -186,9 +178,9 @@ class CopySelector:
             self._schedule_merge(entry.batch.take_rows((~is_awaited).nonzero()[0]), entry.merge_time)
 
     def _schedule_merge(self, batch: SourceBatch, merge_time: float, sources: BitMap | None = None) -> None:
-        """Merge the held and the contested rows at `merge_time`, and the others now."""
+        """Merge the contested rows at `merge_time`, and the others now."""
         sources = BitMap(convert_sources(batch.rows["source"])) if sources is None else sources
-        is_waiting = batch.rows["flags"] & (HELD | CONTESTED) > 0
+        is_waiting = batch.rows["flags"] & CONTESTED > 0
         if sources.intersect(self._history.contested):
             is_waiting |= _mark_rows(batch.rows, sources & self._history.contested)
         if is_waiting.any():
@@ -251,7 +243,7 @@ class CopySelector:
 
     def _choose_copy(self, source: int, copies: list[_Copy]) -> _Copy:
         first, is_contested = copies[0], source in self._history.contested
-        if len(copies) == 2 and first[2:] == copies[1][2:] and not (is_contested or first.flags & (HELD | SPLIT)):
+        if len(copies) == 2 and first[2:] == copies[1][2:] and not (is_contested or first.flags & SPLIT):
             return first
         observed = [copy for copy in copies if not copy.flags & moments.PARTIAL]
         if not any(copy.fingerprint for copy in observed) or any(copy.flags & AT_RATE for copy in observed):
@@ -259,7 +251,7 @@ class CopySelector:
         is_handover = len(observed) < len(copies)  # which says nothing about later windows
         ranked = sorted(copies, key=_Copy.get_rank, reverse=True)
         distinct = list({copy.fingerprint: copy for copy in reversed(ranked) if copy.fingerprint}.values())
-        producers = {copy.batch.producer for copy in copies if copy.fingerprint or copy.flags & HELD}
+        producers = {copy.batch.producer for copy in copies if copy.fingerprint}
         part_count = self._history.get_part_count(
             source, range(self._window + 1 - self._layout.conflict_window_count, self._window)
         )
@@ -288,9 +280,8 @@ class CopySelector:
         parts = [copy.batch.take_readings(np.array([copy.row])) for copy in copies]
         union = _unite_readings(parts)
         rows = moments.reduce_sources(union, self._layout.is_angle)
-        for metric in (union.counts[0] == 0).nonzero()[0]:
-            held = (copy.batch.rows["moments"][copy.row, metric] for copy in copies)
-            rows["moments"][0, metric] = min(held, key=lambda entry: entry[HELD_AGE])
+        is_empty, first_moments = union.counts[0] == 0, copies[0].batch.rows["moments"][copies[0].row]
+        rows["moments"][0, is_empty, IS_EXPECTED] = first_moments[is_empty, IS_EXPECTED]
         rate_counts = copies[0].batch.rate_counts[[copies[0].row]]
         rows["flags"] = moments.compute_flags(union.counts, rows["moments"], rate_counts) | HAS_RAW
         batch = SourceBatch(0, rows, union.readings, np.zeros(1, dtype=np.int64), rate_counts)

@@ -2,7 +2,6 @@
 
 import pytest
 
-from ridethrough.model.pipeline import Source
 from tests.client.producer.harness import ProducerPair
 from tests.pipelines import make_pipeline
 
@@ -40,15 +39,3 @@ def test_a_window_that_expired_during_a_step_stays_closed(plane):
     plane.set_watermark(3)
     assert plane.wait_for_result(0) is None
     assert plane.wait_for_result(2).metrics["value"].sum == 30
-
-
-def test_after_a_long_step_forward_the_clock_seals_held_values_only_once_a_reading_is_accepted():
-    plane = ProducerPair(make_pipeline(1, 1, sources=(Source("sub-0", hold_ms=3_600_000),)))
-    del plane.producers[1]
-    step_clock(plane, 120.0)
-    assert plane.add_readings(0, 0, {100: 10}).late == 1
-    plane.run_until(3.0)
-    assert not plane.results
-    assert plane.add_readings(0, 0, {123_000: 20}).accepted == 1
-    plane.run_until(6.0)
-    assert plane.results[-1].metrics["value"].total == 20

@@ -10,6 +10,7 @@ from ridethrough.model.data.result import build_statistics
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
 from ridethrough.model.layout import build_catalog, build_layout
+from ridethrough.model.pipeline import Source
 from ridethrough.operators.aggregate import summarize_leaves
 from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, PARTIAL
 from tests.pipelines import make_pipeline
@@ -291,3 +292,10 @@ def test_a_float_lateness_seals_at_exact_window_boundaries():
         for (_, source, _), values in sealer.take_sealed().items():
             counts[source, len(values)] += 1
     assert counts == {(0, 25): 8, (1, 25): 8}
+
+
+def test_a_metric_that_a_source_does_not_declare_is_refused_and_not_required():
+    sources = tuple(Source(f"sub-{index}", metrics=("power",)) for index in range(SOURCE_COUNT))
+    sealer = Sealer(metrics=("power", "frequency"), sources=sources)
+    assert sealer.send_readings([0] * 3, [0, 0, 1100], [1, 2, 4], np.array([0, 1, 0])).unknown == 1
+    assert list_covered_counts(sealer.collect_sealed(START)[0]) == [1]

@@ -71,21 +71,21 @@ def test_runs_follow_names_across_a_pipeline_update():
 
 def test_annotations_and_workers_are_explained():
     harness = MonitorHarness()
-    annotations = [4 * Annotation.HELD, 4 * Annotation.BELOW_RATE + 1, 4 * Annotation.INCOMPLETE + 3]
+    annotations = [4 * Annotation.BELOW_RATE + 1, 4 * Annotation.INCOMPLETE + 3]
     harness.deliver_window(2, [0, 1, 2], annotations=annotations)
     explanations = [explain(harness, f"sub-{index}") for index in range(4)]
-    assert [(item.covered, item.held, item.below_rate, item.reason) for item in explanations] == [
-        (True, True, False, None),
-        (True, False, True, None),
-        (True, False, False, None),
-        (False, False, False, "incomplete"),
+    assert [(item.covered, item.below_rate, item.reason) for item in explanations] == [
+        (True, False, None),
+        (True, True, None),
+        (True, False, None),
+        (False, False, "incomplete"),
     ]
     epoch = harness.state.epoch
     workers = [epoch.format_worker_name(epoch.operator_slots[operator]) for operator in (1, 2)]
     assert [[(step.operator, step.cluster, step.worker) for step in path] for path in explanations[3].paths] == [
         [(name, worker.partition("/")[0], worker) for name, worker in zip(("leaf-1", "root"), workers, strict=True)]
     ]
-    assert search_names(harness, state="held") == ["sub-0"]
+    assert search_names(harness, state="incomplete") == ["sub-3"]
     with pytest.raises(InvalidInputError, match=r"no source 'SUB-1'; similar names: sub-1$"):
         explain(harness, "SUB-1")
 

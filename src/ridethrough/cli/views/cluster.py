@@ -187,8 +187,6 @@ def format_result(result: "Result") -> str:
     parts += [
         f"anomaly in {item.input} {item.metric}: {item.score:.1f} sigma {item.direction}" for item in result.anomalies
     ]
-    if result.held:
-        parts.append(f"{len(result.held)} held")
     if result.provisional:
         parts.append("provisional")
     if result.warming_up:

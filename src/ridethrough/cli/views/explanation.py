@@ -9,7 +9,7 @@ from ridethrough.model.reports.explanation import REASON_DESCRIPTIONS, Explanati
 
 
 def render_explanation(explanation: Explanation) -> RenderableType:
-    verdict = "covered with a held value" if explanation.held else "covered" if explanation.covered else "not covered"
+    verdict = "covered" if explanation.covered else "not covered"
     style = "bold green" if explanation.covered else "bold red"
     lines: list[RenderableType] = [
         Text(f"{explanation.source} is {verdict} in {explanation.pipeline}/{explanation.output}", style)

@@ -161,7 +161,7 @@ class Producer:
     def declare_gap(self, until_ns: IntArray | int | None = None, sources: Sources | None = None) -> None:
         """Declare that readings of `sources` (by default all) before `until_ns` (by default now) may be missing.
 
-        Their unsealed windows that start earlier are reported as incomplete, and their last values are no longer held.
+        Their unsealed windows that start earlier are reported as incomplete.
         """
         indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
         now_ns = self.get_time_ns()

@@ -23,10 +23,10 @@ SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their ba
 MAINTENANCE_INTERVAL = 0.2
 FUTURE_CHECK_INTERVAL = 0.02  # while a timestamp is ahead of the clock
 MAX_CLOCK_STEP = 5.0  # after a longer step back, nothing that was sealed under the earlier clock stays sealed
-# Shares of the deadline, from a window's end. Sources with `hold_ms` are sealed after the allowed lateness, within the
-# first two; leaves merge their held values the third later. What remains of the deadline is left for a failover.
-MIN_HOLD_SHARE, MAX_HOLD_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
-MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays held values no further
+# Shares of the deadline, from a window's end. Copies are expected after the allowed lateness, within the first two, and
+# leaves merge them the third later. What remains of the deadline is left for a failover.
+MIN_ARRIVAL_SHARE, MAX_ARRIVAL_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
+MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays the merge no further
 CLAIM_LEAD = 0.02  # seconds before a window's end
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
@@ -63,13 +63,11 @@ class ProducerCore:
         self._router = Router(self._endpoint, self._incarnation)
         self._pipeline_indices = np.zeros(0, dtype=np.int64)
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
-        self._hold_delay = 0.0
         self._max_wall_time = self._sealer_start_time = -math.inf
         self._clock_offset = math.nan  # fleet time minus the monotonic clock
-        self._accepted_at_step: int | None = None  # `counters.accepted` at a long step forward of fleet time
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
-        self._next_hold_time = self._next_silence_time = self._next_claim_time = -math.inf
+        self._next_silence_time = self._next_claim_time = -math.inf
 
     def reset_source_indices(self, now: Instant) -> None:
         """Number the sources as the current version does. Call this before the first reading."""
@@ -146,16 +144,10 @@ class ProducerCore:
         if now.wall >= self.sealer.clock_seal_time and now.monotonic >= self._next_future_time:
             self._next_future_time = now.monotonic + FUTURE_CHECK_INTERVAL
             self.sealer.advance_clock(now.wall)
-        if now.monotonic >= self._next_hold_time:
-            self._next_hold_time = now.find_next_multiple(layout.window_ms / 1000, self._hold_delay)
-            # Unless a sender's clock confirms a step, a future window's result would block all earlier ones.
-            if self.counters.accepted != self._accepted_at_step:
-                self.sealer.seal_hold_sources(now.wall + SEAL_INTERVAL - self._hold_delay)  # a timer may fire early
         if self.sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
             self._next_seal_time = now.monotonic + SEAL_INTERVAL
             self._route_sealed(now)
         return min(
-            self._next_hold_time,
             self._next_seal_time if self.sealer.has_sealed_windows else math.inf,
             max(self._next_future_time, now.monotonic + self.sealer.clock_seal_time - now.wall),
         )
@@ -180,7 +172,6 @@ class ProducerCore:
             self._replace_sealer(view, now)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
-            self._accepted_at_step = None if is_far_behind else self.counters.accepted
         expiry_ns = layout.find_first_open_window(self._max_wall_time) * layout.window_ms * 10**6
         self.sealer.invalidate_windows(np.full(len(self.source_indices), max(expiry_ns, int(gap_end * 1e9))))
 
@@ -211,7 +202,7 @@ class ProducerCore:
             self._pipeline_indices[own_indices] = np.arange(len(own_indices))
         deadline = layout.deadline_ms / 1000
         scale = min(deadline, MAX_SCALED_DEADLINE)
-        self._hold_delay = min(max(self._time_limits[0] / 1000, MIN_HOLD_SHARE * scale), MAX_HOLD_SHARE * deadline)
+        arrival_delay = min(max(self._time_limits[0] / 1000, MIN_ARRIVAL_SHARE * scale), MAX_ARRIVAL_SHARE * deadline)
         if previous is None:
             self._replace_sealer(view, now)
         elif _get_row_format(previous.layout) != _get_row_format(layout):
@@ -221,6 +212,5 @@ class ProducerCore:
             self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
             self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
-        self._next_hold_time = -math.inf if self.sealer.has_hold_sources else math.inf
         self._endpoint.set_epoch(view.record.epoch, now.monotonic)
-        self._router.set_view(view, self._pipeline_indices, self._hold_delay + MERGE_SHARE * scale, now)
+        self._router.set_view(view, self._pipeline_indices, arrival_delay + MERGE_SHARE * scale, now)

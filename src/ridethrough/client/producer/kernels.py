@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.fields import MAX_MAGNITUDE
 from ridethrough.model.pipeline import REORDER_LIMIT_NS
-from ridethrough.operators.moments import HELD_AGE, HELD_VALUE, MAXIMUM, MINIMUM, SQUARES, SUM, X_SUM, Y_SUM
+from ridethrough.operators.moments import IS_EXPECTED, MAXIMUM, MINIMUM, SQUARES, SUM, X_SUM, Y_SUM
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 NEVER = np.iinfo(np.int64).max
@@ -39,7 +39,6 @@ class LogArrays(NamedTuple):
     values: FloatArray  # the same memory; reading `i` has its value at `2 * i + 1`
     headers: IntArray  # by series; one cache line each
     history: IntArray  # by series: FOLDED_FINGERPRINT, FOLDED_WINDOW_END, and the LAST_TIME that left the segment
-    last_values: FloatArray  # by series
     folded: FloatArray  # by series
     is_expected: BoolArray  # by series: whether the pipeline has it
     is_angle: BoolArray  # by metric
@@ -121,8 +120,7 @@ def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray
             x_sum, y_sum, squares = x_sum + x, y_sum + y, squares + (x * x + y * y)
         squares = max(squares - (x_sum * x_sum + y_sum * y_sum) / count, 0.0)
         x_sum, y_sum = x_sum + count * (first_x if is_angle else first - minimum), y_sum + count * first_y
-        if times[2 * stop - 2] > log.history[series, LAST_TIME]:
-            log.history[series, LAST_TIME], log.last_values[series] = times[2 * stop - 2], values[2 * stop - 1]
+        log.history[series, LAST_TIME] = max(log.history[series, LAST_TIME], times[2 * stop - 2])
     if folded_count:
         folded = log.folded[series]
         folded_x, common_minimum = folded[X_SUM], min(minimum, folded[MINIMUM])
@@ -299,14 +297,13 @@ def remove_window(
     log: LogArrays,
     sources: IntArray,
     start_ns: int,
-    hold_floors: IntArray,
     outputs: tuple[IntArray, FloatArray, IntArray, IntArray, FloatArray],
     max_raw_count: int,
 ) -> int:
     """Reduce and remove the window at `start_ns`, which must be the oldest of each of `sources`.
 
     `outputs` receives the counts, moments, fingerprint and raw reading count of each source, and the raw readings,
-    whose total is returned. A value is held if its timestamp is at least the source's entry of `hold_floors`.
+    whose total is returned.
     """
     counts, moments, fingerprints, raw_counts, readings = outputs
     metric_count, end_ns, raw_end = len(log.is_angle), start_ns + log.window_ns, 0
@@ -330,10 +327,7 @@ def remove_window(
                 readings[np.uint64(raw_end), 1] = log.times[np.uint64(2 * index)] - start_ns
                 raw_end += 1
             if not counts[row, metric]:
-                value, age = math.nan, math.inf if log.is_expected[series] else 0.0
-                if log.is_expected[series] and hold_floors[row] <= history[LAST_TIME] < end_ns:
-                    value, age = log.last_values[series], (end_ns - history[LAST_TIME]) / 1e9
-                moments[row, metric, HELD_VALUE], moments[row, metric, HELD_AGE] = value, age
+                moments[row, metric, IS_EXPECTED] = log.is_expected[series]
             header[FOLDED_COUNT], length = later_folded_count, header[END] - stop
             if later_folded_count:
                 oldest_time = min(oldest_time, history[FOLDED_WINDOW_END] - 1)

@@ -55,7 +55,6 @@ class ReadingLog:
             values=self._arena.view(np.float64),
             headers=np.zeros((0, kernels.FOLDED_COUNT + 1), dtype=np.int64),
             history=np.zeros((0, LAST_TIME + 1), dtype=np.int64),
-            last_values=np.zeros(0),
             folded=np.zeros((0, MOMENT_COUNT)),
             is_expected=no_flags,
             is_angle=is_angle,
@@ -74,7 +73,6 @@ class ReadingLog:
         self.arrays = arrays._replace(
             headers=extend_array(arrays.headers, series_count),
             history=extend_array(arrays.history, series_count),
-            last_values=extend_array(arrays.last_values, series_count),
             folded=extend_array(arrays.folded, series_count),
             is_expected=is_expected.ravel(),
             needs_raw=needs_raw,
@@ -136,22 +134,6 @@ class ReadingLog:
         header = self.arrays.headers[series]
         return timestamp in self.arrays.times[2 * header[HEAD] : 2 * header[END] : 2]
 
-    def update_last_values(self, series: IntArray, timestamps: IntArray, values: FloatArray) -> None:
-        last_times = self.arrays.history[:, LAST_TIME]
-        is_newer = timestamps > last_times[series]
-        np.maximum.at(last_times, series, timestamps)
-        is_newest = is_newer & (timestamps == last_times[series])
-        self.arrays.last_values[series[is_newest]] = values[is_newest]
-
-    def inherit_last_values(self, previous: "ReadingLog", previous_metric: int, metric: int) -> None:
-        """Take each source's newest value of one metric from `previous`."""
-        arrays, sources = previous.arrays, np.arange(len(previous.arrays.sealed_until))
-        old, new = previous._list_series(sources)[:, previous_metric], self._list_series(sources)[:, metric]
-        self.update_last_values(new, arrays.history[old, LAST_TIME], arrays.last_values[old])
-        is_buffered = arrays.headers[old, END] > arrays.headers[old, HEAD]
-        ends = arrays.headers[old[is_buffered], END]
-        self.update_last_values(new[is_buffered], arrays.times[2 * ends - 2], arrays.values[2 * ends - 1])
-
     def find_newest_times(self, sources: IndexArray) -> IntArray:
         """Return the newest timestamp that each of `sources` has had, or 0."""
         arrays, series = self.arrays, self._list_series(sources)
@@ -160,14 +142,14 @@ class ReadingLog:
         newest: IntArray = np.maximum(buffered, arrays.history[series, LAST_TIME]).max(axis=1)
         return newest
 
-    def remove_window(self, sources: IntArray, start_ns: int, hold_floors: IntArray) -> ReducedWindow:
+    def remove_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """See `kernels.remove_window`."""
         series, headers = self._list_series(sources), self.arrays.headers
         counts, moments = np.empty(series.shape, dtype=np.int64), np.empty((*series.shape, MOMENT_COUNT))
         fingerprints, raw_counts = np.zeros((2, len(sources)), dtype=np.int64)
         readings = np.empty(((headers[series, END] - headers[series, HEAD]).sum(), 2))
         outputs = counts, moments, fingerprints, raw_counts, readings
-        raw_count = kernels.remove_window(self.arrays, sources, start_ns, hold_floors, outputs, MAX_RAW_WINDOW_READINGS)
+        raw_count = kernels.remove_window(self.arrays, sources, start_ns, outputs, MAX_RAW_WINDOW_READINGS)
         used = readings[:raw_count]
         return ReducedWindow(*outputs[:-1], used if 2 * raw_count > len(readings) else used.copy())
 
@@ -211,4 +193,4 @@ def warm_up() -> None:
     log.set_sources(np.ones((1, 1), dtype=np.bool_), np.zeros(1, dtype=np.bool_))
     sources = np.zeros(count, dtype=np.int64)
     log.insert_readings(sources, 0, np.arange(count, 0, -1), np.zeros(count), (0, 0, count, count))
-    log.remove_window(sources[:1], 0, sources[:1])
+    log.remove_window(sources[:1], 0)

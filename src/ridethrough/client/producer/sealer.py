@@ -2,8 +2,8 @@
 
 A source-window is sealed once the event time of each of its metrics has passed its end plus the allowed lateness, or
 the watermark has reached its end. It is incomplete if a metric was first observed after its start, if the source had a
-gap since then, or if it lacks readings that were refused before it was sealed. The clock seals only sources with
-`hold_ms`; otherwise it refuses readings and discards expired windows.
+gap since then, or if it lacks readings that were refused before it was sealed. The clock only refuses readings and
+discards expired windows.
 """
 
 from typing import NamedTuple
@@ -23,10 +23,8 @@ from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READING
 from ridethrough.operators.moments import (
     COMPLETENESS_FLAGS,
     HAS_RAW,
-    HELD,
-    HELD_AGE,
-    HELD_VALUE,
     INCOMPLETE,
+    IS_EXPECTED,
     MOMENT_COUNT,
     PARTIAL,
     RESUMED,
@@ -56,11 +54,11 @@ class SealedWindow(NamedTuple):
     def update_flags(self, catalog: Catalog, pipeline_indices: IntArray) -> None:
         """Judge the rows' completeness by another pipeline version with the same metrics."""
         rows, sources = self.rows, pipeline_indices[self.rows["source"]]
-        is_judged = (sources >= 0) & (rows["counts"].any(axis=1) | (rows["flags"] & HELD > 0))
+        is_judged = (sources >= 0) & rows["counts"].any(axis=1)
         is_judged &= rows["flags"] & PARTIAL == 0
-        is_absent = (rows["counts"] == 0) & np.isnan(rows["moments"][..., HELD_VALUE])
+        is_absent = rows["counts"] == 0
         is_expected = _mark_expected_metrics(catalog, sources, rows["counts"].shape[1])
-        rows["moments"][..., HELD_AGE][is_absent] = np.where(is_expected[is_absent], np.inf, 0)
+        rows["moments"][..., IS_EXPECTED][is_absent] = is_expected[is_absent]
         flags = compute_flags(rows["counts"], rows["moments"], catalog.get_rate_counts(sources))
         rows["flags"] = np.where(is_judged, rows["flags"] & ~np.uint16(COMPLETENESS_FLAGS) | flags, rows["flags"])
 
@@ -89,13 +87,7 @@ class WindowSealer:
         self._collected: list[SealedWindow] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, dtype=np.bool_)
         self._rate_counts = np.zeros((0, 2), dtype=np.int64)
-        self._hold_sources = NO_INDICES
-        # By source, in nanoseconds:
-        self._hold_ns = NO_INDICES
-        self._known_times = NO_INDICES  # when the producer learned of the source
-        self._gap_ends = NO_INDICES  # no window that starts earlier is whole
-        self._hold_floors = NO_INDICES  # an earlier value may have been superseded during a gap
-        self._hold_starts = NO_INDICES  # of the next window that may have a held value, or NEVER
+        self._gap_ends = NO_INDICES  # by source, in nanoseconds: no window that starts earlier is whole
 
     def set_sources(self, layout: Layout, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt a pipeline version. `pipeline_indices` maps to its sources, with -1 for one that it has removed."""
@@ -116,12 +108,6 @@ class WindowSealer:
         np.maximum.at(self._gap_ends, restored, int(wall_time * 1e9))
         self._overdue.set_source_count(source_count)
         self._has_own_watermarks = extend_array(self._has_own_watermarks, source_count)
-        self._hold_floors = extend_array(self._hold_floors, source_count, 1)
-        self._hold_starts = extend_array(self._hold_starts, source_count, NEVER)
-        hold_ms = 0 if catalog.hold_ms is None else catalog.hold_ms[pipeline_indices]
-        self._hold_ns = np.where(self._is_removed, 0, hold_ms * 1_000_000)
-        self._hold_sources = self._hold_ns.nonzero()[0]
-        self._known_times = extend_array(self._known_times, source_count, int(wall_time * 1e9))
 
     @property
     def has_sealed_windows(self) -> bool:
@@ -132,27 +118,17 @@ class WindowSealer:
         """The Unix time from which `advance_clock` may seal a window without any further reading."""
         return self._log.clock_seal_time / 1e9
 
-    @property
-    def has_hold_sources(self) -> bool:
-        return len(self._hold_sources) > 0
-
     def list_observed_sources(self) -> IntArray:
-        return np.flatnonzero((self._log.arrays.first_observed != NEVER).any(axis=1) | (self._hold_starts != NEVER))
+        return np.flatnonzero((self._log.arrays.first_observed != NEVER).any(axis=1))
 
     def find_input_ends(self) -> IntArray:
         """Return, by source, the time before which a sealer that replaces this one would lack readings."""
         return np.maximum(self._log.find_newest_times(np.arange(len(self._gap_ends))) + 1, self._gap_ends)
 
     def inherit_windows(self, previous: "WindowSealer") -> None:
-        """Keep closed what `previous` has sealed, cover no window of which it had readings, and hold its values."""
+        """Keep closed what `previous` has sealed, and cover no window of which it had readings."""
         self.invalidate_windows(previous.find_input_ends())
         self._log.seal_until(np.arange(len(previous._gap_ends)), previous._log.arrays.sealed_until)
-        for metric, name in enumerate(self.layout.metrics):
-            if name in previous.layout.metrics:
-                self._log.inherit_last_values(previous._log, previous.layout.metrics.index(name), metric)
-        self._hold_floors[: len(previous._hold_floors)] = previous._hold_floors
-        holding = self._hold_sources[self._log.find_newest_times(self._hold_sources) > 0]
-        self._hold_starts[holding] = self._log.arrays.sealed_until[holding]
 
     def count_buffered_readings(self) -> int:
         headers = self._log.arrays.headers
@@ -185,8 +161,6 @@ class WindowSealer:
         self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[3]))
         series = sources.astype(np.int64) * len(self.layout.metrics) + metrics
         late = (outcomes == kernels.LATE).nonzero()[0]
-        if len(late) and self.has_hold_sources:
-            self._hold_late_values(series[late], timestamps[late], values[late], earliest)
         self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         totals = np.bincount(outcomes, minlength=len(_OUTCOME_NAMES)).tolist()
         counts = {name: totals[outcome] for outcome, name in _OUTCOME_NAMES.items()}
@@ -213,13 +187,10 @@ class WindowSealer:
         self._log.seal_until(sources, timestamps)
 
     def declare_gap(self, until_ns: IntArray | int, sources: IndexArray, wall_time: float) -> None:
-        """Readings of `sources` before `until_ns` may be missing, so no earlier window or held value is reliable."""
+        """Readings of `sources` before `until_ns` may be missing, so no earlier unsealed window is whole."""
         if self._log.has_sealed_windows:  # those were whole
             self._collected = self.collect_sealed(wall_time)
         np.maximum.at(self._gap_ends, sources, until_ns)
-        if len(holding := sources[self._hold_ns[sources] > 0]):
-            floors = np.minimum(self._log.find_newest_times(holding) + 1, self._gap_ends[holding])
-            np.maximum.at(self._hold_floors, holding, floors)
 
     def invalidate_windows(self, until_ns: IntArray) -> None:
         """No uncollected window that starts before `until_ns`, by source, is whole."""
@@ -227,9 +198,6 @@ class WindowSealer:
 
     def advance_clock(self, wall_time: float) -> None:
         self._log.advance_clock(int(wall_time * 1e9))
-
-    def seal_hold_sources(self, until_time: float) -> None:
-        self._log.seal_until(self._hold_sources, int(until_time * 1e9))
 
     def discard_expired(self, wall_time: float) -> None:
         """Close the windows that are past their deadline. `collect_sealed` then drops them."""
@@ -244,7 +212,6 @@ class WindowSealer:
     def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
         """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""
         sources = self._overdue.take_incomplete(window, self._log.arrays)
-        sources = sources[self._hold_ns[sources] == 0]
         counts = np.zeros((len(sources), len(self.layout.metrics)), dtype=np.int64)
         rows = create_rows(sources, counts, np.zeros((*counts.shape, MOMENT_COUNT)), self.layout.is_angle)
         rows["flags"] = INCOMPLETE
@@ -254,13 +221,10 @@ class WindowSealer:
     def collect_sealed(self, wall_time: float) -> list[SealedWindow]:
         """Remove and return the newly sealed source-windows that are not past their deadline."""
         self._log.has_sealed_windows, arrays = False, self._log.arrays
-        earliest = self._find_expiry(wall_time)
-        if self.has_hold_sources:
-            np.maximum(self._hold_starts, earliest, out=self._hold_starts)
         collected, self._collected = self._collected, []
-        sources = (np.minimum(arrays.oldest_times, self._hold_starts) < arrays.sealed_until).nonzero()[0]
+        sources = (arrays.oldest_times < arrays.sealed_until).nonzero()[0]
         while len(sources):
-            next_times = np.minimum(arrays.oldest_times[sources], self._hold_starts[sources])
+            next_times = arrays.oldest_times[sources]
             is_pending = next_times < arrays.sealed_until[sources]
             if len(sources := sources[is_pending]):
                 windows = next_times[is_pending] // self._window_ns
@@ -273,26 +237,19 @@ class WindowSealer:
         return self.layout.find_first_open_window(wall_time) * self._window_ns
 
     def _remove_window(self, window: int, sources: IntArray, wall_time: float) -> SealedWindow:
-        start_ns, end_ns, hold_ns = window * self._window_ns, (window + 1) * self._window_ns, self._hold_ns[sources]
+        start_ns = window * self._window_ns
         earliest = self._find_expiry(wall_time)
         is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_reading, int(wall_time * 1e9))
         is_resumed = self._overdue.mark_resumed(window, sources) & (self._log.arrays.oldest_times[sources] > start_ns)
-        reduced = self._log.remove_window(sources, start_ns, np.maximum(self._hold_floors[sources], end_ns - hold_ns))
+        reduced = self._log.remove_window(sources, start_ns)
         observed_times = self._log.find_observation_starts(sources)
-        self._hold_starts[sources] = NEVER
-        if self.has_hold_sources:
-            self._hold_starts[sources[(hold_ns > 0) & (self._log.find_newest_times(sources) + hold_ns > end_ns)]] = (
-                end_ns
-            )
-            # Silence is information for these sources, so the producer has observed them since it knew of them.
-            observed_times = np.where(hold_ns, np.minimum(observed_times, self._known_times[sources]), observed_times)
         totals = reduced.counts.sum(axis=1)
         is_whole = (np.maximum(observed_times, self._gap_ends[sources]) <= start_ns) & (start_ns >= earliest)
         is_whole &= ~is_truncated
         rows = self._create_rows(sources, reduced, totals)
-        rows["flags"][is_resumed & (hold_ns == 0) & ~self._has_own_watermarks[sources]] |= RESUMED
+        rows["flags"][is_resumed & ~self._has_own_watermarks[sources]] |= RESUMED
         self._overdue.record_window(window, sources[totals > 0])
-        is_sent = np.where(totals, start_ns >= earliest, is_whole & (rows["flags"] & (HELD | INCOMPLETE) == HELD))
+        is_sent = (totals > 0) & (start_ns >= earliest)
         self._counters.unsealed += int(totals[~is_whole].sum())
         self._counters.incomplete_source_windows += int(
             np.count_nonzero(rows["flags"][is_sent & is_whole] & INCOMPLETE)
@@ -343,11 +300,3 @@ class WindowSealer:
         rows = rows[self._is_removed[sources[rows]]]
         outcomes[rows] = kernels.REMOVED
         np.maximum.at(self._gap_ends, sources[rows], timestamps[rows] + 1)
-        np.maximum.at(self._hold_floors, sources[rows], timestamps[rows] + 1)
-
-    def _hold_late_values(self, series: IntArray, timestamps: IntArray, values: FloatArray, earliest: int) -> None:
-        """A change that is reported once, too late for its window, must still replace the held value."""
-        sources = series // len(self.layout.metrics)
-        is_held = (self._hold_ns[sources] > 0) & (timestamps >= earliest - self._hold_ns[sources])
-        self._log.update_last_values(series[is_held], timestamps[is_held], values[is_held])
-        np.minimum.at(self._hold_starts, sources[is_held], self._log.arrays.sealed_until[sources[is_held]])

@@ -39,8 +39,8 @@ class StandbyMonitor:
     async def wait_until_uncovered(self, sources: IndexArray, exclusive_sources: IndexArray, timeout_s: float) -> None:
         """Return when a window that the other gateway could have delivered is due without a device's `sources`.
 
-        Until `timeout_s`, one covered source shows that the device is served, if it is among `exclusive_sources` and
-        has no held value. Otherwise all must be covered, although a station may merely be absent.
+        Until `timeout_s`, one covered source shows that the device is served, if it is among `exclusive_sources`.
+        Otherwise all must be covered, although a station may merely be absent.
         """
         timeout_ns = self._pipeline.read_time_ns() + timeout_s * 1e9
         self._waiter_count += 1
@@ -48,8 +48,6 @@ class StandbyMonitor:
             start_ms = self._compute_start_ms()
             while True:
                 self._update_subscriptions()
-                if len(has_hold := self._pipeline.get_schema().has_hold):
-                    exclusive_sources = exclusive_sources[~has_hold[exclusive_sources]]
                 self._extend_sources()
                 if len(exclusive_sources) and self._pipeline.read_time_ns() < timeout_ns:
                     covered_ms = self._covered_until_ms[exclusive_sources].max()

@@ -72,9 +72,7 @@ def _decode_stream(data: bytes, schema: Schema) -> Readings:
 def _is_expired(timestamps: IntArray, schema: Schema) -> bool:
     """A timestamp below half of the present is in another unit, and the producer's report has a hint about it."""
     expiry_ns = schema.expiry_ms * 10**6
-    return bool(
-        expiry_ns // 2 < timestamps[0] < expiry_ns and timestamps.max() < expiry_ns and not len(schema.has_hold)
-    )
+    return bool(expiry_ns // 2 < timestamps[0] < expiry_ns and timestamps.max() < expiry_ns)
 
 
 def _convert_numbers(column: pa.ChunkedArray, number_type: pa.DataType) -> NDArray[Any]:

@@ -44,11 +44,11 @@ def mark_skipped_lines(data: ByteArray, lines: Lines, schema: Schema, expiry_ms:
         return outcomes
     if expiry_ms:
         _mark_expired_lines(data, lines.starts, lines.ends, np.frombuffer(b"%013d" % expiry_ms, np.uint8), outcomes)
-    if (len(schema.is_shed) and not (expiry_ms and outcomes.all())) or (expiry_ms and len(schema.has_hold)):
+    if len(schema.is_shed) and not (expiry_ms and outcomes.all()):
         name_starts, name_ends = np.empty((2, len(outcomes)), np.int64)
         _find_source_names(data, lines.starts, lines.ends, name_starts, name_ends)
         sources = find_names(schema.source_table, data, name_starts, name_ends)
-        _apply_source_rules(sources, schema.is_shed, schema.has_hold, outcomes)
+        _apply_source_rules(sources, schema.is_shed, outcomes)
     return outcomes
 
 
@@ -131,10 +131,8 @@ def _find_source_names(
 
 
 @compile_kernel
-def _apply_source_rules(sources: IndexArray, is_shed: BoolArray, has_hold: BoolArray, outcomes: IndexArray) -> None:
+def _apply_source_rules(sources: IndexArray, is_shed: BoolArray, outcomes: IndexArray) -> None:
     for row in range(len(sources)):
         source = sources[row]
-        if len(has_hold) and (source < 0 or has_hold[np.uint64(source)]):
-            outcomes[row] = KEPT
         if 0 <= source < len(is_shed):
             outcomes[row] = min(outcomes[row], SHED * is_shed[np.uint64(source)])

@@ -42,8 +42,6 @@ class Schema:
     source_table: NameTable = field(default_factory=lambda: build_name_table([]))
     metric_table: NameTable = field(default_factory=lambda: build_name_table([]))
     angle_metrics: Sequence[str] = ()
-    # By source, and empty if none has `hold_ms`. An expired reading of such a source still replaces its held value.
-    has_hold: BoolArray = field(default_factory=lambda: np.zeros(0, np.bool_))
     # A decoder may skip the readings that these two exclude.
     is_shed: BoolArray = field(default_factory=lambda: np.zeros(0, np.bool_))  # by source; empty if none is
     expiry_ms: int = 0  # the start of the first window that is not past its deadline

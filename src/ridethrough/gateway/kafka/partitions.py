@@ -346,7 +346,7 @@ class PartitionSet:
                 gap_end_ns = self._release_times.get(partition, self._pipeline.start_ns) if offset else 0
             elif offset <= oldest[partition].offset > 0:  # recent messages may have been deleted
                 gap_end_ns = self._pipeline.read_time_ns()
-            else:  # a skipped message may have replaced a held value
+            else:  # messages before the seek time are skipped
                 gap_end_ns = self._seek_times[partition][0]
             self._positions[partition] = self._create_cursor(offset, end), gap_end_ns
         logger.info("reading Kafka partitions", extra={"topic": self._config.topic, "partitions": list(ends)})

@@ -34,7 +34,7 @@ class Statistics(msgspec.Struct, frozen=True):
     max: float | None
     mean: float | None
     stddev: float | None  # of the population
-    total: float  # the sum of the sources' means and held values
+    total: float  # the sum of the sources' means
 
 
 class ResultState(msgspec.Struct, frozen=True):
@@ -151,11 +151,6 @@ class Result:
         return self._list_annotated_names(Annotation.BELOW_RATE, is_covered=True)
 
     @cached_property
-    def held(self) -> list[str]:
-        """Names of the covered sources whose last value stands in for a metric without a reading."""
-        return self._list_annotated_names(Annotation.HELD, is_covered=True)
-
-    @cached_property
     def conflicting(self) -> list[str]:
         """Names of the sources that are incomplete because their readings are split between producers."""
         return self._list_annotated_names(Annotation.CONFLICTING, is_covered=False)
@@ -265,7 +260,6 @@ class Result:
             "covered_count": len(self.covered),
             "missing": self.missing_reasons,
             "below_rate": self.below_rate,
-            "held": self.held,
             "conflicting": self.conflicting,
             "metrics": msgspec.to_builtins(self.metrics),
             "anomalies": msgspec.to_builtins(self.anomalies),

@@ -17,10 +17,9 @@ class Annotation(IntEnum):
 
     BELOW_RATE = 0  # a covered source with fewer readings than its declared rate
     INCOMPLETE = 1  # a source that was left out for too few readings
-    HELD = 2  # a covered source with a held value
-    CONFLICTING = 3  # an incomplete source whose copies from several producers could not be united
-    UNREACHABLE = 4  # a source whose leaf has heard from none of its producers
-    SILENT_LEAF = 5  # a leaf operator that is running but received nothing
+    CONFLICTING = 2  # an incomplete source whose copies from several producers could not be united
+    UNREACHABLE = 3  # a source whose leaf has heard from none of its producers
+    SILENT_LEAF = 4  # a leaf operator that is running but received nothing
 
 
 class Anomaly(msgspec.Struct, frozen=True):

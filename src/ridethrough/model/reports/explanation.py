@@ -32,7 +32,6 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     value: float
     covered: bool = False
     reason: str | None  # None if covered; else as in `Result.missing_reasons`, or one of this module's
-    held: bool = False
     below_rate: bool = False
     since_ms: int | None = None  # the start of the first window of the current run of covered or uncovered windows
     is_since_exact: bool = False  # False if that run began before the observation

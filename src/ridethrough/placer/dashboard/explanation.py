@@ -17,7 +17,7 @@ from ridethrough.model.reports.explanation import (
     Explanation,
     PathStep,
 )
-from ridethrough.placer.dashboard.sources import HELD, SOURCE_STATES, SourceTable
+from ridethrough.placer.dashboard.sources import COVERED, SOURCE_STATES, SourceTable
 
 MAX_LISTED_PATHS = 100
 MAX_SUGGESTED_NAMES = 5
@@ -87,12 +87,11 @@ def _add_observation(explanation: Explanation, table: SourceTable, row: int) -> 
     explanation = replace(explanation, since_ms=since_ms, is_since_exact=since_ms > table.start_ms)
     if result is None:
         return explanation
-    reason: str | None = None if state >= HELD else SOURCE_STATES[state]
+    reason: str | None = None if state == COVERED else SOURCE_STATES[state]
     return replace(
         explanation,
         covered=reason is None,
         reason=result.missing_reasons[explanation.source] if reason == "operator_failed" else reason,
-        held=state == HELD,
         below_rate=explanation.source in result.below_rate,
         window_start_ms=result.window_start_ms,
         on_time=result.on_time,

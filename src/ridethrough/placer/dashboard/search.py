@@ -13,7 +13,7 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.fields import MAX_NAME_LENGTH
 from ridethrough.model.layout import Catalog
-from ridethrough.placer.dashboard.sources import HELD, SOURCE_STATES, SourceState, SourceTable
+from ridethrough.placer.dashboard.sources import COVERED, SOURCE_STATES, SourceState, SourceTable
 
 MAX_PAGE_SIZE = 1000
 
@@ -59,11 +59,11 @@ def _rank_rows(table: SourceTable, state: str, search: str) -> IntArray:
     """Return the matching rows: the missing sources first, and each group by descending value."""
     is_match: BoolArray = np.ones(len(table.sources), np.bool_)
     if state != "all":
-        is_match = table.states < HELD if state == "missing" else table.states == SOURCE_STATES.index(state)
+        is_match = table.states != COVERED if state == "missing" else table.states == SOURCE_STATES.index(state)
     if search:
         is_match &= _match_names(table.scope.catalog, search)[table.sources]
     rows = np.flatnonzero(is_match)
-    return rows[np.lexsort((-table.scope.catalog.source_values[table.sources[rows]], table.states[rows] >= HELD))]
+    return rows[np.lexsort((-table.scope.catalog.source_values[table.sources[rows]], table.states[rows] == COVERED))]
 
 
 def _select_rows(table: SourceTable, query: SourceQuery) -> IntArray:

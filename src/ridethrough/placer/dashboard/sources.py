@@ -9,11 +9,10 @@ from pyroaring import FrozenBitMap
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import MISSING_REASONS, MissingReason, OutputScope, Result, convert_bitmap
-from ridethrough.model.data.summary import Annotation
 
-SourceState = Literal[MissingReason, "no_result", "held", "covered"]
-SOURCE_STATES: tuple[SourceState, ...] = (*MISSING_REASONS, "no_result", "held", "covered")
-NO_RESULT, HELD, COVERED = range(len(MISSING_REASONS), len(SOURCE_STATES))
+SourceState = Literal[MissingReason, "no_result", "covered"]
+SOURCE_STATES: tuple[SourceState, ...] = (*MISSING_REASONS, "no_result", "covered")
+NO_RESULT, COVERED = range(len(MISSING_REASONS), len(SOURCE_STATES))
 
 _NO_SOURCES = FrozenBitMap()
 
@@ -38,7 +37,6 @@ class SourceTable:
         states = np.full(len(self.sources), COVERED if self.result else NO_RESULT)
         if self.result:
             missing, _, reasons = self.result.classify_missing()
-            states[self.sources.searchsorted(self.result.list_annotated(Annotation.HELD))] = HELD
             states[self.sources.searchsorted(missing)] = reasons
         return states
 

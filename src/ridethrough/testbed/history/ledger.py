@@ -8,16 +8,15 @@ import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.testbed.history import records
-from ridethrough.testbed.history.held_values import KNOWN, HeldValues
 from ridethrough.testbed.history.index import History, PipelineVersion
 from ridethrough.testbed.load.model import RAMP_SLOPE, LoadModel
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.load.schedule import Batch, WindowSchedule
 
 # A *copy* is one producer's readings for a window, as an array indexed by metric, one of these fields, and source.
-# HELD is a state of `HeldValues`. COSINES and SINES are sums, and only of angles.
-FIELD_COUNT = 9
-COUNT, SUM, MINIMUM, MAXIMUM, SQUARED_DEVIATIONS, COSINES, SINES, HELD, HELD_VALUE = range(FIELD_COUNT)
+# COSINES and SINES are sums, and only of angles.
+FIELD_COUNT = 7
+COUNT, SUM, MINIMUM, MAXIMUM, SQUARED_DEVIATIONS, COSINES, SINES = range(FIELD_COUNT)
 
 
 @dataclass(eq=False)
@@ -57,7 +56,6 @@ class Ledger:
                     batches = self._batches.setdefault(window, {}).setdefault(accepted.producer, [])
                     batches.append((version, _filter_batch(batch, windows == window)))
         self._source_maps: dict[tuple[PipelineVersion, PipelineVersion], IntArray] = {}
-        self._held_values: dict[PipelineVersion, HeldValues] = {}
 
     def list_windows(self) -> list[int]:
         """Return the windows for which any producer was running."""
@@ -81,15 +79,7 @@ class Ledger:
             counts = model.compute_counts(window) * make_mask(owner, np.concatenate(groups))
             copies.append((owner, _compute_ramp_copy(owner, counts, model.compute_means(window))))
         generated = [self._convert_copy(copy, owner, version) for owner, copy in copies]
-        all_copies = self._list_application_copies(window, version) + generated
-        if version.hold_ns.any():
-            all_copies = all_copies or [_reduce_batches(version, ())]
-            states, values = self._find_held_values(window, version)
-            has_readings = [copy[:, COUNT].any(axis=0) for copy in all_copies]
-            for copy, has_own in zip(all_copies, has_readings, strict=True):  # readings beat held values
-                is_held = (copy[:, COUNT] == 0) & (has_own | ~np.any(has_readings, axis=0))
-                copy[:, HELD], copy[:, HELD_VALUE] = states * is_held, values * is_held
-        return all_copies
+        return self._list_application_copies(window, version) + generated
 
     def find_offered(self, window: int, version: PipelineVersion) -> BoolArray:
         """Mark the sources that the schedule has complete by half the deadline, whether or not they were sent."""
@@ -106,10 +96,6 @@ class Ledger:
             if set(version.pipeline.metrics) <= set(owner.pipeline.metrics):
                 counts = model.compute_counts(window) * make_mask(owner, np.concatenate(groups))
                 offered |= self._convert_sources(counts.astype(np.float64), owner, version) >= version.required_counts
-                if version.hold_ns.any():
-                    is_held = (self._find_held_values(window, version)[0] == KNOWN) | ~version.has_metrics
-                    mask = make_mask(owner, np.concatenate(groups)).astype(np.float64)
-                    offered |= is_held.all(axis=0) & (self._convert_sources(mask, owner, version) > 0)
         return offered
 
     def map_sources(self, owner: PipelineVersion, version: PipelineVersion) -> IntArray:
@@ -118,30 +104,6 @@ class Ledger:
             indices = [owner.source_indices.get(name, -1) for name in version.source_indices]
             self._source_maps[owner, version] = np.array(indices)
         return self._source_maps[owner, version]
-
-    def _find_held_values(self, window: int, version: PipelineVersion) -> tuple[FloatArray, FloatArray]:
-        held = self._held_values.get(version)
-        if held is None or held.next_window > window:
-            held = self._held_values[version] = HeldValues(version, min([window, *self.list_windows()[:1]]) - 1)
-        for earlier in range(held.next_window, window + 1):
-            is_stalled = np.zeros(len(version.weights), dtype=np.bool_)
-            sent = {
-                (sent.producer, sent.group_index) for sent in self.sent_windows.get(earlier, ()) if not sent.refused
-            }
-            batches = [batch for batches in self._list_application_batches(earlier, version) for batch in batches]
-            for producer, share in self._shares.items():
-                sources = share.groups[0][share.version.hold_ns[share.groups[0]] > 0]
-                if (producer, 0) not in sent and share.first_window - 1 <= earlier <= share.last_windows[0] + 1:
-                    is_stalled |= np.isin(self.map_sources(share.version, version), sources)
-                elif (producer, 0) in sent and earlier < window:
-                    last = WindowSchedule(share.model, earlier, 0, sources).make_last_batches()
-                    batches += [self._convert_batch(batch, share.version, version) for batch in last]
-            held.record_stall(is_stalled, earlier)
-            for batch in batches:
-                if earlier < window and batch.metric in version.pipeline.metrics:
-                    held.record_batch(batch)
-        held.next_window = window
-        return held.find_values(window)
 
     def _list_application_batches(self, window: int, version: PipelineVersion) -> list[list[Batch]]:
         """Return the `ReadingsAccepted` of each producer, also if `window` spans a pipeline update."""
@@ -184,8 +146,8 @@ def make_mask(version: PipelineVersion, sources: IntArray) -> BoolArray:
 
 
 def mark_complete(copy: FloatArray, version: PipelineVersion) -> BoolArray:
-    """Mark the sources that have enough readings, or a held value, of each of their metrics."""
-    is_sufficient = (copy[:, COUNT] >= version.required_counts) | (copy[:, HELD] > 0) | ~version.has_metrics
+    """Mark the sources that have enough readings of each of their metrics."""
+    is_sufficient = (copy[:, COUNT] >= version.required_counts) | ~version.has_metrics
     return np.asarray(is_sufficient.all(axis=0))
 
 

@@ -114,7 +114,6 @@ def describe_result(observer: str, time: float, result: Result) -> ResultReceive
         metrics=result.metrics,
         anomalies=result.anomalies,
         warming_up=result.warming_up,
-        held_count=len(result.held),
         payload=result.payload,
         provisional=result.provisional,
         state=result.state,

@@ -86,7 +86,6 @@ class ResultReceived(_Record, frozen=True):
     metrics: dict[str, Statistics]
     anomalies: list[Anomaly]
     warming_up: bool
-    held_count: int = 0
     payload: Any = None
     provisional: bool = False
     state: ResultState | None = None

@@ -8,13 +8,10 @@ from itertools import product
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
-from ridethrough.testbed.history.held_values import UNKNOWN
 from ridethrough.testbed.history.index import History, PipelineVersion, list_operator_workers
 from ridethrough.testbed.history.ledger import (
     COSINES,
     COUNT,
-    HELD,
-    HELD_VALUE,
     MAXIMUM,
     MINIMUM,
     SINES,
@@ -101,15 +98,11 @@ def _compare_statistics(result: ResultReceived, version: PipelineVersion, copy: 
                 promise = Promise.EXACTLY_ONCE if statistics.count > fields[COUNT].sum() else Promise.EXACT_COVERAGE
                 message = f"{name} of {metric} is {actual}; expected {expected} for {copy.shape[-1]} covered sources"
                 return create_violation(promise, result, message)
-    if result.held_count != (held_count := int(copy[:, HELD].any(axis=0).sum())):
-        message = f"{result.held_count} sources are listed as held; expected {held_count}"
-        return create_violation(Promise.EXACT_COVERAGE, result, message)
     return None
 
 
 def _compute_statistics(fields: FloatArray, is_angle: bool) -> dict[str, tuple[float, float]]:
     """Return the expected value and the tolerance of each statistic that the history determines."""
-    held_total, is_total_known = fields[HELD_VALUE].sum(), not (fields[HELD] == UNKNOWN).any()
     fields = fields if fields[COUNT].all() else fields[:, fields[COUNT] > 0]
     count, value_sum = int(fields[COUNT].sum()), float(fields[SUM].sum())
     source_means = np.arctan2(fields[SINES], fields[COSINES]) if is_angle else fields[SUM] / fields[COUNT]
@@ -124,8 +117,7 @@ def _compute_statistics(fields: FloatArray, is_angle: bool) -> dict[str, tuple[f
             variance = (fields[SQUARED_DEVIATIONS].sum() + (fields[COUNT] * (source_means - mean) ** 2).sum()) / count
         statistics |= {"min": (fields[MINIMUM].min(), 0.0), "max": (fields[MAXIMUM].max(), 0.0)}
         statistics |= {"mean": (mean, tolerance), "stddev": (math.sqrt(variance), tolerance)}
-    if is_total_known:
-        statistics["total"] = source_means.sum() + held_total, tolerance
+    statistics["total"] = source_means.sum(), tolerance
     return statistics
 
 

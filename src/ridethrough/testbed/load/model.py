@@ -18,7 +18,6 @@ from ridethrough.testbed.load.signals import compute_signal
 RESOLUTION = 2.0**-14
 RAMP_SLOPE = 2.0**-8
 DEFAULT_RATE = 10.0  # mean readings per second of the sources that declare no rate
-READINGS_PER_HOLD = 3  # instead, for a source with `hold_ms`
 DELAY_GROUP_COUNT = 3
 BURST_INTERVAL_WINDOWS = 10
 BURST_SOURCE_SHARE = 0.1
@@ -40,8 +39,7 @@ class PipelineIndex:
         self.weights: FloatArray = values / values.sum()
         self.rates = np.array([source.rate or 0.0 for source in pipeline.sources], dtype=np.float64)
         required = np.round(pipeline.min_completeness * self.rates * pipeline.window_ms / 1000, 9)
-        self.hold_ns = np.array([source.hold_ms or 0 for source in pipeline.sources], dtype=np.int64) * 1_000_000
-        self.required_counts: FloatArray = np.where(self.hold_ns, 1, np.maximum(np.floor(required), 1))
+        self.required_counts: FloatArray = np.maximum(np.floor(required), 1)
         self.has_metrics: BoolArray = np.array(
             [
                 [not source.metrics or metric in source.metrics for source in pipeline.sources]
@@ -92,14 +90,12 @@ class LoadModel:
         window_seconds = pipeline.window_ms / 1000
         default_rates = DEFAULT_RATE * generator.lognormal(-(profile.skew**2) / 2, profile.skew, source_count)
         default_counts = np.maximum(default_rates * window_seconds, 1)
-        np.divide(READINGS_PER_HOLD * window_seconds * 1e9, index.hold_ns, out=default_counts, where=index.hold_ns > 0)
         self.mean_counts = np.where(index.rates > 0, index.rates * window_seconds, default_counts) * profile.rate_scale
         self._levels = generator.uniform(50, 250, (len(pipeline.metrics), source_count))
         self._always_silent = generator.permutation(source_count)[: round(profile.silent_share / 2 * source_count)]
         late = generator.permutation(source_count)[: round(profile.late_share * source_count)]
         self._delay_groups = np.zeros(source_count, dtype=np.int64)
         self._delay_groups[late] = DELAY_GROUP_COUNT - np.arange(len(late)) % DELAY_GROUP_COUNT
-        self._delay_groups[index.hold_ns > 0] = 0  # the clock seals them, so a delayed reading would be refused
         scored = sorted({name for operator in index.operators for name in index.list_scored_inputs(operator)})
         self.scored_sources = {name: index.find_sources(name) for name in scored}
         phases = generator.permutation(len(scored)) * STEP_INTERVAL_WINDOWS // max(len(scored), 1)
@@ -139,8 +135,8 @@ class LoadModel:
 
     def compute_counts(self, window: int) -> IntArray:
         """Return each source's number of readings per metric."""
-        # A fractional rate accumulates across windows. Sources with `hold_ms` take turns.
-        phase = window % 4096 + np.arange(len(self.mean_counts)) * (self.index.hold_ns > 0)
+        # A fractional rate accumulates across windows.
+        phase = window % 4096
         counts: IntArray = (self.mean_counts * (phase + 1) + 1e-6).astype(np.int64)
         counts -= (self.mean_counts * phase + 1e-6).astype(np.int64)
         generator = self._create_generator(_COUNT_STREAM, window)

@@ -32,7 +32,7 @@ class WindowSchedule:
         self._intervals = self._window_ns // np.maximum(self._counts, 1)
         self.tick_count = min(max(2, round(window_ms / model.profile.tick_ms)), MAX_TICK_COUNT)
         self.end_ns = self._start_ns + self._window_ns
-        self.reporting_sources = sources[~model.find_silent(window)[sources] & (model.index.hold_ns[sources] == 0)]
+        self.reporting_sources = sources[~model.find_silent(window)[sources]]
         self._has_metrics = model.index.has_metrics[:, sources]
 
     def get_due_time(self, tick: int) -> float:
@@ -42,10 +42,6 @@ class WindowSchedule:
         starts = -(-self._counts * tick // self.tick_count)
         lengths = -(-self._counts * (tick + 1) // self.tick_count) - starts
         return self._create_batches(starts, lengths)
-
-    def make_last_batches(self) -> list[Batch]:
-        """Return each source's last reading."""
-        return self._create_batches(self._counts - 1, np.minimum(self._counts, 1))
 
     def _create_batches(self, starts: IntArray, lengths: IntArray) -> list[Batch]:
         ordinals = expand_ranges(starts, lengths)

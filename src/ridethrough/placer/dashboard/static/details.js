@@ -42,9 +42,9 @@ function describeSource(session, name) {
   if (error) return [createParagraph(`${error.message}.`)];
   const obstacle = session.findObstacle();
   if (obstacle) return [createParagraph(obstacle), ...describePaths(explanation)];
-  const { covered, held, reason, since_ms, window_start_ms } = explanation;
-  const [state, operator] = (reason ?? (held ? "held" : "covered")).split(":");
-  const verdict = covered ? `Covered${held ? " with a held value" : ""}` : "Not covered";
+  const { covered, reason, since_ms, window_start_ms } = explanation;
+  const [state, operator] = (reason ?? "covered").split(":");
+  const verdict = covered ? "Covered" : "Not covered";
   const label = covered || !STATES[state] ? "" : `: ${STATES[state].label.toLowerCase()}`;
   const description = session.reasons.value?.[state] ?? "";
   const window = window_start_ms && formatInstant(window_start_ms) + (explanation.on_time ? "" : ", late");

@@ -21,7 +21,6 @@ export const STATES = {
   incomplete: { label: "Incomplete", severity: "warning", isReason: true },
   silent: { label: "Silent", severity: "neutral", isReason: true },
   no_result: { label: "No result", severity: "critical" },
-  held: { label: "Held", severity: "accent" },
   covered: { label: "Covered", severity: "good" },
 };
 const FILTERS = new Map([
