@@ -1,13 +1,16 @@
 """What dry runs, change reports and the history say about a change."""
 
 import asyncio
+import contextlib
 
+import pytest
 from msgspec.structs import replace
 
 from ridethrough.model.pipeline import Operator
 from ridethrough.placer.api import requests
 from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.handover import Handover
+from ridethrough.store.base import StoreUnavailableError
 from tests.epochs import list_identities
 from tests.pipelines import make_inventory
 from tests.placer.api import test_changes
@@ -39,17 +42,23 @@ async def test_an_update_of_allowed_moves_a_classifier_as_its_dry_run_says(place
     assert preview.moved["grid/model"] == report.moved["grid/model"] == ("c0", "c1") and learner_slots == [[-1, 1]]
 
 
-async def test_every_placers_history_has_the_end_of_a_slow_commit(placer, store, monkeypatch):
+@pytest.mark.parametrize("times_out", [False, True])
+async def test_every_placers_history_has_the_end_of_a_slow_commit(placer, store, monkeypatch, times_out):
     async def swap_slowly(*arguments):
         monkeypatch.undo()
         await asyncio.sleep(0.5)
-        return await store.compare_and_swap(*arguments)
+        head = await store.compare_and_swap(*arguments)
+        if times_out:
+            raise StoreUnavailableError("no response")
+        return head
 
     async def is_delay_listed(reader):
         (entry,) = await reader.controller.log.read_history(1)
         return entry.committed_ms - placer.controller.state.epoch.created_ms >= 490
 
     monkeypatch.setattr(store, "compare_and_swap", swap_slowly)
-    await placer.controller.apply_membership(MembershipChange(failed=[1]))
+    with contextlib.suppress(StoreUnavailableError):
+        await placer.controller.apply_membership(MembershipChange(failed=[1]))
+    await placer.controller.load_head()
     assert await is_delay_listed(placer)
     await wait_until(lambda: is_delay_listed(Placer(store)))

@@ -5,6 +5,7 @@ rejects all but one. Nothing is acknowledged or distributed before its commit.
 """
 
 import logging
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import replace
 from functools import partial
@@ -41,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 BLOB_POLL_INTERVAL = 0.005
 MAX_PREPARATION_BACKOFF = 0.5
+MAX_UNCONFIRMED_ENTRIES = 32
 
 ResultT = TypeVar("ResultT")
 
@@ -85,6 +87,7 @@ class Controller:
         self.settings = settings
         self.reports = ReportTable()
         self._on_state = on_state
+        self._unconfirmed_entries: deque[StoredHistoryEntry] = deque(maxlen=MAX_UNCONFIRMED_ENTRIES)
         self._blob_reads: dict[bytes, list[Blob]] = {}  # in progress; each list receives the result
 
     def get_state(self) -> State:
@@ -268,16 +271,13 @@ class Controller:
         checked = transaction._replace(is_cancelled=check_swap)
         is_rollback = base is not None and evidence.precedes_override(base.epoch)
         saved_number = 0 if evidence.is_overridden else evidence.highest_reachable_epoch
+        self._unconfirmed_entries.append(entry)
         if not await self.log.commit_epoch(base, state, entry, checked, is_rollback, saved_number):
             await self.load_head()
             return None
-        commit_seconds, self.is_stored = None, True
-        if entry.detected_ms is not None:
-            commit_seconds = self.last_commit_seconds = self._runtime.read_clock().wall - entry.detected_ms / 1000
-        is_slow = self.log.commit_times.record_time(entry, int(self._runtime.read_clock().wall * 1000))
+        self.is_stored = True
         self._adopt_state(state)
-        if is_slow:
-            self._runtime.start_task(self.log.commit_times.write_times())
+        commit_seconds = None if entry.detected_ms is None else self.last_commit_seconds
         fields = {"epoch": number, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}
         logger.info("committed an epoch", extra=fields | {"commit_seconds": commit_seconds})
         return state
@@ -286,7 +286,19 @@ class Controller:
         if reason := self.evidence.describe_missing_copies(base.epoch, base.epoch, 0):
             raise RidethroughError(f"the change was not applied, because a lost disk could undo it: {reason}")
 
+    def _record_commit_end(self, state: State) -> None:
+        """Time the commit of `state` if it is this placer's. A write that timed out is confirmed by a later read."""
+        digest, now = state.record.digest.hex(), self._runtime.read_clock().wall
+        if (entry := next((item for item in self._unconfirmed_entries if item.digest == digest), None)) is None:
+            return
+        self._unconfirmed_entries.remove(entry)
+        if entry.detected_ms is not None:
+            self.last_commit_seconds = now - entry.detected_ms / 1000
+        if self.log.commit_times.record_time(entry, int(now * 1000)):
+            self._runtime.start_task(self.log.commit_times.write_times())
+
     def _adopt_state(self, state: State) -> None:
+        self._record_commit_end(state)
         if self.state is None or state.epoch.number > self.state.epoch.number:
             self.state = state
             self.reports.remove_obsolete(
