@@ -8,9 +8,12 @@
 
 **Fix:** A restore, a new generation and a single placer's restart continue at Unix time in milliseconds, and at least 1,000 above the highest known epoch. The history checker links epochs by digest, so that a gap skips no check.
 
+A client that reports a higher number makes a store skip once. At first its report also ran down the 3 s in which a worker's epoch may load, and the scenario `old_disks_without_workers` lost a drain in one of two runs. That time now starts when the epoch arrives.
+
 **Cost:** Numbers have 13 digits. Passing an epoch that no reachable placer or worker holds relies on the clock being later than at the previous skip.
 
 **Tests:**
 
+- `tests/simulation/test_restores.py::test_a_clients_higher_number_does_not_shorten_the_time_to_load_the_workers_epoch`
 - `tests/simulation/test_restores.py::test_clients_follow_a_store_that_returns_to_one_epoch_twice_without_any_worker_of_the_last`
 - `tests/testbed/history/test_epochs.py::test_an_epoch_that_skips_numbers_must_descend_from_the_acknowledged_one`

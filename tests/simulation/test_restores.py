@@ -116,6 +116,29 @@ def test_an_epoch_that_is_recovered_from_the_workers_is_stored_without_a_further
     run_script(roll_back_disk, rebalance_delay=600.0)
 
 
+def test_a_clients_higher_number_does_not_shorten_the_time_to_load_the_workers_epoch():
+    def roll_back_disk(cluster):
+        saved, target = dict(cluster.store.values), f"worker:{cluster.workers[0].name}"
+        cluster.administrator.submit_request(requests.create_drain_request(target))
+        cluster.scheduler.run_for(5.0)
+        routes = [*product(cluster.placers, cluster.workers), *product(cluster.workers, cluster.placers)]
+        cluster.network.block_routes(routes)
+        cluster.replace_disk(saved)
+        process = cluster.placers[0].process
+        load_record = process.node.controller.load_record
+
+        async def load_slowly(record):
+            await process.sleep(0.5)
+            await load_record(record)
+
+        process.node.controller.load_record = load_slowly
+        cluster.network.unblock_routes(routes)
+        cluster.scheduler.run_for(12.0)
+        assert cluster.monitor.head.drained_targets == (target,)
+
+    run_script(roll_back_disk, rebalance_delay=600.0)
+
+
 def test_a_restore_keeps_the_running_workers_and_their_operators():
     def restore_after_failure(cluster):
         backup, epoch = dict(cluster.store.values), cluster.monitor.head

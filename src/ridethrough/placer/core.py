@@ -305,14 +305,13 @@ class PlacerCore:
             self._tasks.start_task("poll", self._poll_store, now, HEAD_POLL_INTERVAL if state else TASK_RETRY_DELAY)
         # A client of an earlier store ignores a new one's numbers. They are skipped once, whatever it claims.
         has_skipped = 0 < self.evidence.min_number < self.feed.number
-        is_client_ahead = self._watched_number > self.feed.number and not has_skipped
+        is_client_ahead = self._watched_number > self.feed.number and not has_skipped and self._startup.permits_changes
         if state is None or not (is_behind or is_client_ahead):
             self._adoption_deadline = now.monotonic + ADOPTION_TIMEOUT
         elif (
             now.monotonic > self._adoption_deadline
             and self.election.is_leader
             and self.evidence.permits_supersession(state.epoch)
-            and (is_behind or self._startup.permits_changes)
         ):
             if is_client_ahead and not self.evidence.min_number:
                 self.evidence.skip_numbers(self.feed.number, now.wall)
@@ -384,7 +383,7 @@ class PlacerCore:
         self._check_heard_workers(state, now)
 
     def _distribute_epoch(self, record: EpochRecord, now: Instant) -> None:
-        self._epoch_time = now.monotonic
+        self._epoch_time, self._adoption_deadline = now.monotonic, now.monotonic + ADOPTION_TIMEOUT
         self._startup.claims = {link: item for link, item in self._startup.claims.items() if item[1] > self.feed.number}
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record
