@@ -347,3 +347,19 @@ def test_the_guides_roll_out_waits_for_a_hosts_worker_before_it_restarts_the_pla
     """
     steps = subprocess.check_output(["sh", "-c", script], cwd=site.directory, text=True).splitlines()
     assert steps[:4] == ["updating ridethrough-worker", "wait", "updating ridethrough-placer", "wait"]
+
+
+@pytest.mark.parametrize(("uptime_s", "expected_query_count"), [(5, 3), (120, 0)])
+def test_a_unit_survives_a_killed_child_and_waits_for_the_clock_after_a_boot(site, uptime_s, expected_query_count):
+    site.configure_hosts()
+    unit = (site.output_directory / "hosts/127.0.1.2/ridethrough-placer.service").read_text()
+    assert "\nOOMPolicy=continue\n" in unit
+    script = f"""
+        cut() {{ echo {uptime_s}; }}
+        sleep() {{ :; }}
+        timedatectl() {{ echo >>queries; [ "$(wc -l <queries)" -lt 3 ] && echo no || echo yes; }}
+        : >queries
+    """
+    script += re.search(r"ExecStartPre=-/bin/sh -c '(.*)'", unit)[1].replace("$$", "$")
+    subprocess.run(["sh", "-c", script], cwd=site.directory, check=True)
+    assert len((site.directory / "queries").read_text()) == expected_query_count
