@@ -71,3 +71,10 @@ async def test_a_repeated_body_gets_its_first_report_until_the_log_is_full(plane
     monkeypatch.setattr(request_log, "MAX_LOG_BYTES", 500)
     await post_readings(pipeline, 3_600_000, "a")
     assert (await post_readings(pipeline, 1000, "a", 2000)).late == 1
+
+
+async def test_a_repeated_body_applies_the_readings_that_have_become_valid(plane, pipeline):
+    assert (await post_readings(pipeline, 400, "ac")).unknown == 1
+    plane.update_pipeline(make_version("ac"))
+    reports = [await post_readings(pipeline, 400, "ac") for _ in range(2)]
+    assert [(item.accepted, item.repeated, item.duplicate) for item in reports] == [(1, 1, False), (1, 1, True)]

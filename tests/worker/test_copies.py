@@ -204,6 +204,62 @@ def test_the_window_in_which_a_load_balancer_starts_to_split_a_source_is_whole(p
     assert counts == dict.fromkeys(range(1, 5), 10)
 
 
-@pytest.mark.xfail(reason="W4: the second producer never seals its part", raises=AssertionError, strict=True)
-def test_a_window_is_not_covered_without_the_readings_that_went_to_another_producer_once():
-    assert send_through_gateways(lambda tick: 23 <= tick < 26, 4).get(2, 10) == 10
+def test_a_window_includes_the_readings_that_went_to_another_producer_once():
+    assert send_through_gateways(lambda tick: 23 <= tick < 26, 4) == dict.fromkeys(range(1, 4), 10)
+
+
+def start_gateways():
+    """Unlike in `ProducerPair`, no producer has a watermark of its own."""
+    pair = ProducerPair(make_pipeline(1, 1))
+    for producer in pair.producers:
+        producer.sealer._has_own_watermarks[:] = False
+    return pair
+
+
+def forward_watermark(pair, index, seconds):
+    pair.producers[index].sealer.advance_watermark((WINDOW + seconds) * 10**9, np.arange(1), pair.now.wall, True)
+
+
+def test_a_half_that_is_never_sealed_in_time_is_united_in_every_window():
+    pair = start_gateways()
+    for index in range(16):
+        pair.run_until((index + 1) / 2)
+        pair.add_readings(index % 2, 0, dict.fromkeys(range(500 * index, 500 * index + 500, 100), 1))
+    assert [result.metrics["value"].count for result in pair.results] == [10] * 7
+
+
+def test_a_failed_redundant_producer_blocks_no_source_that_skips_windows():
+    pair = start_gateways()
+    for window in (0, 2):
+        pair.run_until(window + 1)
+        for index in range(len(pair.producers)):
+            pair.add_readings(index, 0, {1000 * window + 500: 1})
+            forward_watermark(pair, index, window + 1)
+        assert pair.wait_for_result(window).coverage == 1
+        del pair.producers[1:]
+
+
+@pytest.mark.parametrize("evidence", ["watermark", "replay"])
+def test_a_successor_covers_a_window_that_it_received_from_its_start(evidence):
+    pair = start_gateways()
+    pair.add_readings(1, 0, {500: 1})
+    forward_watermark(pair, 1, 1)
+    pair.run_until(1)
+    pair.producers.pop()
+    if evidence == "watermark":
+        forward_watermark(pair, 0, 1)
+    pair.run_until(2.1)
+    pair.add_readings(0, 0, {1500: 1} | ({900: 1} if evidence == "replay" else {}))
+    forward_watermark(pair, 0, 2)
+    assert pair.wait_for_result(1).coverage == 1
+
+
+@pytest.mark.xfail(reason="W1: a closed producer's unsealed readings are unknown", raises=AssertionError, strict=True)
+def test_a_reopened_producer_that_gets_a_delayed_reading_does_not_cover_the_interrupted_window():
+    def reopen_producer(plane, tick):
+        if tick == 27:
+            del plane.producers[0]
+            delayed = np.zeros(1, int), np.array([WINDOW * 10**9 + 1_990_000_000]), np.ones(1)
+            plane.producers[0].sealer.add_readings(*delayed, 0, plane.now.wall)
+
+    assert send_through_gateways(lambda tick: tick >= 27, 4, reopen_producer).get(2, 10) == 10

@@ -257,16 +257,19 @@ class PipelineInput:
         """Apply an HTTP request, whose sender will not send the accepted readings again."""
         if self.is_closed:
             raise HttpError(503, f"the input of {quote_value(self.name)} has restarted; the request was not applied")
-        if (first_report := self._request_log.get_report(body_digest)) is not None:
-            self._context.metrics.dropped_messages.labels("http", "duplicate").inc()
-            report = msgspec.structs.replace(msgspec.json.decode(first_report, type=IngestReport), duplicate=True)
-        else:
+        encoded = self._request_log.get_report(body_digest)
+        first = None if encoded is None else msgspec.json.decode(encoded, type=IngestReport)
+        report = IngestReport()
+        if first is None or first.future or first.shed or first.unknown:  # those readings may be valid by now
             self._record_early_readings(readings)
             report, refused = self._submit_parts([(stream, readings)], "http")
             if report.accepted < len(readings.sources):
                 report.refused = _encode_refused_ranges(readings.sources, refused)
-            if report.accepted or report.repeated:
-                self._request_log.add_report(body_digest, msgspec.json.encode(report))
+        if first is not None and not report.accepted:
+            self._context.metrics.dropped_messages.labels("http", "duplicate").inc()
+            report = msgspec.structs.replace(first, duplicate=True)
+        elif report.accepted or report.repeated:
+            self._request_log.add_report(body_digest, msgspec.json.encode(report))
         if watermark_ns is not None:
             self.advance_watermark(watermark_ns, readings.sources, stream)
         return report

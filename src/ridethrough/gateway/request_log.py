@@ -26,6 +26,8 @@ class RequestLog:
         return self._reports.get(key)
 
     def add_report(self, key: bytes, report: bytes) -> None:
+        if key in self._reports:
+            self._byte_count -= _ENTRY_BYTES + len(self._reports.pop(key))
         self._reports[key] = report
         self._byte_count += _ENTRY_BYTES + len(report)
         while self._byte_count > MAX_LOG_BYTES:

@@ -146,7 +146,8 @@ class CopySelector:
         self._reported.setdefault(batch.producer, BitMap()).update(reported)
         merge_time = (self._window + 1) * self._layout.window_ms / 1000 + merge_delay
         if awaited := self._history.find_awaited_sources(self._window, sources, self._reported):
-            is_resumed = rows["flags"] & RESUMED > 0
+            taken_over = self._history.find_taken_over(batch.producer, self._window, awaited)
+            is_resumed = (rows["flags"] & RESUMED > 0) & _mark_rows(rows, taken_over)
             is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & (AT_RATE | INCOMPLETE) == 0)
             self._hold_back(batch.take_rows((is_awaited & ~is_resumed).nonzero()[0]), merge_time, merge_time)
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
@@ -246,7 +247,11 @@ class CopySelector:
         if len(copies) == 2 and first[2:] == copies[1][2:] and not (is_contested or first.flags & SPLIT):
             return first
         observed = [copy for copy in copies if not copy.flags & moments.PARTIAL]
-        if not any(copy.fingerprint for copy in observed) or any(copy.flags & AT_RATE for copy in observed):
+        sealed_producers = {copy.batch.producer for copy in observed if copy.fingerprint}
+        copies = [
+            copy for copy in copies if not (copy.flags & moments.PARTIAL and copy.batch.producer in sealed_producers)
+        ]
+        if not sealed_producers or any(copy.flags & AT_RATE for copy in observed):
             copies = observed or copies[:1]  # partial copies only add to another, and one at its rate needs nothing
         is_handover = len(observed) < len(copies)  # which says nothing about later windows
         ranked = sorted(copies, key=_Copy.get_rank, reverse=True)

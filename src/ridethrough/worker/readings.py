@@ -51,8 +51,8 @@ class WindowReadings:
         return self.copies.change_count
 
     def add_batch(self, batch: Batch, layout: Layout) -> None:
-        if batch.claimed:  # other copies then wait for this producer's, as if it had sent the previous window
-            self._history.record_rows(batch.incarnation, batch.window - 1, batch.claimed)
+        if batch.claimed:
+            self._history.record_claims(batch.incarnation, batch.window, batch.claimed)
         sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay, batch.released)
         self._producers.add(batch.incarnation)
         self._history.record_sources(batch.incarnation, sources)

@@ -16,6 +16,7 @@ class SourceHistory:
         self._part_counts: dict[int, dict[int, int]] = {}
         self._carried: dict[int, BitMap] = {}  # by producer
         self._sent: dict[int, dict[int, BitMap]] = {}  # by window and producer: the sources that had a row
+        self._claimed: dict[int, dict[int, BitMap]] = {}  # the same for `Batch.claimed`
 
     def record_difference(self, source: int, window: int, part_count: int) -> None:
         self.contested.add(source)
@@ -26,21 +27,34 @@ class SourceHistory:
         counts = self._part_counts.get(source, {})
         return max([count for window, count in counts.items() if window in windows], default=0)
 
+    def record_claims(self, producer: int, window: int, sources: BitMap) -> None:
+        self._claimed.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
+
+    def find_taken_over(self, producer: int, window: int, sources: BitMap) -> BitMap:
+        """Return the `sources` whose latest row before `window` is only from other producers."""
+        taken_over = BitMap()
+        for recent in range(window - RECENT_WINDOW_COUNT, window):
+            sent = self._sent.get(recent, {})
+            taken_over = BitMap.union(taken_over, *sent.values()) - sent.get(producer, BitMap())
+        return taken_over & sources
+
     def record_rows(self, producer: int, window: int, sources: BitMap) -> None:
         self._sent.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
 
     def find_awaited_sources(self, window: int, sources: BitMap, reported: Mapping[int, BitMap]) -> BitMap:
-        """Return the `sources` that a producer has sent just before `window`, and has not `reported` for it."""
+        """Return the `sources` that a producer has claimed or sent just before `window`, and not `reported`."""
         awaited = BitMap()
-        for recent in range(window - RECENT_WINDOW_COUNT, window):
-            for producer, sent in self._sent.get(recent, {}).items():
+        recent = [self._sent.get(other, {}) for other in range(window - RECENT_WINDOW_COUNT, window)]
+        for table in (*recent, self._claimed.get(window, {})):
+            for producer, sent in table.items():
                 if sent.intersect(sources):
                     awaited |= (sent & sources) - reported.get(producer, BitMap())
         return awaited
 
     def forget_differences(self, last_window: int) -> None:
-        while self._sent and (oldest := next(iter(self._sent))) < last_window:
-            del self._sent[oldest]
+        for table in (self._sent, self._claimed):
+            while table and (oldest := next(iter(table))) < last_window:
+                del table[oldest]
         for source, counts in list(self._part_counts.items()):
             for window in [window for window in counts if window <= last_window]:
                 del counts[window]

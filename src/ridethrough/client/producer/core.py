@@ -67,7 +67,8 @@ class ProducerCore:
         self._clock_offset = math.nan  # fleet time minus the monotonic clock
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
-        self._next_silence_time = self._next_claim_time = -math.inf
+        self._next_silence_time = self._next_claim_time = self._next_arrival_time = -math.inf
+        self._arrival_delay = 0.0  # after a window's end, until which its copies are expected
 
     def reset_source_indices(self, now: Instant) -> None:
         """Number the sources as the current version does. Call this before the first reading."""
@@ -122,6 +123,13 @@ class ProducerCore:
             self._next_claim_time = min(self._next_maintenance_time, window_end_time)
             for window, sources in self.sealer.collect_claims().items():
                 self._router.report_sources(window, "claimed", sources, now)
+        if now.monotonic >= self._next_arrival_time:
+            window_seconds = self.view.layout.window_ms / 1000
+            self._next_arrival_time = now.find_next_multiple(window_seconds, self._arrival_delay)
+            window = int((now.wall + SEAL_INTERVAL - self._arrival_delay) / window_seconds) - 1
+            if unsealed := self.sealer.copy_claimed_readings(window):
+                self._router.add_window(unsealed, now)
+        next_time = min(next_time, self._next_claim_time, self._next_arrival_time)
         if now.monotonic >= self._next_silence_time:
             self._report_overdue_sources(self.view.layout, now)
         next_time = min(next_time, self._router.send_windows(now))
@@ -202,7 +210,9 @@ class ProducerCore:
             self._pipeline_indices[own_indices] = np.arange(len(own_indices))
         deadline = layout.deadline_ms / 1000
         scale = min(deadline, MAX_SCALED_DEADLINE)
-        arrival_delay = min(max(self._time_limits[0] / 1000, MIN_ARRIVAL_SHARE * scale), MAX_ARRIVAL_SHARE * deadline)
+        self._arrival_delay = min(
+            max(self._time_limits[0] / 1000, MIN_ARRIVAL_SHARE * scale), MAX_ARRIVAL_SHARE * deadline
+        )
         if previous is None:
             self._replace_sealer(view, now)
         elif _get_row_format(previous.layout) != _get_row_format(layout):
@@ -213,4 +223,4 @@ class ProducerCore:
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
             self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
         self._endpoint.set_epoch(view.record.epoch, now.monotonic)
-        self._router.set_view(view, self._pipeline_indices, arrival_delay + MERGE_SHARE * scale, now)
+        self._router.set_view(view, self._pipeline_indices, self._arrival_delay + MERGE_SHARE * scale, now)

@@ -10,31 +10,54 @@ from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.operators.moments import RECENT_WINDOW_COUNT
 
 
+def _add_sources(table: dict[int, BitMap], sources: IndexArray, windows: IntArray) -> None:
+    for window in np.unique(windows).tolist():
+        table.setdefault(window, BitMap()).update(convert_sources(sources[windows == window]))
+
+
 class OverdueSources:
     def __init__(self) -> None:
         self._last_windows = NO_INDICES  # by source: the latest collected window that had readings
+        self._sent_windows = NO_INDICES  # the same, without those that had expired
         self._claimed_windows = NO_INDICES
+        self._continued_sources: dict[int, BitMap] = {}  # by window: those whose sender used this producer at its start
         self._invalid_sources: dict[int, BitMap] = {}  # by window: those that had a non-finite or out-of-range value
 
     def set_source_count(self, source_count: int) -> None:
         self._last_windows = extend_array(self._last_windows, source_count)
+        self._sent_windows = extend_array(self._sent_windows, source_count)
         self._claimed_windows = extend_array(self._claimed_windows, source_count)
 
-    def record_window(self, window: int, sources: IntArray) -> None:
+    def record_window(self, window: int, sources: IntArray, has_expired: bool) -> None:
         self._last_windows[sources] = window
+        if not has_expired:
+            self._sent_windows[sources] = window
 
     def record_invalid_values(self, sources: IndexArray, windows: IntArray) -> None:
-        for window in np.unique(windows).tolist():
-            self._invalid_sources.setdefault(window, BitMap()).update(convert_sources(sources[windows == window]))
+        _add_sources(self._invalid_sources, sources, windows)
+
+    def record_continuation(self, sources: IndexArray, windows: IntArray) -> None:
+        _add_sources(self._continued_sources, sources, windows)
+
+    def discard_windows(self, first_open_window: int) -> None:
+        self._continued_sources = {
+            key: item for key, item in self._continued_sources.items() if key >= first_open_window
+        }
 
     def mark_resumed(self, window: int, sources: IntArray) -> BoolArray:
-        return self._last_windows[sources] < window - 1
+        is_resumed = self._last_windows[sources] < window - 1
+        if is_resumed.any() and (continued := self._continued_sources.get(window)):
+            is_resumed &= ~np.isin(sources, convert_bitmap(continued))
+        return is_resumed
+
+    def list_unsealed_claims(self, window: int, log: LogArrays) -> IntArray:
+        return np.flatnonzero((self._claimed_windows == window) & (log.oldest_times // log.window_ns == window))
 
     def take_claims(self, log: LogArrays) -> dict[int, IntArray]:
-        """Return, by window and only once, the sources whose unsealed readings follow a window without any."""
+        """Return, by window and only once, the sources whose unsealed readings follow a window without a row."""
         sources = np.flatnonzero(log.oldest_times != NEVER)
         windows = log.oldest_times[sources] // log.window_ns
-        is_new = (self._last_windows[sources] < windows - 1) & (self._claimed_windows[sources] != windows)
+        is_new = (self._sent_windows[sources] < windows - 1) & (self._claimed_windows[sources] != windows)
         sources, windows = sources[is_new], windows[is_new]
         self._claimed_windows[sources] = windows
         return {window: sources[windows == window] for window in np.unique(windows).tolist()}

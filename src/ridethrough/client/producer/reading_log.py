@@ -8,7 +8,15 @@ from numpy.typing import NDArray
 
 from ridethrough.client.producer import kernels
 from ridethrough.client.producer.kernels import END, HEAD, LAST_TIME, LIMIT, NEVER, START, LogArrays, OutcomeArray
-from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray, find_run_starts
+from ridethrough.model.arrays import (
+    BoolArray,
+    FloatArray,
+    IndexArray,
+    IntArray,
+    compute_offsets,
+    expand_ranges,
+    find_run_starts,
+)
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS
 from ridethrough.operators.moments import MOMENT_COUNT
 
@@ -141,6 +149,27 @@ class ReadingLog:
         buffered = np.where(ends > arrays.headers[series, HEAD], arrays.times[2 * ends - 2], 0)
         newest: IntArray = np.maximum(buffered, arrays.history[series, LAST_TIME]).max(axis=1)
         return newest
+
+    def peek_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
+        """Like `remove_window`, but on a copy of the segments of `sources`."""
+        arrays, series = self.arrays, self._list_series(sources).ravel()
+        headers = arrays.headers[series]
+        lengths = headers[:, END] - headers[:, HEAD]
+        times = arrays.times.reshape(-1, 2)[expand_ranges(headers[:, HEAD], lengths)].ravel()
+        offsets = compute_offsets(lengths)
+        headers[:, START] = headers[:, HEAD] = offsets[:-1]
+        headers[:, END] = headers[:, LIMIT] = offsets[1:]
+        copy = ReadingLog(arrays.is_angle, arrays.window_ns, arrays.lateness_ns)
+        copy.arrays = copy.arrays._replace(
+            times=times,
+            values=times.view(np.float64),
+            headers=headers,
+            history=arrays.history[series],
+            folded=arrays.folded[series],
+            is_expected=arrays.is_expected[series],
+            oldest_times=arrays.oldest_times[sources],
+        )
+        return copy.remove_window(np.arange(len(sources)), start_ns)
 
     def remove_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """See `kernels.remove_window`."""

@@ -161,6 +161,8 @@ class WindowSealer:
         self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[3]))
         series = sources.astype(np.int64) * len(self.layout.metrics) + metrics
         late = (outcomes == kernels.LATE).nonzero()[0]
+        recent = late[timestamps[late] >= earliest - self._window_ns]
+        self._overdue.record_continuation(sources[recent], timestamps[recent] // self._window_ns + 1)
         self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         totals = np.bincount(outcomes, minlength=len(_OUTCOME_NAMES)).tolist()
         counts = {name: totals[outcome] for outcome, name in _OUTCOME_NAMES.items()}
@@ -183,6 +185,9 @@ class WindowSealer:
                     f"lead it by max_lead_ms plus one window ({(self._lead_ns + self._window_ns) / 1e9:g} s)"
                 )
         self._has_own_watermarks[sources] |= not is_forwarded
+        next_windows = np.broadcast_to(-(-timestamps // self._window_ns), len(sources))
+        is_prompt = next_windows * self._window_ns + self._log.arrays.lateness_ns >= int(wall_time * 1e9)
+        self._overdue.record_continuation(sources[is_prompt], next_windows[is_prompt])
         self._log.record_observation(sources, timestamps)
         self._log.seal_until(sources, timestamps)
 
@@ -203,11 +208,22 @@ class WindowSealer:
         """Close the windows that are past their deadline. `collect_sealed` then drops them."""
         earliest = self._find_expiry(wall_time)
         self._log.seal_until((self._log.arrays.oldest_times < earliest).nonzero()[0], earliest)
+        self._overdue.discard_windows(earliest // self._window_ns)
         self._refusals.discard_windows(earliest // self._window_ns)
 
     def collect_claims(self) -> dict[int, IntArray]:
         """Return the sources for `Batch.claimed`, by window."""
         return self._overdue.take_claims(self._log.arrays)
+
+    def copy_claimed_readings(self, window: int) -> SealedWindow | None:
+        """Return PARTIAL rows of the claimed sources that have not sealed `window`, and may never."""
+        if not len(sources := self._overdue.list_unsealed_claims(window, self._log.arrays)):
+            return None
+        reduced = self._log.peek_window(sources, window * self._window_ns)
+        rows, has_raw = self._create_rows(sources, reduced, reduced.counts.sum(axis=1)), reduced.raw_counts > 0
+        rows["flags"] = INCOMPLETE | PARTIAL | HAS_RAW
+        starts = compute_offsets(reduced.raw_counts)[:-1]
+        return SealedWindow(window, rows[has_raw], reduced.readings, starts[has_raw]) if has_raw.any() else None
 
     def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
         """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""
@@ -248,7 +264,7 @@ class WindowSealer:
         is_whole &= ~is_truncated
         rows = self._create_rows(sources, reduced, totals)
         rows["flags"][is_resumed & ~self._has_own_watermarks[sources]] |= RESUMED
-        self._overdue.record_window(window, sources[totals > 0])
+        self._overdue.record_window(window, sources[totals > 0], has_expired=start_ns < earliest)
         is_sent = (totals > 0) & (start_ns >= earliest)
         self._counters.unsealed += int(totals[~is_whole].sum())
         self._counters.incomplete_source_windows += int(
