@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from ridethrough.client.producer.api import Producer
-from ridethrough.gateway import request_log
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.formats.json_lines import decode_json_lines
@@ -63,12 +62,12 @@ async def test_a_report_includes_a_source_that_is_removed_during_its_request(pla
     assert (report.accepted, report.unknown, report.unknown_names) == (1, 1, ("b",))
 
 
-async def test_a_repeated_body_gets_its_first_report_until_the_log_is_full(plane, pipeline, monkeypatch):
+async def test_a_repeated_body_gets_its_first_report_until_the_log_is_full(plane, pipeline):
     await post_readings(pipeline, 1000, "a", 2000)
     plane.run_at(3600)
     report = await post_readings(pipeline, 1000, "a", 2000)
     assert (report.accepted, report.late, report.duplicate) == (1, 0, True)
-    monkeypatch.setattr(request_log, "MAX_LOG_BYTES", 500)
+    pipeline._request_log.max_bytes = 500
     await post_readings(pipeline, 3_600_000, "a")
     assert (await post_readings(pipeline, 1000, "a", 2000)).late == 1
 

@@ -65,6 +65,7 @@ class GatewayApplication(ProducerCore):
         super().handle_message(link, message, now)
         if self.pipeline is None and self.view is not None and self.follower.error is None:
             self.pipeline = PipelineInput(MAIN_PIPELINE, Producer(self, self, self), self._context, int(now.wall * 1e9))
+            self.pipeline._request_log.max_bytes = 16_000  # about 40 reports, so that a schedule reaches the limit
 
     def handle_request(self, sender_name, rows, watermark):
         """Return whether the status is 200. `watermark` is a timestamp and source names, or None."""

@@ -16,11 +16,12 @@ async def compute_body_digest(body: bytes) -> bytes:
 
 
 class RequestLog:
-    """Above MAX_LOG_BYTES it forgets the oldest reports. Their readings are still never counted twice."""
+    """Above `max_bytes` it forgets the oldest reports. Their readings are still never counted twice."""
 
     def __init__(self) -> None:
         self._reports: OrderedDict[bytes, bytes] = OrderedDict()
         self._byte_count = 0
+        self.max_bytes = MAX_LOG_BYTES
 
     def get_report(self, key: bytes) -> bytes | None:
         return self._reports.get(key)
@@ -30,5 +31,5 @@ class RequestLog:
             self._byte_count -= _ENTRY_BYTES + len(self._reports.pop(key))
         self._reports[key] = report
         self._byte_count += _ENTRY_BYTES + len(report)
-        while self._byte_count > MAX_LOG_BYTES:
+        while self._byte_count > self.max_bytes:
             self._byte_count -= _ENTRY_BYTES + len(self._reports.popitem(last=False)[1])
