@@ -245,3 +245,11 @@ def test_a_cut_behind_a_saturated_uplink_is_detoured_only_after_the_starvation_l
     assert not mesh.sent_counts[CLIENT, Envelope]
     mesh.run_for(0.3)
     assert set(mesh.receiver.windows) == {1, 2}
+
+
+def test_a_large_frame_is_detoured_if_only_its_own_path_is_slow():
+    mesh = Mesh(CLIENT)
+    mesh.sender.endpoint.set_destinations({f"localhost:{worker}" for worker in range(3)}, (), mesh.time)
+    mesh.delays, mesh.progress_age = {(CLIENT, 1): 2.0}, 0.01
+    mesh.send_window(1, 0.3, byte_count=100_000)
+    assert set(mesh.receiver.windows) == {1}

@@ -44,7 +44,7 @@ class CongestionDetector:
         is_shared = 2 * backlog_count > peer_count and (is_bulk or backlog_count > 1)
         if is_shared and elapsed - age >= MIN_SATURATION_SECONDS and has_progress:
             self._saturation_end_time = now + SATURATION_HOLD_SECONDS
-        return is_saturated or is_shared or is_bulk or is_copy_needless
+        return is_saturated or is_shared or is_copy_needless
 
     def _scan_links(self, now: float) -> bool:
         """Return whether any link is congested. The result is cached, because each link takes a system call."""

@@ -29,7 +29,7 @@ MAX_TRANSMISSION_BYTES = 1 << 20  # unless it is a single frame
 MIN_BYTES_PER_SECOND = 5e6  # that a timeout allows for
 STALL_THRESHOLD = 0.01  # seconds; a timer that is later shows that the sender itself was busy
 MAX_TRANSFER_SECONDS = 10.0  # of a transmission without open frames, whose timeout would only mark its route as failed
-# A smaller backlog that expires sooner may be due to lost packets, which a copy avoids, unless most peers have one.
+# A smaller backlog that expires sooner may be due to lost packets, so it takes more evidence of congestion.
 MIN_BULK_BYTES, MIN_BULK_LIFETIME = 64 << 10, 1.0
 MIN_PROBE_INTERVAL = 0.05
 MAX_PROBE_INTERVAL = 0.5
