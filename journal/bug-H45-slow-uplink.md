@@ -21,3 +21,7 @@ deadline, judging each link alone lost 10.0 of 35, adding the shared backlog 5.2
 of 28. These are single runs. The remainder comes from copies that are sent before the saturation is evident.
 
 **Cost:** Behind a saturated uplink, a cut link is detoured after 2 s. Only Linux reports the progress.
+
+**After H74:** A large or non-urgent backlog alone no longer postpones a timeout. One producer then lost 0 of 60 windows with a
+10 s deadline, and 0.2 of 28 with 1 s. **Two producers on one uplink still lost 3.8 of 28 and 5.2 of 60**, above the port's limit
+of 2, although no worker was evacuated. That remainder is open.

@@ -1,9 +1,13 @@
 """Failover bugs that are not fixed. The README lists them."""
 
 from itertools import product
+from unittest import mock
 
 import pytest
 
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.placer.api.requests import create_drain_request
+from ridethrough.placer.planning.allocation import Allocator
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Schedule
 from tests.simulation.test_evacuation import pause_hosts
@@ -52,3 +56,25 @@ def test_a_paused_worker_is_removed_within_10_seconds_while_every_placer_keeps_s
 
     outcome = run_schedule(Schedule(0, placer_count=5), stall_placers)
     assert memberships == [False], "\n".join(line for line in outcome.trace if "window" not in line)
+
+
+@pytest.mark.xfail(reason="L46: a shed operator's only copy is never moved", raises=AssertionError, strict=True)
+def test_a_shed_state_survives_a_drain_of_its_worker():
+    def shed_classifier(allocator, clusters):
+        slots = repair_clusters(allocator, clusters)
+        slots[-1] = UNASSIGNED
+        return slots
+
+    def drain_holder(cluster):
+        cluster.scheduler.run_for(8)
+        [host] = [host for host in cluster.hosts_by_cluster[find_primary_cluster(cluster)] if host in cluster.workers]
+        with mock.patch.object(Allocator, "_repair_clusters", shed_classifier):
+            cluster.network.crash_process(host, loses_power=False)
+            cluster.scheduler.run_for(3)
+            cluster.administrator.submit_request(create_drain_request(find_standby_cluster(cluster)))
+            cluster.scheduler.run_for(3)
+        cluster.network.start_process(host)
+
+    repair_clusters = Allocator._repair_clusters
+    [results] = collect_results(make_schedule(cluster_sizes=(1,) * 6, utilization=0.1), drain_holder)
+    assert not any(result.state.restarted for result in results)
