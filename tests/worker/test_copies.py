@@ -6,6 +6,7 @@ from ridethrough.operators.moments import HAS_RAW, SourceWindows, reduce_sources
 from ridethrough.transport.batches import encode_raw_readings, pack_rows
 from ridethrough.transport.messages import Batch
 from ridethrough.transport.node import ProtocolError
+from ridethrough.worker import copies
 from ridethrough.worker.readings import WindowReadings
 from ridethrough.worker.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
@@ -263,3 +264,29 @@ def test_a_reopened_producer_that_gets_a_delayed_reading_does_not_cover_the_inte
             plane.producers[0].sealer.add_readings(*delayed, 0, plane.now.wall)
 
     assert send_through_gateways(lambda tick: tick >= 27, 4, reopen_producer).get(2, 10) == 10
+
+
+def run_partial_window(first_share):
+    """The second producer has only the last six readings of each of 300 sources."""
+    pair = ProducerPair(make_pipeline(1, 300))
+    pair.run_until(0.4)
+    pair.producers[1].sealer.declare_gap(int(pair.now.wall * 1e9), np.arange(300), pair.now.wall)
+    pair.run_until(0.95)
+    for source in range(300):
+        for index, share in enumerate((first_share, range(4, 10))):
+            pair.add_readings(index, source, {100 * tick: 1 for tick in share})
+    pair.seal_window(0)
+    return pair.wait_for_result(0)
+
+
+def test_a_restarted_producer_causes_a_bounded_number_of_unions(monkeypatch):
+    calls, unite_readings = [], copies._unite_readings
+    monkeypatch.setattr(copies, "_unite_readings", lambda parts: calls.append(parts) or unite_readings(parts))
+    assert run_partial_window(ALL).metrics["value"].count == 3000
+    assert len(calls) == copies.MAX_PARTIAL_SOURCES
+
+
+@pytest.mark.xfail(reason="W4: MAX_PARTIAL_SOURCES limits the unions", raises=AssertionError, strict=True)
+def test_every_source_of_a_large_split_is_whole_or_not_covered():
+    result = run_partial_window(EVEN)
+    assert result.metrics["value"].count == 10 * len(result.covered)

@@ -42,6 +42,7 @@ from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.source_history import SourceHistory
 
 MAX_COPY_COUNT = 64  # of one source and window; with more, it is incomplete
+MAX_PARTIAL_SOURCES = 128  # per window; a restarted producer has one for every source, and more unions stall the worker
 _NO_READINGS = np.zeros((0, 2))
 
 
@@ -124,6 +125,7 @@ class CopySelector:
         self._waiting: list[tuple[float, SourceBatch]] = []  # with the Unix time at which each is merged
         self._held_back: list[_HeldBackBatch] = []
         self._reported: dict[int, BitMap] = {}  # by producer: the sources that it has sent or released
+        self._partial_sources = BitMap()  # whose PARTIAL copies are used
         self._merged = BitMap()
         self._unindexed: list[SourceBatch] = []  # merged, but not yet in `_copies` and `_choices`
         self._copies: dict[int, list[_Copy]] = {}
@@ -140,6 +142,7 @@ class CopySelector:
         sources = BitMap(convert_sources(rows["source"]))
         if len(sources) != len(rows) or (sources and sources.max() >= self._layout.source_count):
             raise ProtocolError(f"a batch lists a source twice, or one outside 0 to {self._layout.source_count - 1}")
+        batch = self._limit_partial_copies(batch)
         self.received |= sources
         self._history.record_rows(batch.producer, self._window, sources)
         reported = sources | released if released else sources
@@ -160,6 +163,17 @@ class CopySelector:
             self._schedule_merge(batch, merge_time, sources)
         self._release_copies(reported)
         return sources
+
+    def _limit_partial_copies(self, batch: SourceBatch) -> SourceBatch:
+        """Drop the readings of the PARTIAL rows that exceed MAX_PARTIAL_SOURCES."""
+        if not (is_partial := batch.rows["flags"] & moments.PARTIAL > 0).any():
+            return batch
+        rows = batch.rows.copy()
+        added = rows["source"][is_partial & ~_mark_rows(rows, self._partial_sources)]
+        self._partial_sources.update(added[: MAX_PARTIAL_SOURCES - len(self._partial_sources)].tolist())
+        dropped = (is_partial & ~_mark_rows(rows, self._partial_sources)).nonzero()[0]
+        rows["flags"][dropped], rows["fingerprint"][dropped], rows["counts"][dropped] = INCOMPLETE, 0, 0
+        return batch._replace(rows=rows)
 
     def _hold_back(self, batch: SourceBatch, timeout_time: float, merge_time: float) -> None:
         if len(batch.rows):
