@@ -290,3 +290,16 @@ def test_a_restarted_producer_causes_a_bounded_number_of_unions(monkeypatch):
 def test_every_source_of_a_large_split_is_whole_or_not_covered():
     result = run_partial_window(EVEN)
     assert result.metrics["value"].count == 10 * len(result.covered)
+
+
+def test_a_lagging_redundant_producer_costs_no_coverage_and_a_bounded_number_of_unions(monkeypatch):
+    calls, unite_readings = [], copies._unite_readings
+    monkeypatch.setattr(copies, "_unite_readings", lambda parts: calls.append(parts) or unite_readings(parts))
+    pair = ProducerPair(make_pipeline(1, 1000))
+    for tick in range(60):
+        pair.run_until(tick / 10 + 0.01)
+        for producer, lag in zip(pair.producers, (0, 10), strict=True):
+            timestamps = np.full(1000, WINDOW * 10**9 + (tick - lag) * 10**8)
+            producer.sealer.add_readings(np.arange(1000), timestamps, np.ones(1000), 0, pair.now.wall)
+    assert [result.metrics["value"].count for result in pair.results] == [10_000] * 5
+    assert len(calls) <= 5 * copies.MAX_PARTIAL_SOURCES

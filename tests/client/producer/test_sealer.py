@@ -299,3 +299,11 @@ def test_a_metric_that_a_source_does_not_declare_is_refused_and_not_required():
     sealer = Sealer(metrics=("power", "frequency"), sources=sources)
     assert sealer.send_readings([0] * 3, [0, 0, 1100], [1, 2, 4], np.array([0, 1, 0])).unknown == 1
     assert list_covered_counts(sealer.collect_sealed(START)[0]) == [1]
+
+
+@pytest.mark.xfail(reason="W3: a timestamp behind fleet time is always trusted", raises=AssertionError, strict=True)
+def test_one_leading_timestamp_of_a_lagging_sender_truncates_no_window():
+    sealer = Sealer(deadline_ms=10_000)
+    for offset in (0, 100, 4100, *range(200, 1200, 100)):
+        sealer.send_readings([0], [offset], [1], wall_time=START + 5)
+    assert list_covered_counts(sealer.collect_sealed(START + 5)[0]) in ([], [10])

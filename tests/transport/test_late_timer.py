@@ -1,0 +1,18 @@
+import asyncio
+import math
+from types import SimpleNamespace
+
+from ridethrough.model.config import ClientConfig
+from ridethrough.transport.tcp import TcpNetwork
+
+
+async def test_a_late_timer_advances_the_node_only_after_the_pending_events():
+    events, network = [], TcpNetwork(ClientConfig(placers=(), token="test-token"))
+    network.start(SimpleNamespace(advance=lambda now: events.append("advance") or math.inf))
+    await asyncio.sleep(0)
+    network.loop.call_soon(events.append, "input")
+    network._timer_deadline = -math.inf
+    network._handle_timer()
+    await asyncio.sleep(0)
+    network.stop()
+    assert events == ["advance", "input", "advance"]
