@@ -57,15 +57,16 @@ def run_script(script, **fields):
 
 
 @pytest.mark.parametrize("holder", ["workers", "clients"])
-def test_an_empty_store_is_not_founded_while_a_process_holds_an_epoch(holder):
+@pytest.mark.parametrize("has_restore_file", [False, True])
+def test_an_empty_store_is_not_founded_while_a_process_holds_an_epoch(holder, has_restore_file):
     def lose_disk(cluster):
         backup, number = dict(cluster.store.values), cluster.monitor.head.number
         cluster.scheduler.run_for(1.0)
-        cluster.replace_disk({}, cluster.workers if holder == "clients" else ())
+        cluster.replace_disk({}, cluster.workers if holder == "clients" else (), backup if has_restore_file else None)
         core = cluster.placers[0].process.node
         assert cluster.store.values == {} and not core.can_commit
         assert f"holds epoch {number}" in core.controller.describe_wait()
-        cluster.replace_disk({}, backup=backup)
+        cluster.replace_disk({}, backup=backup, is_bootstrapped=True)
 
     run_script(lose_disk)
 
@@ -77,7 +78,7 @@ def test_clients_follow_a_store_that_returns_to_one_epoch_twice_without_any_work
         for _ in range(2):
             cluster.update_pipeline(6)
             if method == "backup":
-                cluster.replace_disk({}, cluster.workers, backup=saved)
+                cluster.replace_disk({}, cluster.workers, backup=saved, is_bootstrapped=True)
             else:
                 cluster.replace_disk(saved, cluster.workers)
 
@@ -148,7 +149,7 @@ def test_a_restore_keeps_the_running_workers_and_their_operators():
         cluster.network.crash_process(failed, loses_power=False)
         cluster.scheduler.run_for(5.0)
         running = cluster.monitor.head
-        cluster.replace_disk({}, backup=backup)
+        cluster.replace_disk({}, backup=backup, is_bootstrapped=True)
         restored = next(item for item in cluster.monitor.epochs.values() if item.cause_kind is CauseKind.RESTORE)
         assert (restored.inventory_digest, restored.deployments) == (epoch.inventory_digest, epoch.deployments)
         assert set(restored.incarnations) == set(running.incarnations)

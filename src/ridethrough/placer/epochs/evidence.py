@@ -96,7 +96,8 @@ class StoreEvidence:
         """Whether this placer is to restore a backup: that of a majority, or of every reachable placer with one."""
         matches = [report.backup_digest == self.report.backup_digest for report in self._list_restoring_reports()]
         is_agreed = all(matches) or self._election.is_majority(sum(matches))
-        return self.report.is_restoring and is_agreed and (self.is_bootstrapped or not self._is_supervised)
+        is_unused = not self._is_supervised and not self.claimed_number  # otherwise `restore_file` may be left over
+        return self.report.is_restoring and is_agreed and (self.is_bootstrapped or is_unused)
 
     def permits_first_epoch(self, has_heard_workers: bool) -> bool:
         """Return whether an empty store is new, and has not lost its content."""
@@ -185,6 +186,11 @@ class StoreEvidence:
         return [report for report in self.get_reports().values() if report.is_restoring]
 
     def _describe_empty_store(self) -> str:
+        if self.report.is_restoring and self.claimed_number and not self.is_bootstrapped:
+            return (
+                f"this placer has no epoch, but a worker or client holds epoch {self.claimed_number}. If "
+                "`restore_file` is current, run `ridethrough placer CONFIG --bootstrap` for each placer to restore it"
+            )
         if self._list_restoring_reports():
             return "the backup is not restored yet; that needs a worker, and the same `restore_file` on the placers"
         if not self.report.has_quorum or self.highest_saved_epoch or self.is_bootstrapped:
