@@ -10,6 +10,7 @@ from benchmarks.classifier import (
     generate_outages,
     generate_signal,
     measure_detection,
+    measure_false_alerts,
 )
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.anomaly.scoring import RELEARN_WINDOWS
@@ -269,3 +270,21 @@ def test_steps_are_found_after_coverage_has_risen(outage, source_count):
     is_covered = np.ones(values.shape, bool)
     is_covered[outage, :, source_count:] = False
     assert find_alerts(values, is_covered)[0][630::10].mean() >= 0.95
+
+
+class AlertRateError(AssertionError):
+    pass
+
+
+SLOW_WANDER = pytest.mark.xfail(
+    reason="R26: slow wander alerts like a lasting shift", raises=AlertRateError, strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "kind", ["white", "ar-0.9", "steep-trend", pytest.param("cross-correlated", marks=SLOW_WANDER)]
+)
+def test_ordinary_signals_alert_in_at_most_3_of_10000_windows(kind):
+    values = generate_signal(kind, 11, 2000, 40, 4)
+    if (alert_rate := measure_false_alerts(values, generate_outages(11, values.shape))) > 3:
+        raise AlertRateError(f"{alert_rate} of 10,000 windows alert")
