@@ -48,7 +48,6 @@ def test_the_tutorials_commands_do_what_it_says(tmp_path):
     assert coverages == [100] * 11 and epochs[3] < epochs[-1]
     assert totals == pytest.approx([float(list_code_blocks("text")[0].split()[-1])] * 11, rel=0.005)
     assert re.findall(r"^(\S+) +down", output, re.MULTILINE) == ["north-1", "south-2"]
-    assert "highfield-1 is covered in grid/root" in output
     assert re.search(r"failure: .*\n(.*\n)*.*join: ", output)
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -171,29 +170,6 @@ def show_history(
         from ridethrough.cli.views.terminal import console
 
         console.print(render_history(entries, lists_all_moves=epoch is not None), soft_wrap=True)
-
-
-@app.command("explain", hidden=True)
-def explain_source(
-    pipeline: Annotated[str, typer.Argument(help="The name of a deployed pipeline, or its file.")],
-    source: Annotated[str, typer.Argument(help="The source's name.")],
-    output: OutputOption = None,
-    as_json: JsonOption = False,
-    config: ConfigOption = None,
-) -> None:
-    """Show whether the latest result covers a source, why not, since when, and where its operators run."""
-    if Path(pipeline).suffix in (".yaml", ".yml", ".json") and os.path.isfile(pipeline):
-        from ridethrough.model.documents.loading import load_pipeline
-
-        pipeline = load_pipeline(pipeline).name
-    explanation = call_admin(config, lambda admin: admin.explain_source(pipeline, source, output))
-    if as_json:
-        print_json(explanation)
-    else:
-        from ridethrough.cli.views.explanation import render_explanation
-        from ridethrough.cli.views.terminal import console
-
-        console.print(render_explanation(explanation))
 
 
 @app.command("results", rich_help_panel=CLUSTER_PANEL)

@@ -6,6 +6,7 @@ import json
 import re
 
 import aiohttp
+import msgspec
 import psutil
 import pytest
 from msgspec.structs import replace
@@ -81,19 +82,20 @@ async def test_explain_and_history_describe_an_outage():
 
     async with start_cluster() as cluster:
         await wait_for_reason("sub-0", None)
-        explanation = json.loads((await run_command(cluster, "explain", "grid", "sub-0", "--json"))[1])
+        explanation = msgspec.to_builtins(await cluster.admin.explain_source("grid", "sub-0"))
         assignments = (await cluster.admin.get_status()).pipelines["grid"].assignments
         assert (explanation["covered"], explanation["reason"]) == (True, None)
         assert [[(step["operator"], step["cluster"]) for step in path] for path in explanation["paths"]] == [
             [(name, assignments[name]) for name in ("leaf-0", "root")]
         ]
         for arguments in ("grid", "sub-99"), ("other", "sub-0"):
-            assert (await run_command(cluster, "explain", *arguments))[0] == 2
+            with pytest.raises(InvalidInputError):
+                await cluster.admin.explain_source(*arguments)
 
         await cluster.inject_fault("crash", "power-1")
         await wait_for_reason("sub-0", "shed")
-        output = (await run_command(cluster, "explain", "grid", "sub-0"))[1]
-        assert re.search(r"not covered.*Reason: shed.*Missing since.*leaf-0 +shed", output, re.DOTALL)
+        missing = await cluster.admin.explain_source("grid", "sub-0")
+        assert not missing.covered and missing.since_ms and missing.paths[0][0].cluster is None
         entries = json.loads((await run_command(cluster, "history", "--json"))[1])
         entry = next(item for item in entries if item["moved"].get("grid/leaf-0", "--")[1] is None)
         output = (await run_command(cluster, "history", "--epoch", str(entry["epoch"])))[1]
