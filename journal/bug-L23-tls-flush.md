@@ -12,3 +12,4 @@ transport's size; how far it can be exceeded was not measured.
 **Tests:**
 
 - `tests/client/producer/test_api.py::test_an_undelivered_window_raises_once_and_is_then_only_counted`
+- `tests/transport/test_queue_limit.py`, an expected failure: with TLS, a write of eight times the limit aborts no link.
