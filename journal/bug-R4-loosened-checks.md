@@ -15,3 +15,12 @@
 **Fix:** None; still open. The list describes 2e1f414, and was not compared with today's tests.
 
 **Test:** None, because these are gaps in tests.
+
+## The slow-disk test's final read
+
+That read has its limit of 5 s again, and failed in one of four runs, on etcd 3.6. The test continued as soon as one member
+had extended its timeout. By etcd's logs, the other two kept running for one to two seconds more, and a new generation
+followed. A call ends when the generation changes, by design, and its error wrongly claimed a timeout of 5 s.
+
+The error now names the change. The test additionally requires every member to return to one quorum, before the same
+commits and the same read with the same limit.

@@ -42,6 +42,11 @@ async def force_elections(cluster):
                         process.resume()
 
 
+def has_common_quorum(cluster):
+    reports = cluster.get_statuses().values()
+    return all(report.has_quorum for report in reports) and len({report.generation for report in reports}) == 1
+
+
 def create_slow_cluster(directory):
     strace = "strace -D -f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=250000:when=8+"
     return EtcdCluster(directory, 3, executable=write_wrapper(directory, f"exec {strace} etcd"))
@@ -69,6 +74,8 @@ async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_
                 cluster.get_statuses,
             )
             elections.cancel()
+            # The extension restarts the members, and a call does not continue into their next generation.
+            await wait_until(lambda: has_common_quorum(cluster), cluster.get_statuses)
 
 
 async def test_slow_member_that_requests_leadership_does_not_block_commits(tmp_path):

@@ -232,6 +232,8 @@ class EtcdStore:
                     return response
         finally:
             await cancel_tasks({*tasks, *attempts})
+        if self.generation != generation:
+            raise StoreUnavailableError("etcd did not answer before a new generation replaced it")
         cause = f"last error: {errors[-1]}" if errors else "no member responded"
         raise StoreUnavailableError(f"etcd did not answer within {self._timeout} s; {cause}")
 
