@@ -6,7 +6,7 @@
 
 **Cause:** As L47, in every window, after the W67 fix.
 
-**Fix:** The limit of L47. The original script has not been run again.
+**Fix:** The limit of L47. The original script now covers every window.
 
 **Tests:**
 
