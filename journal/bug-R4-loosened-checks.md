@@ -25,4 +25,6 @@ followed. A call ends when the generation changes, by design, and its error wron
 The error now names the change. The test additionally requires every member to return to one quorum, before the same
 commits and the same read with the same limit.
 
-It then passed 36 of 36 runs, 12 at a time, on etcd 3.5 to 3.7.
+It then passed 36 of 36 runs, 12 at a time, on etcd 3.5 to 3.7. A model reviewer found no hidden product bug, but objected
+that the added wait gave recovery more time. It now shares the commits' 60 s. The test still does not require that the
+extended timeout lasts.

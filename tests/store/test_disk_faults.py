@@ -65,7 +65,7 @@ async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_
         await cluster.bootstrap()
         configured_timeout_ms = cluster.get_config(0).election_timeout_ms
         writer = Writer(cluster, timeout=5)
-        async with writer, asyncio.TaskGroup() as group:
+        async with asyncio.timeout(None) as recovery_timeout, writer, asyncio.TaskGroup() as group:
             elections = group.create_task(force_elections(cluster))
             await wait_until(
                 lambda: any(
@@ -74,6 +74,7 @@ async def test_cluster_whose_disks_become_slow_extends_its_election_timeout(tmp_
                 cluster.get_statuses,
             )
             elections.cancel()
+            recovery_timeout.reschedule(asyncio.get_running_loop().time() + 60)  # includes the writer's final checks
             # The extension restarts the members, and a call does not continue into their next generation.
             await wait_until(lambda: has_common_quorum(cluster), cluster.get_statuses)
 
