@@ -2,12 +2,15 @@
 
 **Found by:** An independent model tester of the L31 fix.
 
-**Symptom:** Draining the worker that holds a shed operator's only copy destroys its state.
+**Symptom:** Draining the worker that held a shed operator's only copy destroyed its state. Stopping that worker, or removing its
+cluster from the inventory, did too.
 
-**Cause:** Only a primary sends a state to a new standby, so that copy cannot move.
+**Cause:** A shed operator got no new standby, and only a primary sent a state to one.
 
-**Fix:** None; still open, and no code was tried. Refusing such a drain would be the smallest change.
+**Fix:** Any epoch but a failure's gives it a new standby, to which the former holder offers its log (see L36). A stopping worker
+waits for that epoch and for the transfer. If no worker has room, the former holder keeps the log for as long as it runs.
 
-**Tests:**
+**Test:** `tests/simulation/test_state_resumption.py::test_a_shed_state_survives_the_retirement_of_its_worker`. The finder's
+script passes on real processes.
 
-- `tests/simulation/test_open_failover_bugs.py::test_a_shed_state_survives_a_drain_of_its_worker`
+**Limit:** `drain` returns before the transfer ends, so a crash of the drained worker in that moment still loses the only copy.

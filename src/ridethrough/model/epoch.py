@@ -84,6 +84,7 @@ class Replica(NamedTuple):
     is_warm: bool  # whether the worker loads the operator
     start: int  # the epoch since which the worker has had one of the roles without interruption
     term: int  # the epoch in which the operator's primary or standby last changed
+    previous_term: int  # the last earlier term that had a primary, or 0
 
 
 class RunningReplicas(msgspec.Struct, frozen=True, eq=False):
@@ -131,6 +132,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     # The fields of each operator's `Replica`. They are 0 for an aggregate, and None stands for all 0.
     warm_standbys: BoolArray | None = None
     terms: IntArray | None = None
+    previous_terms: IntArray | None = None
     primary_starts: IntArray | None = None
     standby_starts: IntArray | None = None
     learner_starts: IntArray | None = None
@@ -152,16 +154,16 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
 
     def find_replica(self, operator: int, slot: int) -> Replica | None:
         """Return the replica of `operator` that the worker in `slot` has."""
-        term = _get_item(self.terms, operator)
+        terms = _get_item(self.terms, operator), _get_item(self.previous_terms, operator)
         if slot == UNASSIGNED:
             return None
         if slot == self.operator_slots.item(operator):
-            return Replica(OperatorRole.PRIMARY, True, _get_item(self.primary_starts, operator), term)
+            return Replica(OperatorRole.PRIMARY, True, _get_item(self.primary_starts, operator), *terms)
         if slot == self.get_standby_slot(operator):
             is_warm = bool(_get_item(self.warm_standbys, operator))
-            return Replica(OperatorRole.STANDBY, is_warm, _get_item(self.standby_starts, operator), term)
+            return Replica(OperatorRole.STANDBY, is_warm, _get_item(self.standby_starts, operator), *terms)
         if slot == self.get_learner_slot(operator):
-            return Replica(OperatorRole.LEARNER, True, _get_item(self.learner_starts, operator), term)
+            return Replica(OperatorRole.LEARNER, True, _get_item(self.learner_starts, operator), *terms)
         return None
 
     def list_replica_operators(self, slot: int) -> list[int]:

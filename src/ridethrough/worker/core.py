@@ -67,6 +67,11 @@ class WorkerCore:
     def is_idle(self) -> bool:
         return self._dataflow.is_idle
 
+    @property
+    def needs_successor(self) -> bool:
+        """Whether it holds a state's only copy, and a placer can name another worker for it."""
+        return self.operators.has_only_copy and bool(self._placer_links.list_links())
+
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
         if type(message) is messages.Heartbeat:
             self._relay.record_heartbeat(link, message, now)

@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 HANDOVER_TIMEOUT = 0.5  # seconds for the next epoch to take over this worker's operators at shutdown
 MAX_HANDOVER_TIMEOUT = 18.0  # including the time in which another worker loads them; below systemd's TimeoutStopSec
+ONLY_COPY_TIMEOUT = 4.0  # added to HANDOVER_TIMEOUT; the placers wait 3 s if most workers leave at once
 TRANSFER_TIMEOUT = 1.5  # without progress; a transfer starts only after an epoch's activation
 
 
@@ -59,9 +60,12 @@ def run_worker(config: WorkerConfig) -> None:
         deadline = time.monotonic() + MAX_HANDOVER_TIMEOUT
         await _wait_for_transfers(core.operators, deadline - HANDOVER_TIMEOUT)
         core.leave_cluster()
-        deadline = min(time.monotonic() + HANDOVER_TIMEOUT + 2 * core.operators.max_load_seconds, deadline)
-        while not core.is_idle and time.monotonic() < deadline:
+        idle_deadline = min(time.monotonic() + HANDOVER_TIMEOUT + 2 * core.operators.max_load_seconds, deadline)
+        if core.needs_successor:
+            idle_deadline = min(idle_deadline + ONLY_COPY_TIMEOUT, deadline)
+        while (not core.is_idle or core.needs_successor) and time.monotonic() < idle_deadline:
             await asyncio.sleep(0.02)
+        await _wait_for_transfers(core.operators, deadline)
         network.stop()
 
     run_process(f"worker:{config.cluster}/{config.index}", serve)

@@ -25,6 +25,8 @@ class OperatorOutput(msgspec.Struct, frozen=True, array_like=True):
 
 class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=True):
     sequence: int = 0  # 0 for a `StartRecord`; the stream's other records count from 1
+    resumable_term: int = 0  # of the sender's log
+    offered_start_window: int | None = None  # of the log that a `StartRecord` offers on behalf of a former replica
 
 
 class Record(_Sequenced, frozen=True):
@@ -93,3 +95,4 @@ class StateAcknowledgement(msgspec.Struct, frozen=True, array_like=True, gc=Fals
     is_synchronized: bool
     position: Position | None  # of the end of the follower's log
     has_gap: bool = False  # a record is missing, so the primary must open a new stream
+    is_declined: bool = False  # the receiver has no use for an offered log

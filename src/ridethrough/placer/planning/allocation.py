@@ -240,6 +240,8 @@ class Allocator:
             chosen = self._choose_standbys(free_capacity, slots, standbys, priorities)
             standbys = free_capacity.replace_standbys(standbys, chosen)
         is_warm = free_capacity.warm_standbys(np.where(priorities > 0, standbys, UNASSIGNED), priorities)
+        if change.cause is not CauseKind.FAILURE:  # the former holder of a shed state is running, and offers it
+            standbys = free_capacity.add_state_holders(standbys, self.replicas.starts.max(axis=0) > 0)
         if self._settings.standby_budget:
             budgeted = free_capacity.reserve_slots(self._choose_aggregate_standbys(slots), demands.primary)
             standbys = np.where(is_aggregate, budgeted, standbys)

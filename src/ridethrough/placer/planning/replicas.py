@@ -20,6 +20,7 @@ class Replicas:
     incarnations: IntArray  # 0 without a worker
     starts: IntArray
     terms: IntArray
+    previous_terms: IntArray
     is_warm: BoolArray
     members: IntArray  # the incarnations of all workers, also of those without a replica
 
@@ -40,9 +41,11 @@ class Replicas:
         inherited = (self.starts * (incarnations[:, None] == self.incarnations)).max(axis=1)
         starts = np.where(inherited > 0, inherited, number) * (incarnations > 0)
         is_same_term = (incarnations == self.incarnations)[:LEARNER].all(axis=0) & (self.terms > 0)
+        keeps_previous_term = is_same_term | (self.incarnations[PRIMARY] == 0)
         return fields | {
             "warm_standbys": is_warm,
             "terms": np.where(is_same_term, self.terms, number) * ~is_aggregate,
+            "previous_terms": np.where(keeps_previous_term, self.previous_terms, self.terms) * ~is_aggregate,
             "primary_starts": starts[PRIMARY],
             "standby_starts": starts[STANDBY],
             "learner_starts": starts[LEARNER] if "learner_slots" in fields else None,
@@ -76,6 +79,7 @@ def read_replicas(epoch: Epoch | None, fleet: Fleet, operator_mapping: IntArray,
         incarnations=incarnations,
         starts=np.array([translate_values(row, 0) for row in starts]) * keeps_state,
         terms=translate_values(source.terms if source else None, 0) * keeps_state,
+        previous_terms=translate_values(epoch.previous_terms if epoch else None, 0) * keeps_state,
         is_warm=translate_values(source.warm_standbys if source else None, 0) > 0,
         members=members,
     )

@@ -97,6 +97,20 @@ class StandbyPlanner:
         self._free += sum_by_index(previous_slots, self._demands.cold, len(self._free))
         return self.reserve_slots(standby_slots, self._demands.cold)
 
+    def add_state_holders(self, standby_slots: IntArray, needs_holder: BoolArray) -> IntArray:
+        """Return `standby_slots` with a cold standby for each shed operator of `needs_holder` that lacks one."""
+        problem, fleet, standby_slots = self._problem, self._fleet, standby_slots.copy()
+        counts = np.bincount(standby_slots + 1, minlength=len(self._free) + 1)[1:]
+        for operator in np.flatnonzero(needs_holder & (self._slots == UNASSIGNED) & (standby_slots == UNASSIGNED)):
+            demands = self._demands.cold[operator]
+            is_allowed = problem.allowed_masks[problem.allowed_classes[operator], fleet.slot_clusters]
+            candidates = np.flatnonzero(fleet.schedulable & is_allowed & (demands <= self._free).all(axis=1))
+            if len(candidates):
+                slot = standby_slots[operator] = candidates[counts[candidates].argmin()]
+                counts[slot] += 1
+                self._free[slot] -= demands
+        return standby_slots
+
     def warm_standbys(self, standby_slots: IntArray, start_seconds: FloatArray) -> BoolArray:
         """Return which standbys are warm. `start_seconds` is the time that a cold one takes to produce a result."""
         increments = self._demands.warm - self._demands.cold

@@ -1,10 +1,10 @@
 """What an epoch says about the operator replicas of one worker."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
-from ridethrough.model.epoch import Deployment, Epoch, EpochRecord, Replica
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Deployment, Epoch, EpochRecord, Replica
 from ridethrough.model.layout import Layout
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.model.resources import MEMORY, SCALE
@@ -27,6 +27,10 @@ class ReplicaConfig:
     is_warm: bool
     start: int
     term: int
+    previous_term: int
+    receives_offers: bool  # of former replicas' logs
+    absent_share: float  # of the workers that have ever joined
+    is_repair: bool  # a failure caused the epoch
     sender_incarnation: int  # of the only worker whose stream this replica accepts, or 0
     followers: dict[Follower, bool]  # the receivers of its log, and whether each is warm
     downstream_seconds: float  # that its consumers need before the release time
@@ -72,9 +76,31 @@ def _find_peers(epoch: Epoch, operator: int, replica: Replica) -> tuple[int, dic
     return primary.incarnation, {primary: True} if donor and replica.role == OperatorRole.STANDBY else {}
 
 
+def _find_offer_slot(epoch: Epoch, operator: int) -> int:
+    slot: int = epoch.operator_slots.item(operator)
+    return epoch.get_standby_slot(operator) if slot == UNASSIGNED else slot
+
+
+def find_offer_slots(record: EpochRecord, names: Collection[tuple[str, str]]) -> dict[tuple[str, str], int]:
+    """Return the slot that receives each operator's offers, or UNASSIGNED. Omit those without an earlier term."""
+    epoch, slots = record.epoch, {}
+    for deployment in epoch.deployments if names else ():
+        for index, spec in record.layouts[deployment.layout_digest].specs.items():
+            name, operator = (deployment.name, spec.name), deployment.operator_offset + index
+            if name in names and epoch.previous_terms is not None and epoch.previous_terms[operator]:
+                slots[name] = _find_offer_slot(epoch, operator)
+    return slots
+
+
+def _compute_absent_share(epoch: Epoch) -> float:
+    has_joined = epoch.get_address_table() != b""
+    return float((epoch.incarnations[has_joined] == 0).mean())
+
+
 def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
     epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
     staged_layouts = {item.name: record.layouts[item.layout_digest] for item in epoch.staged_deployments}
+    absent_share = _compute_absent_share(epoch)
     for deployment in epoch.deployments:
         layout, staged_layout = record.layouts[deployment.layout_digest], staged_layouts.get(deployment.name)
         staged_specs = {spec.name: spec for spec in staged_layout.specs.values()} if staged_layout else {}
@@ -94,6 +120,10 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 is_warm=replica.is_warm,
                 start=replica.start,
                 term=replica.term,
+                previous_term=replica.previous_term,
+                receives_offers=slot == _find_offer_slot(epoch, operator),
+                absent_share=absent_share,
+                is_repair=epoch.cause_kind is CauseKind.FAILURE,
                 sender_incarnation=sender_incarnation,
                 followers=followers,
                 downstream_seconds=_reserve_downstream_time(layout, index),

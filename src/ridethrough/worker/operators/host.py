@@ -6,16 +6,17 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from ridethrough.model.data.operator_state import InputRecord, StartRecord, StateRecord
+from ridethrough.model.data.operator_state import InputRecord, StartRecord, StateAcknowledgement, StateRecord
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorRole
 from ridethrough.transport.messages import OperatorReports, StateAcknowledgements, StateRecords
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.worker.operators.config import list_configs
+from ridethrough.worker.operators.config import ReplicaConfig, find_offer_slots, list_configs
 from ridethrough.worker.operators.instance import ProcessLauncher
 from ridethrough.worker.operators.replica import OperatorReplica
 from ridethrough.worker.operators.replication import StreamReceiver, StreamScheduler, StreamSender
 from ridethrough.worker.operators.reports import create_report, describe_phase
+from ridethrough.worker.operators.resumption import RetainedState
 from ridethrough.worker.operators.routes import StreamRoutes, needs_answer
 
 LIMIT_CHECK_INTERVAL = 0.5
@@ -23,21 +24,23 @@ MIN_REPORT_INTERVAL = 0.1
 MAX_REPLICAS_PER_STEP = 32  # so that the event loop answers a probe within a few milliseconds
 
 _Name = tuple[str, str]  # pipeline and operator
+_Holder = OperatorReplica | RetainedState
 
 
 class OperatorHost:
     def __init__(self, incarnation: int, network: Network, launcher: ProcessLauncher) -> None:
         self.replicas: dict[_Name, OperatorReplica] = {}
+        self.retained_states: dict[_Name, RetainedState] = {}
         self._incarnation, self._launcher = incarnation, launcher
         self._epoch = 0
         self.routes = StreamRoutes(incarnation, network, self._restart_streams)
         self._streams = StreamScheduler()
-        self._senders: dict[int, tuple[OperatorReplica, StreamSender]] = {}  # by stream
+        self._senders: dict[int, tuple[_Holder, StreamSender]] = {}  # by stream
         self._receivers: dict[tuple[int, int], tuple[OperatorReplica, StreamReceiver]] = {}  # by sender and stream
-        self._unsent: dict[StreamSender, OperatorReplica] = {}
-        self._unacknowledged: dict[StreamSender, OperatorReplica] = {}  # that may have bulk bytes in flight
-        self._due: dict[OperatorReplica, None] = {}
-        self._timers: dict[OperatorReplica, float] = {}
+        self._unsent: dict[StreamSender, _Holder] = {}
+        self._unacknowledged: dict[StreamSender, _Holder] = {}  # that may have bulk bytes in flight
+        self._due: dict[_Holder, None] = {}
+        self._timers: dict[_Holder, float] = {}
         self._next_time = math.inf
         self._removal_times: dict[_Name, float] = {}  # of the replicas that only drain
         self._check_time = self._report_time = -math.inf
@@ -48,13 +51,16 @@ class OperatorHost:
         """`slot` is None if the worker runs nothing in this epoch."""
         self._epoch, self._is_report_stale = record.epoch.number, True
         configs = {} if slot is None else dict(list_configs(record, slot))
+        self._retain_states(record, configs)
         for name, replica in list(self.replicas.items()):
             config = replica.config
             if name in configs and configs[name].definition.kind == config.definition.kind:
                 self._removal_times.pop(name, None)
             elif name not in configs and (config.role in (OperatorRole.PRIMARY, None) or replica.is_draining):
                 self._removal_times.setdefault(name, now.monotonic + config.drain_seconds)
-                configs[name] = dataclasses.replace(config, role=None, followers={}, staged_definition=None)
+                configs[name] = dataclasses.replace(
+                    config, role=None, followers={}, staged_definition=None, receives_offers=False
+                )
             else:
                 self._remove_replica(name)
         for name, config in configs.items():
@@ -63,21 +69,24 @@ class OperatorHost:
             self.replicas[name].configure(config, now)
             self.wake_replica(self.replicas[name])
         self._update_kinds()
-        self.routes.set_addresses(
-            {key.address for config in configs.values() for key in config.followers}, now.monotonic
-        )
+        self._update_routes(now.monotonic)
 
     @property
     def max_load_seconds(self) -> float:
         instances = [instance for replica in self.replicas.values() for instance in replica.runner.instances.values()]
         return max((instance.load_seconds for instance in instances), default=0.0)
 
+    @property
+    def has_only_copy(self) -> bool:
+        """Whether this worker holds the state of an operator that has no other replica."""
+        return any(item.log and item.config.receives_offers and not item.senders for item in self.replicas.values())
+
     def count_transferred_bytes(self) -> int | None:
         """Return the progress of the transfers to followers that lack their state, or None if there is none."""
         counts = [
             sender.acknowledged_bytes
             for replica, sender in self._list_senders()
-            if replica.runner.log is not None and sender.is_required and sender.acknowledged is None
+            if replica.log is not None and sender.is_required and sender.acknowledged is None
         ]
         return sum(counts) if counts else None
 
@@ -86,22 +95,32 @@ class OperatorHost:
 
     def accept_records(self, link: Link, message: StateRecords, now: Instant) -> None:
         unacknowledged: dict[StreamReceiver, None] = {}
+        acknowledgements = []
         for record in message.records:
-            if isinstance(record, StartRecord):
-                replica = self.replicas.get((record.pipeline, record.operator))
-                if replica and (opened := replica.open_stream(record, message.incarnation)):
+            if isinstance(record, StartRecord) and (replica := self.replicas.get((record.pipeline, record.operator))):
+                if record.offered_start_window is None:
+                    opened = replica.open_stream(record, message.incarnation)
+                elif not replica.config.receives_offers:  # one of the two workers has an older epoch
+                    continue
+                elif replica.resumption.is_offer_useful(record.term, record.offered_start_window):
+                    opened = replica.resumption.open_stream(message.incarnation, record.stream, now.monotonic)
+                else:
+                    acknowledgements.append(StateAcknowledgement(record.stream, 0, False, None, is_declined=True))
+                    continue
+                if opened:
                     self._receivers[message.incarnation, record.stream] = replica, opened
             replica, receiver = self._receivers.get((message.incarnation, record.stream), (None, None))
-            if replica is not None and receiver is not None and replica.receiver is receiver:
+            if replica is not None and receiver is not None and replica.has_receiver(receiver):
                 self._is_report_stale |= not receiver.is_synchronized
                 replica.apply_record(receiver, record, now)
                 if not isinstance(record, InputRecord):
                     unacknowledged[receiver] = self._due[replica] = None
         if needs_answer(message):
-            link.send(StateAcknowledgements([receiver.create_acknowledgement() for receiver in unacknowledged]))
+            acknowledgements += (receiver.create_acknowledgement() for receiver in unacknowledged)
+            link.send(StateAcknowledgements(acknowledgements))
 
     def accept_acknowledgements(self, link: Link, message: StateAcknowledgements, now: Instant) -> None:
-        origin = self.routes.record_answer(link)
+        origin, retained_count = self.routes.record_answer(link), len(self.retained_states)
         for acknowledgement in message.acknowledgements:
             replica, sender = self._senders.get(acknowledgement.stream, (None, None))
             is_current = sender is not None and sender.stream == acknowledgement.stream
@@ -109,6 +128,10 @@ class OperatorHost:
                 sender.record_acknowledgement(acknowledgement, now.monotonic)
                 if self._unsent or not sender.is_idle or replica.has_provisional_output:
                     self._due[replica] = None
+                if sender.is_offer and (acknowledgement.is_declined or sender.acknowledged is not None):
+                    self._remove_holder(self.retained_states.pop(replica.name))
+        if retained_count and not self.retained_states:
+            self._update_routes(now.monotonic)
 
     def advance(self, now: Instant) -> float:
         """Run the replicas that have work, and return the time of the next call."""
@@ -161,10 +184,32 @@ class OperatorHost:
 
     def _remove_closed_streams(self) -> None:
         self._senders = {sender.stream: (replica, sender) for replica, sender in self._list_senders()}
-        self._receivers = {key: pair for key, pair in self._receivers.items() if pair[0].receiver is pair[1]}
+        self._receivers = {key: pair for key, pair in self._receivers.items() if pair[0].has_receiver(pair[1])}
 
-    def _list_senders(self) -> Iterator[tuple[OperatorReplica, StreamSender]]:
-        return ((replica, sender) for replica in self.replicas.values() for sender in replica.senders.values())
+    def _list_senders(self) -> Iterator[tuple[_Holder, StreamSender]]:
+        holders: list[_Holder] = [*self.replicas.values(), *self.retained_states.values()]
+        return ((holder, sender) for holder in holders for sender in holder.senders.values())
+
+    def _update_routes(self, now: float) -> None:
+        self.routes.set_addresses({sender.follower.address for _, sender in self._list_senders()}, now)
+
+    def _retain_states(self, record: EpochRecord, configs: dict[_Name, ReplicaConfig]) -> None:
+        """Keep the log of each primary and standby whose assignment has ended, and address every offer."""
+        for name, replica in self.replicas.items():
+            config, log = replica.config, replica.log
+            is_continued = name in configs and configs[name].start == config.start
+            if log is None or is_continued or config.role not in (OperatorRole.PRIMARY, OperatorRole.STANDBY):
+                continue
+            if name in self.retained_states and not log.resumable_term:
+                self._remove_holder(self.retained_states.pop(name))
+            self.retained_states.setdefault(name, RetainedState(name, config.term, log, self._streams))
+        epoch, slots = record.epoch, find_offer_slots(record, self.retained_states)
+        for name, state in list(self.retained_states.items()):
+            if (slot := slots.get(name)) is None:
+                self._remove_holder(self.retained_states.pop(name))
+            else:
+                state.set_receiver(epoch, slot)
+                self._due[state] = None
 
     def _restart_streams(self, address: str) -> None:
         for replica, sender in self._list_senders():
@@ -197,11 +242,16 @@ class OperatorHost:
     def _remove_replica(self, name: _Name) -> None:
         replica = self.replicas.pop(name)
         replica.runner.stop()
-        replica.receiver, replica.senders = None, {}
+        replica.receiver = replica.resumption.receiver = None
         self._removal_times.pop(name, None)
-        self._due.pop(replica, None)
-        self._timers.pop(replica, None)
-        self._senders = {stream: pair for stream, pair in self._senders.items() if pair[0] is not replica}
+        self._remove_holder(replica)
+
+    def _remove_holder(self, holder: _Holder) -> None:
+        holder.senders = {}
+        self._due.pop(holder, None)
+        self._timers.pop(holder, None)
+        self._senders = {stream: pair for stream, pair in self._senders.items() if pair[0] is not holder}
+        self._next_time = -math.inf  # other streams may be waiting for its share of flow control
 
     def _update_kinds(self) -> None:
         self._launcher.set_kinds({replica.config.definition.kind for replica in self.replicas.values()})

@@ -24,8 +24,9 @@ class WindowInput:
 
 
 class StateLog:
-    def __init__(self, position: Position, snapshot: memoryview) -> None:
+    def __init__(self, position: Position, snapshot: memoryview, resumable_term: int = 0) -> None:
         self.snapshot = snapshot
+        self.resumable_term = resumable_term  # of a substitute state: the first term whose log may replace it; else 0
         self.entries: list[WindowInput] = []
         self.positions = [position]  # of the snapshot, and after each entry
         self.entry_bytes = 0

@@ -3,7 +3,7 @@
 1. Only the primary writes the log. It forwards a window's best input when it evaluates it, and commits it at the
    release time, never earlier. A committed window is never evaluated again.
 2. A follower accepts only the stream of its current term's primary.
-3. A worker discards a log that predates its uninterrupted assignment.
+3. A log that predates a worker's uninterrupted assignment is used only as an offer; see `resumption`.
 4. A result is provisional unless its epoch is in the current term and the followers have acknowledged its state.
 5. A warm standby evaluates when its primary falls silent. An epoch reuses an evaluation only if it has itself produced
    an input with the same key, on the same state.
@@ -23,6 +23,7 @@ from ridethrough.worker.operators.config import ReplicaConfig
 from ridethrough.worker.operators.instance import ProcessLauncher
 from ridethrough.worker.operators.log import StateLog, WindowInput
 from ridethrough.worker.operators.replication import Follower, StreamReceiver, StreamScheduler, StreamSender
+from ridethrough.worker.operators.resumption import Resumption
 from ridethrough.worker.operators.runner import Runner
 from ridethrough.worker.operators.schedule import EvaluationSchedule, WindowProgress
 from ridethrough.worker.operators.windows import Evaluation, OpenWindow, Submission
@@ -52,6 +53,7 @@ class OperatorReplica:
         self.senders: dict[Follower, StreamSender] = {}
         self.receiver: StreamReceiver | None = None
         self.runner = Runner(pipeline, config.definition, launcher, self, lambda: wake(self))
+        self.resumption = Resumption(self.runner)
         self._streams = streams
         self._windows: dict[int, OpenWindow] = {}
         self.schedule = EvaluationSchedule()
@@ -62,6 +64,10 @@ class OperatorReplica:
         self._has_missed_window = True  # an operator that is still loading is expected to
         self._drain_end_times: dict[bytes, float] = {}  # by the digest of a definition that an update replaced
         self._evaluation_terms: dict[WindowInput, int | None] = {}  # of the running evaluations
+
+    @property
+    def log(self) -> StateLog | None:
+        return self.runner.log
 
     @property
     def is_draining(self) -> bool:
@@ -84,6 +90,7 @@ class OperatorReplica:
             instance.record_epoch(config.role != previous.role)
         self.runner.is_primary = config.role == OperatorRole.PRIMARY
         self.runner.set_definitions(config.definition, config.staged_definition, config.is_warm or self.is_draining)
+        self.resumption.configure(config, now.monotonic)
         if not (self.runner.is_primary and config.sender_incarnation):
             self._set_recovery_timeout(math.inf)
         elif self._recovery_term != config.term:
@@ -103,6 +110,7 @@ class OperatorReplica:
     def submit_input(self, submission: Submission, now: Instant) -> None:
         number, covered = submission.item.window, submission.summary.covered
         window = self._open_window(number)
+        self.resumption.record_input(now.monotonic)
         if previous := window.submissions.get(submission.epoch):
             submission.last_output = previous.last_output
             submission.item = previous.item if previous.item.key == submission.item.key else submission.item
@@ -128,8 +136,14 @@ class OperatorReplica:
             self.senders = {}
         return self.receiver if self.receiver.stream == record.stream else None
 
+    def has_receiver(self, receiver: StreamReceiver) -> bool:
+        return receiver in (self.receiver, self.resumption.receiver)
+
     def apply_record(self, receiver: StreamReceiver, record: StateRecord, now: Instant) -> None:
         if not receiver.accept_sequence(record.sequence):
+            return
+        if receiver is self.resumption.receiver:
+            self.resumption.apply_record(receiver, record, now.monotonic)
             return
         if item := receiver.apply_record(record):
             if receiver.is_synchronized:
@@ -159,6 +173,7 @@ class OperatorReplica:
             self._set_recovery_timeout(math.inf)
         self._discard_future_state()
         next_time = min(self._release_windows(), self._recovery_timeout)
+        next_time = min(next_time, self.resumption.expire_substitution(now.monotonic))
         for item in list(self._evaluation_terms) if self.schedule.is_slow else ():
             if self._is_obsolete(item) and runner.cancel_evaluation(item):
                 del self._evaluation_terms[item]
@@ -292,6 +307,8 @@ class OperatorReplica:
 
     def _start_evaluations(self) -> float:
         layout, log, now, next_time = self.config.layout, self.runner.log, self._now, math.inf
+        if now.monotonic < (evaluation_time := self.resumption.get_evaluation_time()):
+            return evaluation_time
         uncommitted_time = math.inf  # the release time of the first window that has an input but is not in the log
         for number, window in self._windows.items():
             if log is not None and number <= log.head.last_window:
@@ -382,6 +399,8 @@ class OperatorReplica:
     def _is_provisional(self, epoch: int, position: Position | None) -> bool:
         if position is None:
             return False
+        if self.runner.log is not None and self.runner.log.resumable_term:
+            return True
         required = [sender for sender in self.senders.values() if sender.is_required]
         has_standby = any(not sender.follower.is_learner for sender in required)
         return epoch < self.config.term or not has_standby or not all(s.has_acknowledged(position) for s in required)

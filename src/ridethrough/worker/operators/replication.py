@@ -74,12 +74,14 @@ class StreamSender:
         """A large log waits for `transfer_time` and then for its turn, unless that is None."""
         self.follower = follower
         self.is_warm = False  # a warm follower takes its own snapshots
+        self.is_offer = False  # of a former replica's log; `follower.term` is that replica's last term
         self.acknowledged: Position | None = None
         # A learner may be promoted once it holds the state, so from then on a result needs its acknowledgement too.
         self.is_required = not follower.is_learner
         self._name, self._streams = name, streams
         self._transfer_time = transfer_time
         self._transfer: Transfer | None = None
+        self._resumable_term = 0
         self._is_open = False
         self.restart_stream()
 
@@ -166,6 +168,7 @@ class StreamSender:
 
     def advance(self, log: StateLog | None, now: float) -> float:
         """Open the stream and return the time of the next call. `log` is None for an operator without state."""
+        self._resumable_term = log.resumable_term if log else 0
         if now >= self._timeout or self._queued_windows > MAX_QUEUED_WINDOWS + (len(log.entries) if log else 0):
             self.restart_stream()
         if self._is_open:
@@ -173,7 +176,9 @@ class StreamSender:
         if self._opening is not None:
             return self._send_log(log, self._opening.position, now)
         if now >= self._retry_time:  # the follower ignores the record until it has this term's epoch
-            self._queue.append(records.StartRecord(self.stream, *self._name, self.follower.term, self.follower.start))
+            fields = (self.stream, *self._name, self.follower.term, self.follower.start)
+            start_window = log.head.start_window if log and self.is_offer else None
+            self._queue.append(records.StartRecord(*fields, offered_start_window=start_window))
             self._retry_time = now + self._retry_interval
             self._retry_interval = min(2 * self._retry_interval, MAX_RETRY_INTERVAL)
         return self._retry_time
@@ -193,7 +198,7 @@ class StreamSender:
                     self.is_required = self._is_synchronized = True
             record = self._queue.popleft()
             self._sequence += not isinstance(record, records.StartRecord)
-            yield replace(record, sequence=self._sequence)
+            yield replace(record, sequence=self._sequence, resumable_term=self._resumable_term)
 
     def _send_log(self, log: StateLog | None, position: Position | None, now: float) -> float:
         index = None if log is None else log.find_index(position)
@@ -250,6 +255,8 @@ class StreamReceiver:
     def apply_record(self, record: StateRecord) -> WindowInput | None:
         """Return the input that `record` completes, if any."""
         self._bulk_bytes += _count_bulk_bytes(record, self.is_synchronized)
+        if self.log is not None and (self.is_synchronized or isinstance(record, records.SynchronizedRecord)):
+            self.log.resumable_term = record.resumable_term
         match record:
             case records.FragmentRecord():
                 self._append_fragment(record.data)

@@ -56,6 +56,7 @@ class Runner:
         self.is_stateless = False  # known once the operator has loaded
         self.is_primary = False
         self.expects_log = False  # from another replica, so a primary creates none
+        self.resumable_term = 0  # of the first log that it creates
         self.instances: dict[bytes, Instance] = {}  # by definition digest
         self._pipeline, self._launcher, self._listener, self._wake = pipeline, launcher, listener, wake
         self._current = self._staged = definition
@@ -164,6 +165,15 @@ class Runner:
     def restart_state(self, reason: str) -> None:
         self._replace_log(None, reason)
 
+    def resume_state(self, log: StateLog) -> None:
+        """Continue a former replica's `log`, with the later inputs that the present log still has."""
+        for entry in self.log.entries if self.log else ():
+            if entry.window > log.head.last_window:
+                log.append_entry(entry)
+        logger.info("resumed an operator's state", extra={"pipeline": self._pipeline, "operator": self._current.name})
+        self.log = log
+        self._listener.handle_new_log()
+
     def stop(self) -> None:
         for instance in self.instances.values():
             instance.stop()
@@ -232,7 +242,7 @@ class Runner:
                 self._listener.handle_snapshot(log, instance is not self.current_instance)
         elif call.request.encodes_state and self.is_primary and self.log is None:
             instance.position = _create_position(first_window, now)
-            self.log = StateLog(instance.position, reply.buffers[0])
+            self.log = StateLog(instance.position, reply.buffers[0], self.resumable_term)
             self._listener.handle_new_log()
 
     def _handle_failure(self, call: Call, now: float) -> None:
@@ -274,7 +284,7 @@ class Runner:
     def _replace_log(self, log: StateLog | None, reason: str) -> None:
         fields = {"pipeline": self._pipeline, "operator": self._current.name, "reason": reason}
         logger.warning("restarted an operator's state" if log is None else "rewrote an operator's log", extra=fields)
-        self.log = log
+        self.log, self.resumable_term = log, 0
         self._listener.handle_new_log()
 
 

@@ -1,0 +1,127 @@
+"""Resumes a state from a worker that has lost its assignment, if no assigned replica has it. Performs no I/O.
+
+Such a worker retains its log and offers it to the operator's primary, or to a shed operator's standby. A primary that
+has started without a log runs on a *substitute* state, whose results are provisional while an offer can replace it.
+
+An offer counts only from the last term with a primary before the receiver's assignment, or from a later one. Both
+replicas of that term have the state of every result that was not provisional, and an older log may not.
+"""
+
+import math
+
+from ridethrough.model.data.operator_state import StateRecord
+from ridethrough.model.epoch import UNASSIGNED, Epoch
+from ridethrough.model.reports.operator_report import OperatorRole
+from ridethrough.transport.node import Instant
+from ridethrough.worker.operators.config import ReplicaConfig
+from ridethrough.worker.operators.log import StateLog
+from ridethrough.worker.operators.replication import Follower, StreamReceiver, StreamScheduler, StreamSender
+from ridethrough.worker.operators.runner import Runner
+
+OFFER_TIMEOUT = 3.0  # without a record of an offer, or after the return of the last absent worker
+MAX_SUBSTITUTE_WINDOWS = 300  # a substitute state with more is kept
+# Before a substitute state's first result. After a partition, an offer's delay grows with the reconnection backoff.
+MIN_EVALUATION_DELAY, MAX_EVALUATION_DELAY = 0.25, 4.0
+
+
+class RetainedState:
+    """The log of a former primary or standby. `OperatorHost` drives its stream like a replica's."""
+
+    has_provisional_output = False
+
+    def __init__(self, name: tuple[str, str], term: int, log: StateLog, streams: StreamScheduler) -> None:
+        self.name, self.log = name, log
+        self.senders: dict[Follower, StreamSender] = {}
+        self._term, self._streams = term, streams
+
+    def set_receiver(self, epoch: Epoch, slot: int) -> None:
+        """`slot` is UNASSIGNED while the operator has no replica."""
+        if slot == UNASSIGNED:
+            self.senders = {}
+            return
+        follower = Follower(epoch.get_address(slot), epoch.incarnations.item(slot), 0, self._term, is_learner=False)
+        sender = self.senders.get(follower) or StreamSender(self.name, follower, self._streams, None)
+        sender.is_offer = True
+        self.senders = {follower: sender}
+
+    def advance(self, now: Instant) -> float:
+        return min((sender.advance(self.log, now.monotonic) for sender in self.senders.values()), default=math.inf)
+
+
+class Resumption:
+    """Receives the offers to one replica. Times are monotonic."""
+
+    def __init__(self, runner: Runner) -> None:
+        self.receiver: StreamReceiver | None = None
+        self._runner = runner
+        self._role: OperatorRole | None = None
+        self._start = self._sender_incarnation = 0
+        self._stream_timeout = self._substitution_timeout = -math.inf
+        self._promotion_time = self._evaluation_time = -math.inf
+        self._max_evaluation_delay = 0.0
+
+    def configure(self, config: ReplicaConfig, now: float) -> None:
+        previous_role = self._role if config.start == self._start else None
+        self._role, self._start = config.role, config.start
+        if previous_role in (None, OperatorRole.LEARNER):
+            self._runner.resumable_term = config.previous_term
+        if previous_role is None or not config.receives_offers:
+            self.receiver = None
+        if config.absent_share or previous_role != config.role or self._substitution_timeout == math.inf:
+            self._substitution_timeout = math.inf if config.absent_share else now + OFFER_TIMEOUT
+        if config.role == OperatorRole.PRIMARY != previous_role:
+            has_results = self._runner.log is not None and self._runner.log.head.window_count > 0
+            self._promotion_time, self._evaluation_time = now, -math.inf if has_results else math.inf
+            self._max_evaluation_delay = 0.0 if config.is_repair else MIN_EVALUATION_DELAY
+            if config.absent_share >= 0.5:  # this worker and the placers may be the ones that are cut off
+                self._max_evaluation_delay = MAX_EVALUATION_DELAY
+
+    def record_input(self, now: float) -> None:
+        if self._evaluation_time == math.inf:
+            delay = MIN_EVALUATION_DELAY + 2 * (now - self._promotion_time)
+            self._evaluation_time = now + min(delay, self._max_evaluation_delay)
+
+    def get_evaluation_time(self) -> float:
+        """Return the time until which evaluations wait for an offer."""
+        log = self._runner.log
+        return self._evaluation_time if log is not None and log.resumable_term else -math.inf
+
+    def is_offer_useful(self, term: int, start_window: int) -> bool:
+        if (log := self._runner.log) is None:
+            return 0 < self._runner.resumable_term <= term and not self._runner.is_stateless
+        return 0 < log.resumable_term <= term and start_window < log.head.start_window
+
+    def open_stream(self, incarnation: int, stream: int, now: float) -> StreamReceiver | None:
+        """Return None while another log is on its way. The sender repeats its offer."""
+        self._extend_timeouts(now)
+        receiver = self.receiver if now < self._stream_timeout else None
+        if self._runner.expects_log or (receiver is not None and incarnation != self._sender_incarnation):
+            return None
+        if receiver is None or receiver.stream < stream:
+            receiver = self.receiver = StreamReceiver(stream, None)
+            self._sender_incarnation, self._stream_timeout = incarnation, now + OFFER_TIMEOUT
+        return receiver if receiver.stream == stream else None
+
+    def apply_record(self, receiver: StreamReceiver, record: StateRecord, now: float) -> None:
+        self._extend_timeouts(now)
+        self._stream_timeout = now + OFFER_TIMEOUT
+        receiver.apply_record(record)
+        if receiver.is_synchronized and receiver.log is not None:
+            self.receiver = None
+            if self._runner.log is None or self._runner.log.resumable_term:
+                self._runner.resume_state(receiver.log)
+
+    def expire_substitution(self, now: float) -> float:
+        """Keep a substitute state for good once no offer is expected, and return the time of the next call."""
+        log = self._runner.log
+        if log is None or not log.resumable_term or not self._runner.is_primary:
+            return math.inf
+        if now < self._substitution_timeout and log.head.window_count <= MAX_SUBSTITUTE_WINDOWS:
+            return self._substitution_timeout
+        log.resumable_term, self.receiver = 0, None
+        return math.inf
+
+    def _extend_timeouts(self, now: float) -> None:
+        self._substitution_timeout = max(self._substitution_timeout, now + OFFER_TIMEOUT)
+        if now < self._evaluation_time:
+            self._evaluation_time = now + OFFER_TIMEOUT

@@ -1,0 +1,161 @@
+"""States whose every assigned replica is removed, while a worker that held one keeps running."""
+
+from contextlib import contextmanager
+from itertools import product
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.placer.api.requests import create_drain_request, create_undeploy_request
+from ridethrough.placer.planning.allocation import Allocator
+from ridethrough.worker.operators import resumption
+from tests.simulation import workload
+from tests.simulation.test_operator_state import (
+    SLOW,
+    check_states,
+    collect_results,
+    find_primary_cluster,
+    find_standby_cluster,
+    make_schedule,
+)
+
+FLEET = {"cluster_sizes": (1,) * 6, "utilization": 0.1}
+
+
+def find_worker(cluster, cluster_name):
+    [host] = [host for host in cluster.hosts_by_cluster[cluster_name] if host in cluster.workers]
+    return host
+
+
+def list_holders(cluster):
+    return [find_worker(cluster, name) for name in (find_primary_cluster(cluster), find_standby_cluster(cluster))]
+
+
+@contextmanager
+def isolate_hosts(cluster, inside):
+    outside = [host for host in cluster.network.hosts.values() if host not in inside]
+    routes = [*product(inside, outside), *product(outside, inside)]
+    cluster.network.block_routes(routes)
+    yield
+    cluster.network.unblock_routes(routes)
+
+
+def wait_for_offers(cluster):
+    cluster.scheduler.run_for(15)
+    assert not any(host.process.node.operators.retained_states for host in cluster.workers)
+
+
+def check_resumption(results):
+    """Only provisional results may have another state than the first."""
+    check_states(results)
+    assert len({result.state.start_ms for result in results if not result.provisional}) == 1
+    assert results[-1].payload[0] == results[1].payload[0] and not results[-1].provisional
+
+
+@pytest.mark.parametrize(
+    ("duration", "placer_count", "parameters"),
+    [(4, 1, {}), (5, 1, {}), (5, 3, {}), (8, 1, SLOW), (20, 1, {"padding_bytes": 3 << 20})],
+)
+def test_a_state_survives_the_isolation_of_the_placers_with_one_worker(duration, placer_count, parameters):
+    def isolate_placers(cluster):
+        cluster.scheduler.run_for(8)
+        worker = next(host for host in cluster.workers if host not in list_holders(cluster))
+        with isolate_hosts(cluster, [*cluster.placers, worker]):
+            cluster.scheduler.run_for(duration)
+            assert find_worker(cluster, find_primary_cluster(cluster)) is worker
+        wait_for_offers(cluster)
+
+    [results] = collect_results(make_schedule(placer_count=placer_count, **FLEET), isolate_placers, **parameters)
+    check_resumption(results)
+    assert not any(result.state.restarted for result in results)
+
+
+def isolate_holders(cluster):
+    cluster.scheduler.run_for(8)
+    with isolate_hosts(cluster, list_holders(cluster)):
+        cluster.scheduler.run_for(5)
+    wait_for_offers(cluster)
+
+
+def test_a_returning_state_replaces_its_substitute_and_gains_that_ones_windows():
+    [results] = collect_results(make_schedule(**FLEET), isolate_holders)
+    check_resumption(results)
+    assert any(result.state.restarted for result in results)
+    last_substitute = max(reversed(results), key=lambda result: result.state.start_ms)
+    assert len(last_substitute.payload) > 3 and all(item in results[-1].payload for item in last_substitute.payload)
+
+
+def test_a_substitute_with_many_windows_is_kept():
+    with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 2):
+        [results] = collect_results(make_schedule(**FLEET), isolate_holders)
+    check_states(results)
+    [restart] = [result for result in results if result.state.restarted]
+    assert results[-1].state.start_ms == restart.state.start_ms and not results[-1].provisional
+
+
+def test_a_log_that_a_later_term_has_extended_is_not_resumed():
+    def crash_successors(cluster):
+        cluster.scheduler.run_for(8)
+        with isolate_hosts(cluster, list_holders(cluster)[:1]):
+            cluster.scheduler.run_for(8)
+            for host in (successors := list_holders(cluster)):
+                cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(5)
+        for host in successors:
+            cluster.network.start_process(host)
+        wait_for_offers(cluster)
+
+    [results] = collect_results(make_schedule(**FLEET), crash_successors)
+    check_states(results)
+    assert results[-1].state.start_ms > results[0].state.start_ms and not results[-1].provisional
+
+
+def test_the_state_of_an_undeployed_pipeline_is_not_resumed():
+    def redeploy_pipeline(cluster):
+        cluster.scheduler.run_for(8)
+        with isolate_hosts(cluster, list_holders(cluster)):
+            cluster.scheduler.run_for(2)
+            cluster.administrator.submit_request(create_undeploy_request(workload.MAIN_PIPELINE))
+            cluster.scheduler.run_for(3)
+            cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 0))
+            cluster.scheduler.run_for(3)
+        wait_for_offers(cluster)
+
+    results = [result for results in collect_results(make_schedule(**FLEET), redeploy_pipeline) for result in results]
+    assert results[-1].state.start_ms > results[0].state.start_ms + 10_000
+
+
+@pytest.mark.parametrize("change", ["drain", "leave", "inventory"])
+def test_a_shed_state_survives_the_retirement_of_its_worker(change):
+    def shed_classifier(allocator, clusters):
+        slots = repair_clusters(allocator, clusters)
+        slots[-1] = UNASSIGNED
+        return slots
+
+    def retire_holder(cluster):
+        cluster.scheduler.run_for(8)
+        (primary, standby), name = list_holders(cluster), find_standby_cluster(cluster)
+        with mock.patch.object(Allocator, "_repair_clusters", shed_classifier):
+            cluster.network.crash_process(primary, loses_power=False)
+            cluster.scheduler.run_for(3)
+            if change == "drain":
+                cluster.administrator.submit_request(create_drain_request(name))
+            elif change == "leave":
+                standby.process.node.leave_cluster()
+            else:
+                clusters = tuple(item for item in cluster.inventory.clusters if item.name != name)
+                cluster.administrator.apply_inventory(replace(cluster.inventory, clusters=clusters))
+            cluster.scheduler.run_for(3)
+            assert cluster.monitor.head.operator_slots[-1] == UNASSIGNED
+            cluster.network.crash_process(standby, loses_power=False)
+            cluster.scheduler.run_for(1)
+        for host in (primary, standby):
+            cluster.network.start_process(host)
+        wait_for_offers(cluster)
+
+    repair_clusters = Allocator._repair_clusters
+    [results] = collect_results(make_schedule(**FLEET), retire_holder)
+    check_resumption(results)
+    assert not any(result.state.restarted for result in results)
