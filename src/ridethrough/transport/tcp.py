@@ -52,6 +52,8 @@ EARLY_FLUSH_BYTES = 4096
 LATE_TIMER_DELAY = 0.005  # after a longer stall, input is read before any timeout expires
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
 MAX_BURST_BYTES, MAX_BURST_SECONDS = 8 * MAX_QUEUED_BYTES, 3.0  # one window's payloads may briefly exceed that limit
+# A TLS transport omits from its buffer size what it has passed to the socket's transport, which can be all of a write.
+MAX_WRITE_BYTES = 1 << 20
 # Freeing a TLS connection's state takes as long as handling its loss, so it waits until a failover is over.
 RELEASE_DELAY = 1.0
 RELEASE_SPACING = 0.0003
@@ -101,6 +103,8 @@ class TcpLink(asyncio.Protocol):
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
         self._output = bytearray()
+        self._is_writing_paused = False
+        self._unwritten_bytes = 0  # that the last `flush` left in `_output`
         self._overflow_time = math.inf  # since which over MAX_QUEUED_BYTES are queued
         self._codec = DeltaCodec()
         # Only the connecting end compresses. On loopback, bytes cost less than compression.
@@ -147,16 +151,28 @@ class TcpLink(asyncio.Protocol):
         transport = self.transport
         if transport is None or transport.is_closing():
             return
-        if self._check_overflow(transport.get_write_buffer_size()):
+        if self._check_overflow(transport.get_write_buffer_size() + self._unwritten_bytes):
             logger.warning("closed a link whose peer does not read", extra={"address": self.address})
             transport.abort()
             return
-        if self._output:
-            output, self._output = self._output, bytearray()
+        while self._output and not self._is_writing_paused and not transport.is_closing():
+            if len(self._output) <= MAX_WRITE_BYTES:
+                output, self._output = self._output, bytearray()
+            else:
+                output = self._output[:MAX_WRITE_BYTES]
+                del self._output[:MAX_WRITE_BYTES]
             self.network.byte_count += len(output)
             transport.write(output)
-        if self.is_closed:
+        self._unwritten_bytes = len(self._output)
+        if self.is_closed and not self._output:
             transport.close()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self.network.loop.call_soon(self.flush)  # also after `TcpNetwork.stop`
 
     async def connect_socket(self, host: str, port: int) -> socket.socket:
         """Return a TCP connection to the first address of `host` that accepts one."""
@@ -210,7 +226,7 @@ class TcpLink(asyncio.Protocol):
         self.network.links.discard(self)
         if self.network.client_context is not None and self.transport is not None:
             self.network.release_later(self.transport)
-        self.transport = None
+        self.transport, self._output = None, bytearray()
         self._report_close()
 
     def recheck_token(self) -> None:
