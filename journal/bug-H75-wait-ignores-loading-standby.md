@@ -5,8 +5,10 @@
 **Symptom:** `roll_out` restarted an operator's standby and then its primary. That lost 16 windows of 500 ms with a 12 s load,
 and 82 with 35 s. With the 12 s load, a pause of 15 s after each `wait` lost none.
 
-**Cause:** `list_unreplicated_operators` checks only `holds_state`, which is true once the log has arrived.
+**Cause:** `list_unreplicated_operators` checked only `holds_state`, which is true once the log has arrived.
 
-**Fix:** None; still open, and no code was tried. It should also list a primary or warm standby that is starting.
+**Fix:** It also lists an operator whose primary or warm standby is starting, unless the other one fails and neither has a state.
 
-**Test:** `tests/deployment/test_loading_standby.py`, an expected failure.
+**Tests:** `tests/deployment/test_loading_standby.py`
+
+**Cost:** Each step of a roll-out takes the operators' load time longer.

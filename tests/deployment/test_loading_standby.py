@@ -1,16 +1,18 @@
 """`wait` while a new standby is loading."""
 
-import pytest
+from unittest import mock
 
 from ridethrough.model.errors import RidethroughError
+from ridethrough.worker.operators import instance
 from tests.deployment.test_readiness import run_wait
-from tests.simulation.test_operator_state import collect_results, find_standby_cluster, make_schedule
+from tests.simulation.test_operator_state import (
+    collect_results,
+    create_unloadable_kind,
+    find_standby_cluster,
+    make_schedule,
+)
 
 LOAD_SECONDS = 8.0
-
-
-class PrematureReadinessError(Exception):
-    """Distinguishes H75 from a failed assertion of the simulation."""
 
 
 def is_wait_successful(cluster):
@@ -21,7 +23,6 @@ def is_wait_successful(cluster):
     return True
 
 
-@pytest.mark.xfail(reason="H75: `wait` ignores a standby's phase", raises=PrematureReadinessError, strict=True)
 def test_wait_succeeds_only_after_a_new_standby_has_loaded():
     outcomes = []
 
@@ -35,7 +36,15 @@ def test_wait_succeeds_only_after_a_new_standby_has_loaded():
         cluster.network.start_process(host)
 
     collect_results(make_schedule(placer_count=1, cluster_sizes=(1,) * 6), replace_standby, load_seconds=LOAD_SECONDS)
-    is_ready_while_loading, is_ready_after_loading = outcomes
-    assert is_ready_after_loading
-    if is_ready_while_loading:
-        raise PrematureReadinessError(f"`wait` succeeded {LOAD_SECONDS / 2} s into a load of {LOAD_SECONDS} s")
+    assert outcomes == [False, True]
+
+
+def test_wait_does_not_wait_for_an_operator_that_cannot_load():
+    def check_readiness(cluster):
+        cluster.scheduler.run_for(5)
+        assert is_wait_successful(cluster)
+        errors.clear()
+
+    errors = ["no model file"]
+    with mock.patch.object(instance, "logger"):
+        collect_results(make_schedule(placer_count=1), check_readiness, create_unloadable_kind(errors))

@@ -511,6 +511,37 @@ def test_an_update_whose_instance_crashes_changes_nothing(step):
         check_no_loss(*collect_results(make_schedule(), deploy_update, IncompatibleRecorder))
 
 
+def create_unloadable_kind(errors):
+    """Return a kind whose constructor raises while `errors` is not empty."""
+
+    class UnloadableRecorder(WindowRecorder):
+        def __init__(self, context):
+            super().__init__(context)
+            if errors:
+                raise ValueError(errors[0])
+
+    return UnloadableRecorder
+
+
+@pytest.mark.parametrize("has_state", [False, True])
+def test_an_operator_that_already_fails_to_load_blocks_no_update(has_state):
+    def deploy_update(cluster):
+        cluster.scheduler.run_for(5)
+        errors.append("no model file")
+        for process in list_processes(cluster) if has_state else ():
+            process.crash()
+        cluster.scheduler.run_for(3)
+        deployments = cluster.monitor.head.deployments
+        cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 1))
+        cluster.scheduler.run_for(6)
+        assert cluster.monitor.head.deployments != deployments
+        errors.clear()
+
+    errors = [] if has_state else ["no model file"]
+    with mock.patch("tests.simulation.administrator.ATTEMPT_TIMEOUT", 100.0), mock.patch.object(instance, "logger"):
+        collect_results(make_schedule(), deploy_update, create_unloadable_kind(errors))
+
+
 def test_a_new_standby_is_reported_until_it_has_received_the_state():
     def replace_standby(cluster):
         def describe_transfers():

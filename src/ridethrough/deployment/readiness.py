@@ -57,7 +57,7 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
     }
     if sum(down_counts.values()) <= max_down_workers:
         names = status.unreplicated_operators[:_LISTED_OPERATOR_COUNT]  # the next host may have their only copy
-        return f"operator states are being copied: {', '.join(names)}" if names else None
+        return f"operators are loading, or copying their states: {', '.join(names)}" if names else None
     entries = [f"{count} in {name}" for name, count in down_counts.items() if count]
     suffix = ", ..." if len(entries) > _LISTED_CLUSTER_COUNT else ""
     return f"workers are down: {', '.join(entries[:_LISTED_CLUSTER_COUNT])}{suffix}"

@@ -126,7 +126,7 @@ class Status(msgspec.Struct, frozen=True):
     is_stale: bool = False  # the placer could not confirm that it has every acknowledged change
     liveness: LivenessStatus = LivenessStatus()
     measured_demands: list[MeasuredDemand] = []
-    unreplicated_operators: list[str] = []  # whose state is still being copied; at most 200
+    unreplicated_operators: list[str] = []  # with a replica that is loading or lacks the state; at most 200
     removed_placers: tuple[int, ...] = ()  # indices that never become members again
 
 

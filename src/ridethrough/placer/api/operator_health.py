@@ -29,7 +29,7 @@ def list_unready_operators(reports: Mapping[int, OperatorReports], epoch: Epoch 
 
 
 def list_unreplicated_operators(reports: ReportTable, state: State) -> list[str]:
-    """Return each `PIPELINE/OPERATOR` whose primary or standby has yet to receive its state."""
+    """Return each `PIPELINE/OPERATOR` whose primary or standby has yet to receive its state, or to load."""
     epoch, names = state.epoch, []
     for operator, key in state.specification.operator_keys.items():
         slots = epoch.operator_slots.item(operator), epoch.get_standby_slot(operator)
@@ -41,6 +41,9 @@ def list_unreplicated_operators(reports: ReportTable, state: State) -> list[str]
             and report.since_epoch == replica.start
         ]
         copy_count = sum(report.is_stateful and report.holds_state for report in current)
-        if UNASSIGNED not in slots and (len(current) < len(slots) or copy_count == 1):
+        phases = {report.phase for report in current}
+        # The standby of a primary that cannot load never receives a state, so it would be starting forever.
+        is_loading = OperatorPhase.STARTING in phases and (copy_count > 0 or OperatorPhase.FAILING not in phases)
+        if UNASSIGNED not in slots and (len(current) < len(slots) or copy_count == 1 or is_loading):
             names.append("/".join(key))
     return names[:MAX_LISTED_OPERATORS]

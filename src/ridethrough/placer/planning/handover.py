@@ -46,6 +46,8 @@ class Handover:
             if report is not None and is_loaded and (report.is_update_ready or not needs_update):
                 continue
             error = report.update_error if report is not None and needs_update else ""
+            if primary is not None and primary.error and (error == primary.error or not primary.holds_state):
+                error = ""  # the running version cannot load either, so the update loses nothing
             if primary is None or primary.phase is not OperatorPhase.READY:
                 if elapsed_seconds >= UNREADY_PRIMARY_TIMEOUT and not error:
                     continue
