@@ -8,10 +8,30 @@
 
 **Fix:** The sink reads the end of its topic first, and omits those windows.
 
-**Remaining lead:** An independent model tester once saw 6 of 803 results twice after kills during cuts of the broker's
-link. It was not reproduced. The inferred cause is that the killed process's delayed requests reach the broker after its
-successor has read the topic. Preventing that needs a transactional id that fences the old producer, which was not tried.
+**Second symptom:** An independent model tester once saw 6 of 803 results twice after kills during cuts of the broker's link.
+
+**Second cause:** A Produce request of the killed process became visible after its successor had read the topic. In single runs
+on real processes, with a fault of 15 s and a kill after its first second:
+
+| Fault | Where the request waited | Duplicates before | After |
+|---|---|---|---|
+| Packets to the broker are dropped | In an orphaned socket, which the kernel keeps retransmitting | 3 of 191 | 0 of 193 |
+| An in-sync follower is paused | In the leader's log, above the high watermark | 2 of 194 | 0 of 194 |
+
+**Second fix:** Once the leaders answer, a new producer waits for this host's orphaned sockets to them, then for silent followers to
+leave the in-sync replicas, and then 2 s for queues, before it reads the topic. An error of one partition's offset query is no longer
+taken for an empty partition.
+
+**Cost:** The first write after a start comes 2 s later. After a restart during a cut, it waits for the kernel's next
+retransmission, which can take as long as the cut did: 15 s instead of 1.9 s above. Results stay queued meanwhile.
+
+**Still open:** A request that is held elsewhere for over 2 s after the successor reaches the leader, as by a proxy or by the
+predecessor's former host. Only a transactional id can fence it. That was rejected by reasoning, without a trial: a gateway that
+dies in a transaction blocks `read_committed` consumers from the redundant gateway's results until the transaction times out, and
+`read_uncommitted` consumers, Java's default, get the aborted results twice. It also needs further permissions and a coordinator.
 
 **Tests:**
 
 - `tests/gateway/kafka/test_brokers.py::test_a_restarted_gateway_writes_no_window_twice`
+- `tests/gateway/kafka/test_earlier_writes.py`
+- `tests/gateway/kafka/test_log_faults.py::test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark`

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import os
+import signal
 import time
 import zlib
 from functools import partial
@@ -194,6 +195,36 @@ async def test_a_new_sink_writes_the_archived_results_that_its_predecessor_had_q
         async with run_adapter(sink.write_results):
             await wait_until(lambda sink=sink: not sink.pending_count)
     assert [message.value() for message in kafka.read_messages("resumed")] == [result.data for result in results[1:]]
+
+
+async def test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark(kafka):
+    kafka.create_topic("unreplicated", [[0, 1]])
+    now_ms, path = time.time_ns() // 10**6, get_segment_path(kafka, "unreplicated")
+    first, second = (
+        KafkaSink("unreplicated", [("grid", "root")], create_properties(kafka), GatewayMetrics()) for _ in "12"
+    )
+
+    def enqueue_window(sink, index):
+        data = json.dumps({"pipeline": "grid", "output": "root", "window_start_ms": now_ms + index}).encode()
+        sink.enqueue_result(EncodedResult("grid", "root", now_ms + index, now_ms + index + 1, 1.0, data))
+
+    async with run_adapter(first.write_results):
+        enqueue_window(first, 0)
+        await wait_until(lambda: not first.pending_count)
+        replicated_size = path.stat().st_size
+        kafka.processes[1].send_signal(signal.SIGSTOP)
+        enqueue_window(first, 1)
+        await wait_until(lambda: path.stat().st_size > replicated_size)
+    try:
+        async with run_adapter(second.write_results):
+            enqueue_window(second, 1)
+            enqueue_window(second, 2)
+            await wait_until(lambda: not second.pending_count)
+    finally:
+        kafka.processes[1].send_signal(signal.SIGCONT)
+    await wait_until(lambda: len(kafka.admin.list_topics(timeout=TIMEOUT_S).brokers) == 2)
+    starts = [json.loads(message.value())["window_start_ms"] for message in kafka.read_messages("unreplicated")]
+    assert starts == [now_ms, now_ms + 1, now_ms + 2]
 
 
 async def test_an_expired_message_causes_no_seek(kafka):

@@ -21,6 +21,7 @@ from ridethrough.gateway.kafka.clients import (
     create_producer,
     list_partitions,
 )
+from ridethrough.gateway.kafka.earlier_writes import wait_for_earlier_writes
 from ridethrough.gateway.kafka.offsets import LATEST_TIMESTAMP
 from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -49,9 +50,9 @@ class _WindowKey(msgspec.Struct, frozen=True):
 class KafkaSink:
     """Writes each result as JSON, keyed by `PIPELINE/OUTPUT` so that an output's results stay in order.
 
-    A result stays queued until the broker has acknowledged it. Before a new producer writes, the sink reads the end of
-    the topic, and omits the windows that are already there. The first one also writes the archived results that a
-    previous process had queued.
+    A result stays queued until the broker has acknowledged it. Before a new producer writes, the sink waits for its
+    predecessor's requests, reads the end of the topic, and omits the windows that are already there. The first one also
+    writes the archived results that a previous process had queued.
     """
 
     name = PROTOCOL
@@ -144,6 +145,7 @@ class KafkaSink:
             return
         since_ms = min(key.window_start_ms for key in self._pending)
         try:
+            await wait_for_earlier_writes(self._topic, await asyncio.to_thread(self._probe_leaders), self._properties)
             last_ms = await asyncio.to_thread(self._find_last_window, since_ms) if self._archive_directory else since_ms
             self._written = await asyncio.to_thread(self._read_windows, last_ms - MAX_LEAD_MS)
             if self._archive_directory and last_ms < since_ms:
@@ -188,19 +190,35 @@ class KafkaSink:
         self._pending = dict(sorted(queued.items(), key=lambda entry: entry[0].window_start_ms))
         self._pending_bytes = sum(len(result.data) for result in queued.values())
 
+    def _list_used_partitions(self, partition_count: int) -> set[int]:
+        """The default partitioner is the CRC-32 of the key."""
+        if "partitioner" in self._properties:
+            return set(range(partition_count))
+        return {zlib.crc32("/".join(key).encode()) % max(partition_count, 1) for key in self._outputs}
+
+    def _probe_leaders(self) -> set[int]:
+        """Return the outputs' partitions. Raise KafkaException unless their leaders answer."""
+        with closing(create_consumer(self._properties)) as consumer:
+            used = self._list_used_partitions(len(list_partitions(consumer, self._topic)))
+            requests = [TopicPartition(self._topic, partition, LATEST_TIMESTAMP) for partition in used]
+            consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S)
+        return used
+
     def _find_offsets(self, consumer: Consumer, since_ms: int) -> list[TopicPartition]:
-        """Omit the unavailable partitions to which the default partitioner, CRC-32 of the key, sends no output."""
+        """Omit the unavailable partitions to which no output is sent."""
         leaders, offsets = list_partitions(consumer, self._topic), []
-        used = {zlib.crc32("/".join(key).encode()) % max(len(leaders), 1) for key in self._outputs}
+        used = self._list_used_partitions(len(leaders))
         for broker in set(leaders.values()):
             partitions = {partition for partition, leader in leaders.items() if leader == broker}
             requests = [TopicPartition(self._topic, partition, since_ms) for partition in partitions]
             try:
                 offsets += consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S)
             except KafkaException:
-                if partitions & used or "partitioner" in self._properties:
+                if partitions & used:
                     raise
-        return [entry for entry in offsets if entry.offset >= 0]
+        if errors := [entry.error for entry in offsets if entry.error and entry.partition in used]:
+            raise KafkaException(errors[0])
+        return [entry for entry in offsets if entry.offset >= 0 and not entry.error]
 
     def _read_windows(self, since_ms: int) -> set[_WindowKey]:
         windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
