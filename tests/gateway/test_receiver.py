@@ -3,14 +3,17 @@ import socket
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
 from ridethrough.gateway.c37118.fields import FIELD_DTYPE
-from ridethrough.gateway.c37118.frames import Configuration
+from ridethrough.gateway.c37118.frames import Configuration, decode_configuration
 from ridethrough.gateway.c37118.receiver import SHED, FrameReceiver, load_kernels
-from ridethrough.gateway.config import PmuConfig
+from ridethrough.gateway.config import PmuChannel, PmuConfig
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.streams import StreamTable
+from tests.gateway.devices import encode_frame, make_configuration
 from tests.gateway.processes import TIMEOUT_S
 
 
@@ -54,3 +57,31 @@ async def test_a_silent_device_is_closed_after_exactly_its_timeout(monkeypatch):
         assert "no data frame for 10 s" in await asyncio.wait_for(connection.closed, TIMEOUT_S)
         task.cancel()
         await asyncio.wait([task])
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+@pytest.mark.parametrize(
+    ("second_names", "second_fields", "is_used"),
+    [
+        (["x", "a"], {}, False),
+        (["a"], {}, True),
+        (["x", "a"], {"sources": {"id:2": "a"}}, True),
+        (["x", "a"], {"channels": {"rocof": PmuChannel(quantity="rocof")}}, True),
+    ],
+    ids=["other_id_code", "same_id_code", "mapped_by_id_code", "other_metric"],
+)
+def test_stations_that_share_only_their_name_are_not_mixed(order, second_names, second_fields, is_used):
+    schema, streams, gap_sources = Schema(), StreamTable(lambda *_: None, int), []
+    schema.update_names(["a"], ["value", "rocof"])
+    streams.extend_sources(1)
+    pipeline = SimpleNamespace(
+        streams=streams, get_schema=lambda: schema, declare_gap=lambda _, sources: gap_sources.extend(sources)
+    )
+    channels = {"value": PmuChannel(quantity="frequency")}
+    config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels=channels)
+    receiver = FrameReceiver(pipeline, [config, replace(config, **second_fields)], GatewayMetrics())
+    for device in order:
+        frame = encode_frame(make_configuration(second_names if device else ["a"]))
+        receiver._configure_device(device, decode_configuration(frame))
+    assert [len(receiver.decoder.list_sources(device)) for device in (0, 1)] == [1, is_used]
+    assert gap_sources == ([0] if order == (1, 0) and not is_used else [])

@@ -1,11 +1,13 @@
 """Compiles a device's configuration and its channel mapping to a table of offsets and scales."""
 
 from collections import Counter
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ridethrough.gateway.c37118.claims import Series
 from ridethrough.gateway.c37118.frames import Configuration, Station
 from ridethrough.gateway.config import PmuChannel, PmuConfig
 from ridethrough.gateway.formats.readings import UNKNOWN, Schema
@@ -70,7 +72,13 @@ def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str 
     return source_names
 
 
-def build_field_table(configuration: Configuration, config: PmuConfig, schema: Schema) -> FieldTable:
+def build_field_table(
+    configuration: Configuration,
+    config: PmuConfig,
+    schema: Schema,
+    claim_series: Callable[[Series, int], bool] = lambda *_: True,
+) -> FieldTable:
+    """`claim_series(series, id_code)` returns False if a station with another IDCODE supplies that series."""
     rows: list[tuple[float, ...]] = []
     refusals = find_refused_channels(config, schema)
     problems = list(refusals.values())
@@ -99,6 +107,13 @@ def build_field_table(configuration: Configuration, config: PmuConfig, schema: S
             # An angle is meaningless without synchronization: 26 microseconds are already a 1% error.
             refused_bits = DATA_ERROR_BITS | SORTED_BY_ARRIVAL_BIT | (channel.quantity == "angle") * SYNC_LOST_BIT
             indices = schema.sources[source_name], schema.metrics[metric_name]
+            has_id_key = str(station.id_code) in config.sources or f"id:{station.id_code}" in config.sources
+            if not (claim_series(indices, station.id_code) or has_id_key):
+                problems.append(
+                    f"{label}: an earlier device's station with another IDCODE maps to source "
+                    f'{quote_value(source_name)}; if this is its copy, add the key "id:{station.id_code}" to sources'
+                )
+                continue
             factors = scale * channel.scale, bias * channel.scale
             if rows[-1][0] == UNKNOWN:
                 rows.pop()

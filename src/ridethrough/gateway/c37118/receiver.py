@@ -11,6 +11,7 @@ from itertools import groupby
 
 import numpy as np
 
+from ridethrough.gateway.c37118.claims import Series, StationClaims
 from ridethrough.gateway.c37118.fields import build_field_table
 from ridethrough.gateway.c37118.frames import Command, Configuration, FrameError, encode_command
 from ridethrough.gateway.c37118.measurements import DecodedFrames, FrameDecoder
@@ -55,6 +56,7 @@ class FrameReceiver:
         self._stream.fixed_cost = _FIXED_COST
         self._connections: dict[int, Connection] = {}  # by device
         self._configurations: dict[int, Configuration] = {}  # that `decoder` has
+        self._claims = StationClaims()
         self._commanded_devices: set[int] = set()  # those with an unsent command
         self._schema_version = 0
         self._applied_shedding: object = None
@@ -208,13 +210,25 @@ class FrameReceiver:
 
     def _configure_device(self, device: int, configuration: Configuration) -> None:
         config, self._configurations[device] = self._configs[device], configuration
-        rows, problems = build_field_table(configuration, config, self._pipeline.get_schema())
+        claims: dict[Series, int] = {}
+
+        def claim_series(series: Series, id_code: int) -> bool:
+            claims[series] = id_code
+            return not self._claims.has_conflict(device, series, id_code)
+
+        rows, problems = build_field_table(configuration, config, self._pipeline.get_schema(), claim_series)
         self.decoder.configure_device(device, config, configuration, rows)
         self._pipeline.streams.source_devices[self.decoder.list_sources(device)] = device
         if problems:
             self._metrics.errors.labels(PROTOCOL).inc()
             fields = {"address": config.address, "count": len(problems), "problems": problems[:10]}
             logger.warning("PMU channels are not mapped", extra=fields)
+        for other in self._claims.replace_claims(device, claims):
+            sources = self.decoder.list_sources(other)
+            self._configure_device(other, self._configurations[other])
+            if len(removed := np.setdiff1d(sources, self.decoder.list_sources(other))):  # their open windows would mix
+                until_ns = int(self.decoder.devices["previous_ns"][other]) + 1
+                self._pipeline.declare_gap(until_ns, removed.astype(np.int64))
 
     def _decode_frames(self, data: ByteArray, frames: IntArray) -> DecodedFrames:
         pipeline, now_ns = self._pipeline, self._pipeline.read_time_ns()
