@@ -340,3 +340,14 @@ def test_the_line_filter_skips_no_usable_reading_wherever_a_line_meets_a_block_b
             assert record.source == names[0] or record.timestamp_ns < TIME_NS
             skipped_count += 1
     assert skipped_count > 2000
+
+
+@pytest.mark.parametrize("is_shed", [False, True], ids=["expired", "shed"])
+async def test_a_truncated_line_is_invalid_although_the_filter_would_skip_it(is_shed):
+    schema = Schema(is_shed=np.array([is_shed]), expiry_ms=0 if is_shed else TIME_NS // 10**6 + 1)
+    schema.update_names(["a"], ["value"])
+    line = b'{"source": "a", "timestamp_ns": %d, "value": 41.25}\n' % TIME_NS
+    for line_count in range(200, 264):  # each position within a block
+        for invalid in (line[:-4], line[:-4] + b"\n" + line, line[:-4] + line, line[1:]):
+            with pytest.raises(InvalidInputError, match=f"line {line_count + 1}:"):
+                await decode_json_lines(b" " * line_count + line * line_count + invalid, schema)

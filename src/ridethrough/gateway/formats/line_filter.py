@@ -16,7 +16,7 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 KEPT = 0
 MAX_LINE_BYTES = 2**16
 _MIN_LINE_BYTES = len('{"source":"","timestamp_ns":0,"value":0}')
-_QUOTE, _COLON, _SPACE, _CLOSING_BRACE, _ZERO, _NINE, _NEWLINE, _RETURN = b'": }09\n\r'
+_QUOTE, _COLON, _SPACE, _OPENING_BRACE, _CLOSING_BRACE, _ZERO, _NINE, _NEWLINE, _RETURN = b'": {}09\n\r'
 _SOURCE_KEY, _TIMESTAMP_KEY = np.frombuffer(b'"source""timesta', np.int64).tolist()
 _SOURCE_KEY_SIZE, _TIMESTAMP_KEY_SIZE = len('"source"'), len('"timestamp_ns"')
 _TIMESTAMP_DIGITS = 19
@@ -25,7 +25,7 @@ _TIMESTAMP_DIGITS = 19
 class Lines(NamedTuple):
     starts: IntArray
     ends: IntArray
-    has_inner_brace: bool  # a line continues after a closing brace, so it may have a second reading
+    has_inner_brace: bool  # a line is not one pair of braces, so it may be truncated or have a second reading
 
 
 def split_lines(data: ByteArray) -> Lines | None:
@@ -54,22 +54,32 @@ def mark_skipped_lines(data: ByteArray, lines: Lines, schema: Schema, expiry_ms:
 
 @compile_kernel
 def _split_lines(data: ByteArray, starts: IntArray, ends: IntArray) -> tuple[int, bool]:
-    start = count = braces = returns = continuations = 0
+    start = count = braces = returns = continuations = opening_count = 0
     for block in range(0, len(data) + 1, BLOCK_SIZE):
         after_braces, after_returns = int(braces < 0), int(returns < 0)  # from the previous block's last byte
         newlines, returns = match_bytes(data, block, _NEWLINE), match_bytes(data, block, _RETURN)
-        braces = match_bytes(data, block, _CLOSING_BRACE)
+        openings, braces = match_bytes(data, block, _OPENING_BRACE), match_bytes(data, block, _CLOSING_BRACE)
         if block + BLOCK_SIZE > len(data):
             newlines |= 1 << len(data) - block
         continuations |= ((after_braces | braces << 1) & ~returns | after_returns | returns << 1) & ~newlines
         while newlines:
+            line_openings = openings & (newlines ^ newlines - 1)
+            openings, opening_count = openings ^ line_openings, opening_count + _count_up_to_two(line_openings)
             end, newlines = block + count_trailing_zeros(newlines), newlines & newlines - 1
             if _MIN_LINE_BYTES <= end - start < MAX_LINE_BYTES:
                 starts[np.uint64(count)], ends[np.uint64(count)], count = start, end, count + 1
+                last = end - 1 - int(data[np.uint64(end - 1)] == _RETURN)
+                continuations |= int(opening_count != 1 or data[np.uint64(last)] != _CLOSING_BRACE)
             elif end > start and end > start + (data[start] == _RETURN):
                 return -1, False
-            start = end + 1
+            start, opening_count = end + 1, 0
+        opening_count += _count_up_to_two(openings)
     return count, continuations != 0
+
+
+@compile_inline
+def _count_up_to_two(bits: int) -> int:
+    return int(bits != 0) + int(bits & bits - 1 != 0)
 
 
 @compile_inline
