@@ -1,7 +1,7 @@
 import asyncio
 import threading
 import time
-from contextlib import closing
+from contextlib import asynccontextmanager, closing
 from types import SimpleNamespace
 
 import pytest
@@ -11,8 +11,9 @@ from aiohttp.test_utils import TestClient, TestServer
 from ridethrough.gateway.config import ArchiveConfig
 from ridethrough.gateway.http.results import ResultHandlers
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.results import MAX_BUFFERED_RESULTS, ResultBuffer, ResultHub
+from ridethrough.gateway.results import MAX_BUFFERED_RESULTS, UNREAD_LIMIT_FACTOR, ResultBuffer, ResultHub
 from ridethrough.gateway.sinks.archive import FILE_NAME, ArchiveWriter, EncodedResult
+from tests.polling import wait_until
 
 START_MS = 1_800_000_000_000
 KEY = ("grid", "root")
@@ -82,3 +83,58 @@ def test_the_buffer_keeps_only_the_latest_results():
     for index in range(MAX_BUFFERED_RESULTS + 10):
         buffer.append_result(make_result(index))
     assert buffer.find_next_result(0) == make_result(10)
+
+
+@asynccontextmanager
+async def open_live_stream(hub):
+    application = web.Application()
+    handlers = ResultHandlers(hub, None, GatewayMetrics(), time.time)
+    application.router.add_get("/{pipeline}/{output}", handlers.stream_results)
+    async with TestClient(TestServer(application)) as client:
+        response = await client.get("/grid/root")
+        await response.content.readuntil(b"\n\n")
+        yield response
+
+
+@pytest.mark.parametrize(("result_count", "result_bytes"), [(2 * MAX_BUFFERED_RESULTS, 1), (70, 2**20)])
+async def test_a_burst_above_the_buffer_limits_gives_a_connected_reader_no_gap(result_count, result_bytes):
+    hub, data = ResultHub(subscribe_to_nothing, [], GatewayMetrics()), b"1" * result_bytes
+    hub.update_outputs({KEY})
+    async with open_live_stream(hub) as response:
+        for index in range(result_count):
+            hub.open_buffer(KEY).append_result(make_result(index)._replace(data=data))
+        hub.update_outputs(set())
+        received_count = (await response.read()).count(b"event: result")
+    assert received_count == result_count
+
+
+def test_the_unread_results_of_a_slow_reader_are_bounded_and_released():
+    buffer, limit = ResultBuffer(), UNREAD_LIMIT_FACTOR * MAX_BUFFERED_RESULTS
+    with buffer.open_cursor():
+        for index in range(limit + 10):
+            buffer.append_result(make_result(index))
+        assert buffer.find_next_result(0) == make_result(10)
+    buffer.append_result(make_result(limit + 10))
+    assert buffer.find_next_result(0) == make_result(limit + 11 - MAX_BUFFERED_RESULTS)
+
+
+@pytest.mark.parametrize("is_redeployed", [False, True])
+async def test_an_undeployed_output_s_stream_ends_after_the_results_that_await_their_commit(is_redeployed):
+    async def subscribe_to_windows(pipeline, output):
+        for index in range(2):
+            layout = SimpleNamespace(deadline_ms=1)
+            yield SimpleNamespace(**make_result(index)._asdict(), layout=layout, latency_ms=0, to_dict=dict)
+
+    queued = []
+    archive = SimpleNamespace(accepts_output=KEY.__eq__, enqueue_result=queued.append)
+    hub = ResultHub(subscribe_to_windows, [], GatewayMetrics(), archive)
+    hub.update_outputs({KEY})
+    async with open_live_stream(hub) as response:
+        await wait_until(lambda: len(queued) == 2)
+        hub.update_outputs(set())
+        hub.update_outputs({KEY} if is_redeployed else set())
+        await asyncio.sleep(0.01)  # the stream's handler runs
+        for result in queued:
+            archive.publish_result(result)
+        assert (await asyncio.wait_for(response.read(), 30)).count(b"event: result") == 2
+    hub.update_outputs(set())

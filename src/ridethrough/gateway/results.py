@@ -5,6 +5,7 @@ import time
 from bisect import bisect_right
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -20,6 +21,7 @@ from ridethrough.model.data.result import Result
 
 MAX_BUFFERED_RESULTS = 3600
 MAX_BUFFERED_BYTES = 64 * MEBIBYTE
+UNREAD_LIMIT_FACTOR = 8  # multiplies both limits for the results that a connected reader has not yet read
 IDLE_TIMEOUT_S = 600  # a subscription outlives its last reader by this long, so that the reader can resume
 _MAX_ENCODING_S = 0.002  # before the inputs get a turn
 
@@ -47,8 +49,13 @@ class ResultSink(Protocol):
     def request_stop(self) -> None: ...
 
 
+@dataclass(eq=False)
+class ReaderCursor:
+    window_end_ms: int = 0  # of the last result sent
+
+
 class ResultBuffer:
-    """The latest results of one output. Readers hold only a cursor, so a slow reader costs no memory."""
+    """The latest results of one output, which all of its readers share."""
 
     def __init__(self) -> None:
         self.read_time = -float("inf")  # monotonic
@@ -56,6 +63,7 @@ class ResultBuffer:
         self.changed = asyncio.Event()
         self._results: deque[EncodedResult] = deque()
         self._byte_count = 0
+        self._cursors: set[ReaderCursor] = set()
 
     @property
     def is_idle(self) -> bool:
@@ -64,10 +72,24 @@ class ResultBuffer:
     def append_result(self, result: EncodedResult, capacity: int = MAX_BUFFERED_RESULTS) -> None:
         self._results.append(result)
         self._byte_count += len(result.data)
-        while len(self._results) > 1 and (len(self._results) > capacity or self._byte_count > MAX_BUFFERED_BYTES):
+        while len(self._results) > 1:
+            usage = max(len(self._results) / capacity, self._byte_count / MAX_BUFFERED_BYTES)
+            if usage <= 1 or (usage <= UNREAD_LIMIT_FACTOR and self._is_unread(self._results[0])):
+                break
             self._byte_count -= len(self._results.popleft().data)
         self.changed.set()
         self.changed.clear()
+
+    def _is_unread(self, result: EncodedResult) -> bool:
+        return any(cursor.window_end_ms < result.window_end_ms for cursor in self._cursors)
+
+    @contextmanager
+    def open_cursor(self) -> Iterator[ReaderCursor]:
+        self._cursors.add(cursor := ReaderCursor())
+        try:
+            yield cursor
+        finally:
+            self._cursors.remove(cursor)
 
     def get_latest_result(self) -> EncodedResult | None:
         return self._results[-1] if self._results else None
@@ -94,6 +116,7 @@ class _Subscription:
     archive: ArchiveSink | None
     sinks: list[ResultSink]
     result_count: int = 0
+    published_count: int = 0
     window_end_ms: int = 0
     coverage: float = 0.0
     expiry_time: float = 0.0  # monotonic; the next window's deadline
@@ -113,6 +136,7 @@ class ResultHub:
         self._metrics = metrics
         self._archive = archive
         self._subscriptions: dict[OutputKey, _Subscription] = {}
+        self._closing: dict[OutputKey, list[_Subscription]] = {}  # ended, with unpublished results; oldest first
         self._unencoded: deque[tuple[Result, _Subscription]] = deque()
         metrics.output_registry.register(self)
         if archive is not None:
@@ -164,8 +188,11 @@ class ResultHub:
 
     def _close_subscription(self, key: OutputKey) -> None:
         subscription = self._subscriptions.pop(key)
-        subscription.buffer.close()
         subscription.task.cancel()
+        if subscription.published_count < subscription.result_count:
+            self._closing.setdefault(key, []).append(subscription)
+        else:
+            subscription.buffer.close()
 
     async def _follow_output(self, key: OutputKey) -> None:
         subscription = self._subscriptions[key]
@@ -203,9 +230,15 @@ class ResultHub:
             subscription.archive.enqueue_result(encoded)
 
     def _publish_result(self, result: EncodedResult) -> None:
-        if subscription := self._subscriptions.get((result.pipeline, result.output)):
+        closing = self._closing.get(key := (result.pipeline, result.output))
+        if subscription := closing[0] if closing else self._subscriptions.get(key):
             needs_history = subscription.archive is None or not subscription.buffer.is_idle
             subscription.buffer.append_result(result, MAX_BUFFERED_RESULTS if needs_history else 1)
+            subscription.published_count += 1
+            if closing and subscription.published_count == subscription.result_count:
+                closing.pop(0).buffer.close()
+                if not closing:
+                    del self._closing[key]
         for sink in self._sinks:  # also if the subscription ended while the result was being archived
-            if sink.accepts_output((result.pipeline, result.output)):
+            if sink.accepts_output(key):
                 sink.enqueue_result(result)

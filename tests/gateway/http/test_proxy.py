@@ -1,11 +1,14 @@
 import asyncio
 import signal
 import subprocess
+from types import SimpleNamespace
 
 import aiohttp
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from ridethrough.gateway.http.common import HttpError
 from ridethrough.gateway.http.proxy import PROCESS_ID_PATH, OutputProxy
 from ridethrough.gateway.metrics import GatewayMetrics
 from tests.polling import wait_until
@@ -26,3 +29,15 @@ async def test_an_output_process_that_stops_answering_is_reported_and_killed(mon
             assert await wait_until(process.poll) == -signal.SIGKILL and proxy.is_unresponsive
             task.cancel()
             await asyncio.wait([task])
+
+
+async def test_an_event_id_that_is_not_utf_8_stays_invalid_when_it_is_forwarded():
+    async def echo_event_id(request):
+        return web.Response(status=400, text=request.headers["Last-Event-ID"])
+
+    application = web.Application()
+    application.router.add_get("/", echo_event_id)
+    request = SimpleNamespace(rel_url="/", headers={"Last-Event-ID": b"0\xff".decode(errors="surrogateescape")})
+    async with TestServer(application) as server, aiohttp.ClientSession(server.make_url("")) as session:
+        with pytest.raises(HttpError, match=r"^0\?$"):
+            await OutputProxy(session, GatewayMetrics()).forward_request(request)

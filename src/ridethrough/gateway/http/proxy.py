@@ -79,7 +79,9 @@ class OutputProxy:
 
     async def forward_request(self, request: web.Request, epoch_number: int = 0) -> web.StreamResponse:
         """The output process answers once it has the epoch `epoch_number`."""
-        headers = {EPOCH_HEADER: str(epoch_number), "Last-Event-ID": request.headers.get("Last-Event-ID", "")}
+        # aiohttp would omit the bytes that are not UTF-8, which could make the id valid.
+        event_id = request.headers.get("Last-Event-ID", "").encode(errors="replace").decode()
+        headers = {EPOCH_HEADER: str(epoch_number), "Last-Event-ID": event_id}
         try:
             response = await self._session.get(request.rel_url, headers=headers)
         except aiohttp.ClientError as error:

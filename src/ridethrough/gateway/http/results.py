@@ -13,7 +13,7 @@ from ridethrough.gateway.config import MEBIBYTE, ArchiveConfig, PositiveInt
 from ridethrough.gateway.http.common import HttpError, parse_query
 from ridethrough.gateway.http.streaming import send_chunks
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.results import OutputKey, ResultBuffer, ResultHub
+from ridethrough.gateway.results import OutputKey, ReaderCursor, ResultBuffer, ResultHub
 from ridethrough.gateway.sinks.archive import (
     EncodedResult,
     ResultQuery,
@@ -68,17 +68,18 @@ class ResultHandlers:
         since = request.headers.get("Last-Event-ID") or parameters.since
         cursor_ms = None if since is None else parse_time(since, "Last-Event-ID or since")
         buffer = self._hub.open_buffer(key)
-        with self._metrics.result_streams.track_inprogress():
-            return await send_chunks(request, STREAM_HEADERS, self._generate_events(key, buffer, cursor_ms))
+        with self._metrics.result_streams.track_inprogress(), buffer.open_cursor() as reader:
+            return await send_chunks(request, STREAM_HEADERS, self._generate_events(key, buffer, reader, cursor_ms))
 
     async def _generate_events(
-        self, key: OutputKey, buffer: ResultBuffer, cursor_ms: int | None
+        self, key: OutputKey, buffer: ResultBuffer, reader: ReaderCursor, cursor_ms: int | None
     ) -> AsyncIterator[bytes]:
         needs_archive = cursor_ms is not None  # after a restart, only it has the results as they were first delivered
         if cursor_ms is None and (latest := buffer.get_latest_result()) is not None:
             cursor_ms = latest.window_end_ms
         yield b"retry: 500\n\n"
         while (result := buffer.find_next_result(cursor_ms or 0)) or not buffer.is_closed:
+            reader.window_end_ms = cursor_ms or 0
             if cursor_ms is not None and (needs_archive or (result and not buffer.has_history(cursor_ms))):
                 async for replayed in self._replay_results(key, buffer, cursor_ms):
                     yield _encode_events(replayed, cursor_ms)
