@@ -104,9 +104,9 @@ def test_restored_placers_that_do_not_wait_for_a_worker_reuse_an_epoch_number(mo
 def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_violation):
     add_batch = WindowReadings.add_batch
 
-    def add_every_copy(readings, batch, layout):
-        readings.copies._merged = BitMap()
-        return add_batch(readings, batch, layout)
+    def add_every_copy(readings, *arguments):
+        readings.copies._merged, readings.copies._selected_sources = BitMap(), BitMap()
+        return add_batch(readings, *arguments)
 
     monkeypatch.setattr(WindowReadings, "add_batch", add_every_copy)
     monkeypatch.setattr(aggregate, "select_disjoint", list)

@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from ridethrough.operators.moments import HAS_RAW, SourceWindows, reduce_sources
 from ridethrough.transport.batches import encode_raw_readings, pack_rows
-from ridethrough.transport.messages import Batch
+from ridethrough.transport.messages import Batch, CopyConflict
 from ridethrough.transport.node import ProtocolError
-from ridethrough.worker import copies
+from ridethrough.worker import copy_table
 from ridethrough.worker.readings import WindowReadings
 from ridethrough.worker.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
@@ -77,7 +77,7 @@ def test_redundant_producers_that_each_miss_readings_lose_nothing_when_one_fails
 def test_without_raw_readings_differing_copies_are_incomplete():
     pair = ProducerPair(make_pipeline(1, 2))
     for producer in pair.producers:
-        producer._router.record_conflict = lambda conflict, sender, now: None
+        producer._router.record_conflict = lambda conflict, sender, now: np.zeros(0, int)
     run_window(pair, 0, EVEN, ODD)
     assert_conflicting(run_window(pair, 1, EVEN, ODD))
 
@@ -87,7 +87,7 @@ def test_a_conflict_withdraws_the_only_covered_source_of_an_output():
     subscription = pair.add_subscriber().add_subscription("root")
     pair.assign_operators([0] * 3)
     for index, share in enumerate((EVEN, ODD)):
-        pair.producers[index]._router.record_conflict = lambda conflict, sender, now: None
+        pair.producers[index]._router.record_conflict = lambda conflict, sender, now: np.zeros(0, int)
         pair.run_until(0.95 + 0.15 * index)
         pair.add_readings(index, 0, {100 * tick: 2**tick for tick in share})
         pair.set_watermark(1, [0], index)
@@ -143,9 +143,9 @@ def test_an_inconsistent_batch_is_refused(batch):
     layout = make_layout()
     readings = WindowReadings(layout, 0, SourceHistory())
     with pytest.raises(ProtocolError):
-        readings.add_batch(batch, layout)
+        readings.add_batch(batch, layout, 1)
     assert readings.batch_count == 0
-    readings.add_batch(make_batch(), layout)
+    readings.add_batch(make_batch(), layout, 1)
     assert readings.copies.selected[0].take_readings(np.arange(2)).readings.tolist() == [[1, 0], [2, 5]]
 
 
@@ -186,13 +186,13 @@ def send_through_gateways(select_producer, window_count, on_tick=lambda plane, t
 
 
 @pytest.mark.parametrize("has_crashed", [False, True])
-def test_a_sender_that_returns_to_a_producer_within_a_window_does_not_cover_it(has_crashed):
+def test_a_sender_that_returns_to_a_producer_within_a_window_covers_it_only_with_the_other_part(has_crashed):
     def crash_producer(plane, tick):
         if has_crashed and tick == 65:
             plane.producers.pop()
 
     counts = send_through_gateways(lambda tick: 25 <= tick < 65, 8, crash_producer)
-    assert counts == dict.fromkeys((1, 3, 4, 5, 7), 10)
+    assert counts == dict.fromkeys((1, 3, 4, 5, 7) if has_crashed else (1, 3, 4, 5, 6, 7), 10)
 
 
 def test_a_sender_that_returns_to_a_producer_at_a_boundary_covers_the_next_window():
@@ -255,7 +255,6 @@ def test_a_successor_covers_a_window_that_it_received_from_its_start(evidence):
     assert pair.wait_for_result(1).coverage == 1
 
 
-@pytest.mark.xfail(reason="W1: a closed producer's unsealed readings are unknown", raises=AssertionError, strict=True)
 def test_a_reopened_producer_that_gets_a_delayed_reading_does_not_cover_the_interrupted_window():
     def reopen_producer(plane, tick):
         if tick == 27:
@@ -279,22 +278,37 @@ def run_partial_window(first_share):
     return pair.wait_for_result(0)
 
 
-def test_a_restarted_producer_causes_a_bounded_number_of_unions(monkeypatch):
-    calls, unite_readings = [], copies._unite_readings
-    monkeypatch.setattr(copies, "_unite_readings", lambda parts: calls.append(parts) or unite_readings(parts))
-    assert run_partial_window(ALL).metrics["value"].count == 3000
-    assert len(calls) == copies.MAX_PARTIAL_SOURCES
+@pytest.mark.parametrize("first_share", [ALL, (0, 1, 2, 3, 9)])
+def test_every_source_of_a_large_split_is_united_in_bounded_steps(monkeypatch, first_share):
+    sizes, unite_copies = [], copy_table.CopyTable._unite_copies
+
+    def record_union(table, copies):
+        sizes.append(copies.reading_counts.sum())
+        return unite_copies(table, copies)
+
+    monkeypatch.setattr(copy_table, "MAX_UNION_READINGS", 1000)
+    monkeypatch.setattr(copy_table.CopyTable, "_unite_copies", record_union)
+    assert run_partial_window(first_share).metrics["value"].count == 3000
+    assert max(sizes) < 1016 and sum(sizes) == 300 * (len(first_share) + 6)
 
 
-@pytest.mark.xfail(reason="W4: MAX_PARTIAL_SOURCES limits the unions", raises=AssertionError, strict=True)
-def test_every_source_of_a_large_split_is_whole_or_not_covered():
-    result = run_partial_window(EVEN)
-    assert result.metrics["value"].count == 10 * len(result.covered)
+def test_a_source_that_is_not_united_by_the_deadline_is_not_covered(monkeypatch):
+    monkeypatch.setattr(copy_table, "MAX_UNION_READINGS", 1)
+    result = run_partial_window((0, 1, 2, 3, 9))
+    assert 0 < len(result.covered) < 300 and result.metrics["value"].count == 10 * len(result.covered)
 
 
-def test_a_lagging_redundant_producer_costs_no_coverage_and_a_bounded_number_of_unions(monkeypatch):
-    calls, unite_readings = [], copies._unite_readings
-    monkeypatch.setattr(copies, "_unite_readings", lambda parts: calls.append(parts) or unite_readings(parts))
+def test_a_restarted_producer_causes_raw_readings_for_one_window_only():
+    pair = ProducerPair(make_pipeline(1, 2))
+    pair.run_until(0.4)
+    pair.producers[0].sealer.declare_gap(int(pair.now.wall * 1e9), np.arange(2), pair.now.wall)
+    run_window(pair, 0, range(4, 10), ALL)
+    assert run_window(pair, 1, ALL, ALL).latency_ms < 100
+    assert {batch.window for batch in pair.list_delivered(Batch) if batch.raw} == {WINDOW}
+    assert sum(bool(conflict.sources) for conflict in pair.list_delivered(CopyConflict)) == 2
+
+
+def test_a_lagging_redundant_producer_costs_no_coverage():
     pair = ProducerPair(make_pipeline(1, 1000))
     for tick in range(60):
         pair.run_until(tick / 10 + 0.01)
@@ -302,4 +316,3 @@ def test_a_lagging_redundant_producer_costs_no_coverage_and_a_bounded_number_of_
             timestamps = np.full(1000, WINDOW * 10**9 + (tick - lag) * 10**8)
             producer.sealer.add_readings(np.arange(1000), timestamps, np.ones(1000), 0, pair.now.wall)
     assert [result.metrics["value"].count for result in pair.results] == [10_000] * 5
-    assert len(calls) <= 5 * copies.MAX_PARTIAL_SOURCES

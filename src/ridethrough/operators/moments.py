@@ -22,12 +22,17 @@ INCOMPLETE = 1
 BELOW_RATE = 2
 AT_RATE = 4  # has exactly the readings of its declared rate
 COMPLETENESS_FLAGS = INCOMPLETE | BELOW_RATE | AT_RATE  # those of `compute_flags`
+REOPENED = 8  # its producer got the source after the window's start, and the first readings seem to be missing
 HAS_RAW = 16  # its raw readings accompany it
 CONTESTED = 32  # producers' copies of this source have recently differed
 SPLIT = 64  # and each held only a part of its readings
 CONFLICTING = 128  # set by a leaf, with INCOMPLETE, if it could not unite the copies
 RESUMED = 256  # its producer had no reading of the source in the previous window
 PARTIAL = 512  # with INCOMPLETE: its producer observed only a part of the window
+UNSEALED = 1024  # with PARTIAL: no leaf has asked for this copy, and its producer may get further readings
+_PART_COUNT_SHIFT = 11  # with SPLIT, the remaining bits hold the number of parts minus 2
+MAX_PART_COUNT = 33
+SPLIT_FLAGS = SPLIT | (MAX_PART_COUNT - 2) << _PART_COUNT_SHIFT
 RECENT_WINDOW_COUNT = 2  # after a producer's last row of a source, for which a leaf assumes that it has readings
 
 SourceRows = NDArray[np.void]  # of `get_row_type`
@@ -72,6 +77,15 @@ def compute_flags(counts: IndexArray, moments: FloatArray, rate_counts: IndexArr
         | AT_RATE * ((counts == declared) & ~is_empty | ~is_expected).all(axis=1)
     )
     return flags
+
+
+def encode_part_counts(part_counts: IntArray) -> IntArray:
+    """Return the flags of sources that are split between that many producers."""
+    return np.where(part_counts > 1, SPLIT | (np.minimum(part_counts, MAX_PART_COUNT) - 2) << _PART_COUNT_SHIFT, 0)
+
+
+def decode_part_counts(flags: IntArray) -> IntArray:
+    return np.where(flags & SPLIT, 2 + (flags >> _PART_COUNT_SHIFT), 0)
 
 
 def merge_runs(

@@ -303,6 +303,9 @@ class CopyConflict(DataMessage, frozen=True):
     window: int
     sources: BitMap
     split_sources: BitMap  # of which each producer has only a part
+    transient_sources: BitMap | None = None  # whose raw readings are needed for `window` alone
+    part_counts: tuple[tuple[int, BitMap], ...] = ()  # the `split_sources` by their number of producers
+    shared_sources: BitMap | None = None  # no request: another producer has claimed them in `window`
 
 
 class Stage(IntEnum):

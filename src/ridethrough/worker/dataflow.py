@@ -20,7 +20,6 @@ from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
 from ridethrough.transport.messages import (
     Batch,
-    CopyConflict,
     DeliveryMessage,
     Message,
     Partial,
@@ -78,6 +77,11 @@ def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], in
     yield group, group_bytes
 
 
+def _list_leaves(assignments: list[Assignment], schema_digest: bytes) -> set[int]:
+    groups = (item.leaf_groups for item in assignments if item.layout.schema_digest == schema_digest)
+    return {leaf for group in groups for leaves in group.members.values() for leaf in leaves}
+
+
 class Dataflow:
     def __init__(self, incarnation: int, network: Network, operators: OperatorHost) -> None:
         self.endpoint = Endpoint(network, self.handle_message)
@@ -120,6 +124,9 @@ class Dataflow:
         self._layouts = {layout.schema_digest: layout for layout in layouts}
         for schema_digest in self._histories.keys() - self._layouts.keys():
             del self._histories[schema_digest]
+        for schema_digest in self._layouts:
+            departed_leaves = _list_leaves(draining, schema_digest) - _list_leaves(current, schema_digest)
+            self._histories[schema_digest].departed_leaves = departed_leaves
 
         self._fallback_addresses = list_fallback_addresses(record, slot)
         self._update_destinations(now)
@@ -157,7 +164,7 @@ class Dataflow:
         elif self.pacer.defer_task(layout, batch.window, functools.partial(self._accept_deferred_message, batch), now):
             return
         elif layout.is_window_open(batch.window, now.wall):
-            self._get_readings(layout, batch.window).add_batch(batch, layout)
+            self._get_readings(layout, batch.window).add_batch(batch, layout, now.wall)
             for assignment in self._assignments.values():
                 if assignment.layout.schema_digest == batch.schema_digest:
                     self._open_computation(assignment, batch.window, now)
@@ -247,11 +254,9 @@ class Dataflow:
             logger.exception("dropped a message that could not be handled")
 
     def _report_conflicts(self, layout: Layout, window: int, now: Instant) -> None:
-        conflicts = self._get_readings(layout, window).copies.conflicts
-        while conflicts:
-            producer, sources = conflicts.popitem()
+        for producer, conflict in self._get_readings(layout, window).copies.take_conflicts():
             expiry = now.monotonic + layout.get_deadline(window) - now.wall
-            self.endpoint.send(producer, CopyConflict(layout.schema_digest, window, *sources), now.monotonic, expiry)
+            self.endpoint.send(producer, conflict, now.monotonic, expiry)
 
     def _recompute_window(self, assignment: Assignment, window: int, now: Instant) -> None:
         if not assignment.is_draining:

@@ -17,7 +17,8 @@ from ridethrough.model.layout import Layout
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
 from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, SourceWindows, concatenate_rows
 from ridethrough.transport.messages import Batch
-from ridethrough.worker.copies import CopySelector, SourceBatch, decode_batch
+from ridethrough.worker.copies import CopySelector, decode_batch
+from ridethrough.worker.copy_table import SourceBatch
 from ridethrough.worker.fusion import LeafGroups
 from ridethrough.worker.source_history import SourceHistory
 
@@ -50,10 +51,10 @@ class WindowReadings:
         """Increases whenever `summarize_groups` may return something new."""
         return self.copies.change_count
 
-    def add_batch(self, batch: Batch, layout: Layout) -> None:
+    def add_batch(self, batch: Batch, layout: Layout, wall_time: float) -> None:
         if batch.claimed:
-            self._history.record_claims(batch.incarnation, batch.window, batch.claimed)
-        sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay, batch.released)
+            self.copies.add_claims(batch.incarnation, batch.claimed)
+        sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay, batch.released, wall_time)
         self._producers.add(batch.incarnation)
         self._history.record_sources(batch.incarnation, sources)
 

@@ -1,6 +1,6 @@
 """What a worker remembers about one pipeline's sources from window to window. Performs no I/O."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 from pyroaring import BitMap
 
@@ -12,20 +12,32 @@ MAX_PRODUCER_COUNT = 1024  # above it, the one that was heard least recently is 
 class SourceHistory:
     def __init__(self) -> None:
         self.contested = BitMap()  # the sources whose copies have recently differed
-        # By contested source and window: the number of producers between which it was split, or 0 if it was not.
-        self._part_counts: dict[int, dict[int, int]] = {}
+        self.redundant = BitMap()  # the sources whose latest comparable copies had mostly the same readings
+        self.departed_leaves: set[int] = set()  # that only a draining epoch assigns to this worker
+        # The contested sources, by window and by the number of producers between which they were split, or 0.
+        self._differences: dict[int, dict[int, BitMap]] = {}
+        self._handovers: dict[int, BitMap] = {}  # by window: the sources of which only PARTIAL copies differed
         self._carried: dict[int, BitMap] = {}  # by producer
         self._sent: dict[int, dict[int, BitMap]] = {}  # by window and producer: the sources that had a row
         self._claimed: dict[int, dict[int, BitMap]] = {}  # the same for `Batch.claimed`
 
-    def record_difference(self, source: int, window: int, part_count: int) -> None:
-        self.contested.add(source)
-        self._part_counts.setdefault(source, {})[window] = part_count
+    def record_difference(self, sources: BitMap, window: int, part_count: int) -> None:
+        self.contested |= sources
+        differences = self._differences.setdefault(window, {})
+        for known in differences.values():
+            known.difference_update(sources)
+        differences.setdefault(part_count, BitMap()).update(sources)
 
-    def get_part_count(self, source: int, windows: range) -> int:
-        """Return the most producers between which `source` was split in one of `windows`, or 0."""
-        counts = self._part_counts.get(source, {})
-        return max([count for window, count in counts.items() if window in windows], default=0)
+    def record_handover(self, sources: BitMap, window: int) -> BitMap:
+        """Return the `sources` that had none in the previous window."""
+        self._handovers.setdefault(window, BitMap()).update(sources)
+        return sources - self._handovers.get(window - 1, BitMap())
+
+    def list_splits(self, windows: range) -> Iterator[tuple[int, BitMap]]:
+        """Yield a number of producers, and sources that were split between that many in one of `windows`."""
+        for window, differences in self._differences.items():
+            if window in windows:
+                yield from ((count, sources) for count, sources in differences.items() if count and sources)
 
     def record_claims(self, producer: int, window: int, sources: BitMap) -> None:
         self._claimed.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
@@ -41,26 +53,27 @@ class SourceHistory:
     def record_rows(self, producer: int, window: int, sources: BitMap) -> None:
         self._sent.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
 
-    def find_awaited_sources(self, window: int, sources: BitMap, reported: Mapping[int, BitMap]) -> BitMap:
-        """Return the `sources` that a producer has claimed or sent just before `window`, and not `reported`."""
-        awaited = BitMap()
+    def get_sent_sources(self, producer: int, window: int) -> BitMap:
+        return self._sent.get(window, {}).get(producer, BitMap())
+
+    def find_awaited_sources(self, window: int, sources: BitMap, reported: Mapping[int, BitMap]) -> dict[int, BitMap]:
+        """Return, by producer, the `sources` that it has claimed or sent just before `window`, and not `reported`."""
+        awaited: dict[int, BitMap] = {}
         recent = [self._sent.get(other, {}) for other in range(window - RECENT_WINDOW_COUNT, window)]
-        for table in (*recent, self._claimed.get(window, {})):
+        for table in (*recent, self._claimed.get(window - 1, {}), self._claimed.get(window, {})):
             for producer, sent in table.items():
-                if sent.intersect(sources):
-                    awaited |= (sent & sources) - reported.get(producer, BitMap())
+                if sent.intersect(sources) and (missing := (sent & sources) - reported.get(producer, BitMap())):
+                    awaited.setdefault(producer, BitMap()).update(missing)
         return awaited
 
     def forget_differences(self, last_window: int) -> None:
-        for table in (self._sent, self._claimed):
+        for table in (self._sent, self._claimed, self._handovers):
             while table and (oldest := next(iter(table))) < last_window:
                 del table[oldest]
-        for source, counts in list(self._part_counts.items()):
-            for window in [window for window in counts if window <= last_window]:
-                del counts[window]
-            if not counts:
-                del self._part_counts[source]
-                self.contested.remove(source)
+        if any(window <= last_window for window in self._differences):
+            self._differences = {window: item for window, item in self._differences.items() if window > last_window}
+            remaining = (sources for item in self._differences.values() for sources in item.values())
+            self.contested = BitMap.union(BitMap(), *remaining)
 
     def record_sources(self, producer: int, sources: BitMap) -> None:
         self._carried[producer] = self._carried.pop(producer, BitMap()) | sources

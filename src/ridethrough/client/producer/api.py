@@ -143,11 +143,11 @@ class Producer:
         """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
         self._driver.check_errors()
         sealer = self._core.sealer
-        previous_seal_time = sealer.clock_seal_time
+        previous_seal_time, had_claims = sealer.clock_seal_time, sealer.has_claims
         report = sealer.add_readings(
             sources, timestamps, values, metrics, self._network.read_clock().wall, is_forwarded
         )
-        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time:
+        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or sealer.has_claims > had_claims:
             self._network.schedule_advance()
         return report
 

@@ -28,6 +28,7 @@ MAX_CLOCK_STEP = 5.0  # after a longer step back, nothing that was sealed under 
 MIN_ARRIVAL_SHARE, MAX_ARRIVAL_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
 MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays the merge no further
 CLAIM_LEAD = 0.02  # seconds before a window's end
+CLAIM_INTERVAL = 0.02  # sources that appear within this time share their claims
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
@@ -68,6 +69,7 @@ class ProducerCore:
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
         self._next_silence_time = self._next_claim_time = self._next_arrival_time = -math.inf
+        self._last_claim_time = -math.inf
         self._arrival_delay = 0.0  # after a window's end, until which its copies are expected
 
     def reset_source_indices(self, now: Instant) -> None:
@@ -92,7 +94,8 @@ class ProducerCore:
         if isinstance(message, DeliveryMessage):
             self._endpoint.handle_message(link, message, now)
         elif isinstance(message, CopyConflict):
-            self._router.record_conflict(message, self._endpoint.get_sender(link), now)
+            sources = self._router.record_conflict(message, self._endpoint.get_sender(link), now)
+            self.sealer.record_request(message.window, sources)
         else:
             had_error = self.follower.error is not None
             self.follower.handle_message(link, message, now)
@@ -118,17 +121,23 @@ class ProducerCore:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
         next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.layout, now))
+        if self.sealer.has_claims:
+            self._next_claim_time = min(self._next_claim_time, self._last_claim_time + CLAIM_INTERVAL)
         if now.monotonic >= self._next_claim_time:  # also just before a watermark can seal another producer's copy
             window_end_time = now.find_next_multiple(self.view.layout.window_ms / 1000, -CLAIM_LEAD)
             self._next_claim_time = min(self._next_maintenance_time, window_end_time)
             for window, sources in self.sealer.collect_claims().items():
                 self._router.report_sources(window, "claimed", sources, now)
+                self._last_claim_time = now.monotonic
         if now.monotonic >= self._next_arrival_time:
             window_seconds = self.view.layout.window_ms / 1000
             self._next_arrival_time = now.find_next_multiple(window_seconds, self._arrival_delay)
             window = int((now.wall + SEAL_INTERVAL - self._arrival_delay) / window_seconds) - 1
-            if unsealed := self.sealer.copy_claimed_readings(window):
-                self._router.add_window(unsealed, now)
+            self._route_sealed(now)
+            for snapshot in self.sealer.describe_unsealed_readings(window):
+                self._router.add_window(snapshot, now)
+        for snapshot in self.sealer.copy_requested_readings():
+            self._router.add_window(snapshot, now)
         next_time = min(next_time, self._next_claim_time, self._next_arrival_time)
         if now.monotonic >= self._next_silence_time:
             self._report_overdue_sources(self.view.layout, now)
@@ -223,4 +232,6 @@ class ProducerCore:
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
             self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
         self._endpoint.set_epoch(view.record.epoch, now.monotonic)
-        self._router.set_view(view, self._pipeline_indices, self._arrival_delay + MERGE_SHARE * scale, now)
+        moved = self._router.set_view(view, self._pipeline_indices, self._arrival_delay + MERGE_SHARE * scale, now)
+        for window, sources in self.sealer.renew_claims(moved).items():
+            self._router.report_sources(window, "claimed", sources, now)

@@ -20,6 +20,11 @@ class OverdueSources:
         self._last_windows = NO_INDICES  # by source: the latest collected window that had readings
         self._sent_windows = NO_INDICES  # the same, without those that had expired
         self._claimed_windows = NO_INDICES
+        self._released_windows = NO_INDICES
+        self._first_arrivals = NO_INDICES  # the fleet's time in nanoseconds
+        self.has_claims = False  # whether `take_claims` may return any
+        self._requested_sources: dict[int, BitMap] = {}  # by window: those whose unsealed readings a leaf has asked for
+        self._pending_requests: dict[int, BitMap] = {}  # the same, until `take_requests`
         self._continued_sources: dict[int, BitMap] = {}  # by window: those whose sender used this producer at its start
         self._invalid_sources: dict[int, BitMap] = {}  # by window: those that had a non-finite or out-of-range value
 
@@ -27,6 +32,8 @@ class OverdueSources:
         self._last_windows = extend_array(self._last_windows, source_count)
         self._sent_windows = extend_array(self._sent_windows, source_count)
         self._claimed_windows = extend_array(self._claimed_windows, source_count)
+        self._released_windows = extend_array(self._released_windows, source_count)
+        self._first_arrivals = extend_array(self._first_arrivals, source_count, NEVER)
 
     def record_window(self, window: int, sources: IntArray, has_expired: bool) -> None:
         self._last_windows[sources] = window
@@ -40,9 +47,28 @@ class OverdueSources:
         _add_sources(self._continued_sources, sources, windows)
 
     def discard_windows(self, first_open_window: int) -> None:
-        self._continued_sources = {
-            key: item for key, item in self._continued_sources.items() if key >= first_open_window
-        }
+        for table in (self._continued_sources, self._requested_sources):
+            for window in [window for window in table if window < first_open_window]:
+                del table[window]
+
+    def record_request(self, window: int, sources: IntArray) -> None:
+        """A source's first request suffices, because it follows another producer's sealed copy."""
+        requested = self._requested_sources.setdefault(window, BitMap())
+        if added := BitMap(convert_sources(sources)) - requested:
+            requested.update(added)
+            self._pending_requests.setdefault(window, BitMap()).update(added)
+
+    def take_requests(self) -> dict[int, IntArray]:
+        pending, self._pending_requests = self._pending_requests, {}
+        return {window: convert_bitmap(sources).astype(np.int64) for window, sources in pending.items()}
+
+    def record_arrival(self, sources: IntArray, log: LogArrays, now_ns: int) -> None:
+        if len(unclaimed := self._find_unclaimed(sources, log)):
+            np.minimum.at(self._first_arrivals, unclaimed, now_ns)
+            self.has_claims = True
+
+    def mark_new_since(self, sources: IntArray, time_ns: int) -> BoolArray:
+        return self._first_arrivals[sources] > time_ns
 
     def mark_resumed(self, window: int, sources: IntArray) -> BoolArray:
         is_resumed = self._last_windows[sources] < window - 1
@@ -50,22 +76,31 @@ class OverdueSources:
             is_resumed &= ~np.isin(sources, convert_bitmap(continued))
         return is_resumed
 
-    def list_unsealed_claims(self, window: int, log: LogArrays) -> IntArray:
-        return np.flatnonzero((self._claimed_windows == window) & (log.oldest_times // log.window_ns == window))
+    def _find_unclaimed(self, sources: IntArray, log: LogArrays) -> IntArray:
+        oldest_times = log.oldest_times[sources]
+        windows = oldest_times // log.window_ns
+        is_unexpected = (self._sent_windows[sources] < windows - 1) | (self._released_windows[sources] >= windows)
+        unclaimed: IntArray = sources[
+            is_unexpected & (self._claimed_windows[sources] != windows) & (oldest_times != NEVER)
+        ]
+        return unclaimed
 
     def take_claims(self, log: LogArrays) -> dict[int, IntArray]:
-        """Return, by window and only once, the sources whose unsealed readings follow a window without a row."""
-        sources = np.flatnonzero(log.oldest_times != NEVER)
+        """Return, by window and only once, the sources with unsealed readings that their leaves do not expect."""
+        sources, self.has_claims = self._find_unclaimed(np.flatnonzero(log.oldest_times != NEVER), log), False
+        return self.claim_sources(sources, log)
+
+    def claim_sources(self, sources: IntArray, log: LogArrays) -> dict[int, IntArray]:
         windows = log.oldest_times[sources] // log.window_ns
-        is_new = (self._sent_windows[sources] < windows - 1) & (self._claimed_windows[sources] != windows)
-        sources, windows = sources[is_new], windows[is_new]
         self._claimed_windows[sources] = windows
         return {window: sources[windows == window] for window in np.unique(windows).tolist()}
 
     def list_released(self, window: int, log: LogArrays) -> IntArray:
         """Return the sources that had readings in a recent window, and have none since, up to the end of `window`."""
         is_recent = (self._last_windows < window) & (self._last_windows >= window - RECENT_WINDOW_COUNT)
-        return np.flatnonzero(is_recent & (log.oldest_times >= (window + 1) * log.window_ns))
+        sources = np.flatnonzero(is_recent & (log.oldest_times >= (window + 1) * log.window_ns))
+        self._released_windows[sources] = window
+        return sources
 
     def take_incomplete(self, window: int, log: LogArrays) -> IntArray:
         """Return the sources without a sealed `window` that have had invalid values in it, or only some metrics."""

@@ -96,8 +96,8 @@ class ReadingLog:
         timestamps: IntArray,
         values: FloatArray,
         time_limits: tuple[int, int, int, int],
-    ) -> OutcomeArray:
-        """Return each reading's outcome. See `kernels.insert_readings` for `time_limits`."""
+    ) -> tuple[OutcomeArray, IntArray]:
+        """Return each reading's outcome, and the changed sources. See `kernels.insert_readings` for `time_limits`."""
         sources, metrics, timestamps = (_convert_input(column, np.int64) for column in (sources, metrics, timestamps))
         readings = sources, metrics, timestamps, _convert_input(values, np.float64)
         outcomes = np.zeros(len(sources), dtype=np.uint8)
@@ -112,7 +112,7 @@ class ReadingLog:
         if len(deferred := (outcomes == kernels.DEFERRED).nonzero()[0]):
             self._merge_deferred(deferred, sources * len(self.arrays.is_angle) + metrics, *readings[2:], outcomes)
         self._advance_event_times(changed[:changed_count], time_limits[2])
-        return outcomes
+        return outcomes, changed[:changed_count] // len(self.arrays.is_angle)
 
     def advance_clock(self, now_ns: int) -> None:
         """Seal by the timestamps that were ahead of the clock and no longer are."""
@@ -150,8 +150,17 @@ class ReadingLog:
         newest: IntArray = np.maximum(buffered, arrays.history[series, LAST_TIME]).max(axis=1)
         return newest
 
+    def mark_late_starts(self, sources: IntArray, start_ns: int) -> BoolArray:
+        """Mark the `sources` with a series whose oldest reading is at least its mean interval after `start_ns`."""
+        headers, times = self.arrays.headers[self._list_series(sources)], self.arrays.times
+        first_times = times.take(2 * headers[..., HEAD], mode="clip")
+        interval_counts = headers[..., END] - headers[..., HEAD] - 1
+        intervals = (times[2 * headers[..., END] - 2] - first_times) // np.maximum(interval_counts, 1)
+        is_late = (interval_counts > 0) & (first_times - start_ns >= intervals)
+        return np.asarray((is_late & (headers[..., kernels.FOLDED_COUNT] == 0)).any(axis=1))
+
     def peek_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
-        """Like `remove_window`, but on a copy of the segments of `sources`."""
+        """Like `remove_window`, but on a copy of the segments of `sources`, which may have older windows."""
         arrays, series = self.arrays, self._list_series(sources).ravel()
         headers = arrays.headers[series]
         lengths = headers[:, END] - headers[:, HEAD]
@@ -169,6 +178,7 @@ class ReadingLog:
             is_expected=arrays.is_expected[series],
             oldest_times=arrays.oldest_times[sources],
         )
+        copy.remove_window((copy.arrays.oldest_times < start_ns).nonzero()[0], start_ns - arrays.window_ns)
         return copy.remove_window(np.arange(len(sources)), start_ns)
 
     def remove_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:

@@ -19,7 +19,7 @@ from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT, SourceRows
+from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT_FLAGS, SourceRows, encode_part_counts
 from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
@@ -44,19 +44,26 @@ class Router:
         self._merge_delay = 0.0
         self._pipeline_indices = self._own_indices = NO_INDICES
         self._conflict_ends = np.zeros((0, 2), dtype=np.int64)  # by source: the first window not CONTESTED, not SPLIT
+        self._part_counts = NO_INDICES  # by source, while it is SPLIT
+        self._shared_ends = NO_INDICES  # by source: the window after the last one that another producer has claimed
+        self._receiver_sums = NO_INDICES  # by source: of its workers' incarnations
         self._last_conflict_end = 0
         self._retained: list[RetainedWindow] = []
         self._send_times: dict[RetainedWindow, float] = {}
         self.replay_pacer = WindowPacer()
         self._last_windows: dict[str, int] = {}  # the newest that was sent to each worker of an observed source
 
-    def create_delivery_check(self, now: Instant) -> DeliveryCheck:
+    def create_delivery_check(self, now: Instant, is_snapshot: bool = False) -> DeliveryCheck:
         """Follow the retained windows whose results subscribers still wait for."""
         layout = self._view.layout
-        return DeliveryCheck(item for item in self._retained if layout.is_window_awaited(item.sealed.window, now.wall))
+        retained = (item for item in self._retained if item.sealed.is_snapshot == is_snapshot)
+        return DeliveryCheck(item for item in retained if layout.is_window_awaited(item.sealed.window, now.wall))
 
-    def set_view(self, view: PipelineView, pipeline_indices: IntArray, merge_delay: float, now: Instant) -> None:
-        """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
+    def set_view(self, view: PipelineView, pipeline_indices: IntArray, merge_delay: float, now: Instant) -> IntArray:
+        """Adopt an epoch, and return the sources whose workers have no history of them.
+
+        `pipeline_indices` is -1 for a source that the pipeline no longer has.
+        """
         is_same_schema, self._schema_digest = (
             self._schema_digest == view.layout.schema_digest,
             view.layout.schema_digest,
@@ -65,6 +72,15 @@ class Router:
         if not is_same_schema:
             self._own_indices = pipeline_indices.argsort()[-view.layout.source_count :]
         self._conflict_ends = extend_array(self._conflict_ends, len(pipeline_indices))
+        self._part_counts = extend_array(self._part_counts, len(pipeline_indices))
+        self._shared_ends = extend_array(self._shared_ends, len(pipeline_indices))
+        previous_sums = extend_array(self._receiver_sums, len(pipeline_indices)) * is_same_schema
+        self._receiver_sums = np.zeros(len(pipeline_indices), dtype=np.int64)
+        sources, _, slots = self._find_receivers(pipeline_indices)
+        np.add.at(self._receiver_sums, sources, view.record.epoch.incarnations[slots].astype(np.int64))
+        moved = np.flatnonzero(self._receiver_sums != previous_sums)
+        # A replayed copy could otherwise reach the new worker before the other producer's claim.
+        np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
         self.replay_pacer = WindowPacer()
         for retained in self._retained:
             slots = retained.sent_keys // (2 * len(retained.sealed.rows))
@@ -79,33 +95,54 @@ class Router:
                 }
                 if not self.replay_pacer.defer_task(view.layout, window, replay, now):
                     replay(now)
+        return moved
 
     def add_window(self, sealed: SealedWindow, now: Instant) -> None:
         self._retained.append(RetainedWindow(sealed, self._schema_digest, now.monotonic))
         self._schedule_window(self._retained[-1], now)
 
-    def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> None:
-        """Mark those of the sources that this epoch routes to `sender`, which is an address or an incarnation."""
+    def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
+        """Mark and return those of the sources that this epoch routes to `sender`, an address or an incarnation."""
         layout, epoch = self._view.layout, self._view.record.epoch
         if conflict.schema_digest != layout.schema_digest or not layout.is_window_open(conflict.window, now.wall):
-            return
+            return NO_INDICES
         end = conflict.window + layout.conflict_window_count
         self._last_conflict_end = max(self._last_conflict_end, end)
         is_sender = (
             epoch.get_address_table() == sender.encode() if isinstance(sender, str) else epoch.incarnations == sender
         )
-        for ends, sources in zip(self._conflict_ends.T, (conflict.sources, conflict.split_sources), strict=True):
+
+        def find_own_indices(sources: BitMap) -> IntArray:
             known = convert_bitmap(sources & BitMap(range(layout.source_count)))
             indices, _, slots = self._find_receivers(known)
-            np.maximum.at(ends, self._own_indices[known[indices[is_sender[slots]]]], end)
+            return self._own_indices.take(known[indices[is_sender[slots]]])
+
+        if conflict.shared_sources:
+            np.maximum.at(self._shared_ends, find_own_indices(conflict.shared_sources), conflict.window + 1)
+        if not conflict.sources:
+            return NO_INDICES
+        requested = find_own_indices(conflict.sources)
+        contested_ends, split_ends = self._conflict_ends.T
+        np.maximum.at(contested_ends, requested, conflict.window + 1)
+        if persistent := conflict.sources - (conflict.transient_sources or BitMap()):
+            np.maximum.at(contested_ends, find_own_indices(persistent), end)
+        for part_count, sources in ((2, conflict.split_sources), *conflict.part_counts):
+            if sources:
+                split = find_own_indices(sources)
+                known_counts = self._part_counts[split] * (split_ends[split] > conflict.window)
+                self._part_counts[split] = np.maximum(known_counts, part_count)
+                np.maximum.at(split_ends, split[known_counts <= part_count], end)
         for retained in self._retained:
             if retained.sealed.window >= conflict.window:  # the delay lets the conflicts of many workers share a pass
                 self._send_times.setdefault(retained, now.monotonic + RETRY_INTERVAL)
+        return requested
 
     def discard_windows(self, first_open_window: float, now: Instant) -> int:
         """Return the number of discarded source-windows that their workers have not acknowledged."""
         expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
-        undelivered_count = sum(retained.count_undelivered(is_required=True) for retained in expired)
+        undelivered_count = sum(
+            item.count_undelivered(is_required=True) for item in expired if not item.sealed.is_snapshot
+        )
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
         self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
         self._send_times = {
@@ -183,8 +220,10 @@ class Router:
             sealed.rows["flags"],
         )
         if sealed.window < self._last_conflict_end:
-            is_marked = sealed.window < self._conflict_ends[sealed.rows["source"]]
-            flags |= is_marked @ np.array([CONTESTED, SPLIT], dtype=np.uint16)
+            is_contested, is_split = (sealed.window < self._conflict_ends[sealed.rows["source"]]).T
+            flags[is_contested] |= CONTESTED
+            split_flags = encode_part_counts(self._part_counts[sealed.rows["source"][is_split]])
+            flags[is_split] = flags[is_split] & ~np.uint16(SPLIT_FLAGS) | split_flags
         indices, leaves, slots = self._find_receivers(sources)
         has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0)) & (
             flags[indices] & HAS_RAW > 0

@@ -27,7 +27,9 @@ from ridethrough.operators.moments import (
     IS_EXPECTED,
     MOMENT_COUNT,
     PARTIAL,
+    REOPENED,
     RESUMED,
+    UNSEALED,
     SourceRows,
     compute_flags,
     create_rows,
@@ -50,6 +52,7 @@ class SealedWindow(NamedTuple):
     rows: SourceRows  # with the producer's own source indices
     readings: FloatArray  # of the rows with HAS_RAW
     reading_starts: IntArray
+    is_snapshot: bool = False  # it has PARTIAL copies of readings that are not sealed
 
     def update_flags(self, catalog: Catalog, pipeline_indices: IntArray) -> None:
         """Judge the rows' completeness by another pipeline version with the same metrics."""
@@ -83,6 +86,7 @@ class WindowSealer:
         self._refusals = RefusalTable(self._window_ns, len(layout.metrics))
         self._overdue = OverdueSources()
         self._has_own_watermarks = np.zeros(0, dtype=np.bool_)
+        self._first_watermarks = NO_INDICES  # by source, in nanoseconds, without forwarded ones
         self._buffered_count = 0
         self._collected: list[SealedWindow] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, dtype=np.bool_)
@@ -108,6 +112,11 @@ class WindowSealer:
         np.maximum.at(self._gap_ends, restored, int(wall_time * 1e9))
         self._overdue.set_source_count(source_count)
         self._has_own_watermarks = extend_array(self._has_own_watermarks, source_count)
+        self._first_watermarks = extend_array(self._first_watermarks, source_count, NEVER)
+
+    @property
+    def has_claims(self) -> bool:
+        return self._overdue.has_claims
 
     @property
     def has_sealed_windows(self) -> bool:
@@ -153,7 +162,8 @@ class WindowSealer:
         # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
         observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
-        outcomes = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
+        outcomes, changed = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
+        self._overdue.record_arrival(changed, self._log.arrays, now_ns)
         self._buffered_count += len(sources)
         if not np.count_nonzero(outcomes):
             self._counters.accepted += len(sources)
@@ -185,6 +195,8 @@ class WindowSealer:
                     f"lead it by max_lead_ms plus one window ({(self._lead_ns + self._window_ns) / 1e9:g} s)"
                 )
         self._has_own_watermarks[sources] |= not is_forwarded
+        if not is_forwarded:
+            np.minimum.at(self._first_watermarks, sources, timestamps)
         next_windows = np.broadcast_to(-(-timestamps // self._window_ns), len(sources))
         is_prompt = next_windows * self._window_ns + self._log.arrays.lateness_ns >= int(wall_time * 1e9)
         self._overdue.record_continuation(sources[is_prompt], next_windows[is_prompt])
@@ -215,15 +227,33 @@ class WindowSealer:
         """Return the sources for `Batch.claimed`, by window."""
         return self._overdue.take_claims(self._log.arrays)
 
-    def copy_claimed_readings(self, window: int) -> SealedWindow | None:
-        """Return PARTIAL rows of the claimed sources that have not sealed `window`, and may never."""
-        if not len(sources := self._overdue.list_unsealed_claims(window, self._log.arrays)):
-            return None
+    def renew_claims(self, sources: IntArray) -> dict[int, IntArray]:
+        """Like `collect_claims`, for all of `sources` that have unsealed readings."""
+        return self._overdue.claim_sources(sources[self._log.arrays.oldest_times[sources] != NEVER], self._log.arrays)
+
+    def record_request(self, window: int, sources: IntArray) -> None:
+        """A leaf has asked for the readings of `sources`, which `copy_requested_readings` returns if unsealed."""
+        self._overdue.record_request(window, sources)
+
+    def copy_requested_readings(self) -> list[SealedWindow]:
+        requests = self._overdue.take_requests().items()
+        return [copy for window, sources in requests for copy in self._copy_window(window, sources, HAS_RAW)]
+
+    def describe_unsealed_readings(self, window: int) -> list[SealedWindow]:
+        """Return UNSEALED rows, without raw readings, of the sources that have not sealed `window` and may never."""
+        return self._copy_window(window, np.arange(len(self._gap_ends)), UNSEALED)
+
+    def _copy_window(self, window: int, sources: IntArray, flags: int) -> list[SealedWindow]:
+        """Return at most one snapshot, whose PARTIAL rows also have `flags`."""
+        if not len(sources := sources[self._log.arrays.oldest_times[sources] < (window + 1) * self._window_ns]):
+            return []
         reduced = self._log.peek_window(sources, window * self._window_ns)
-        rows, has_raw = self._create_rows(sources, reduced, reduced.counts.sum(axis=1)), reduced.raw_counts > 0
-        rows["flags"] = INCOMPLETE | PARTIAL | HAS_RAW
-        starts = compute_offsets(reduced.raw_counts)[:-1]
-        return SealedWindow(window, rows[has_raw], reduced.readings, starts[has_raw]) if has_raw.any() else None
+        totals = reduced.counts.sum(axis=1)
+        rows = self._create_rows(sources, reduced, totals)[totals > 0]
+        rows["flags"] = INCOMPLETE | PARTIAL | flags & (rows["flags"] | UNSEALED)
+        readings = reduced.readings if flags & HAS_RAW else np.zeros((0, 2))
+        starts = compute_offsets(reduced.raw_counts)[:-1][totals > 0]
+        return [SealedWindow(window, rows, readings, starts, is_snapshot=True)] if len(rows) else []
 
     def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
         """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""
@@ -257,6 +287,9 @@ class WindowSealer:
         earliest = self._find_expiry(wall_time)
         is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_reading, int(wall_time * 1e9))
         is_resumed = self._overdue.mark_resumed(window, sources) & (self._log.arrays.oldest_times[sources] > start_ns)
+        is_reopened = self._overdue.mark_new_since(sources, start_ns) & (self._first_watermarks[sources] > start_ns)
+        if is_reopened.any():
+            is_reopened &= self._log.mark_late_starts(sources, start_ns)
         reduced = self._log.remove_window(sources, start_ns)
         observed_times = self._log.find_observation_starts(sources)
         totals = reduced.counts.sum(axis=1)
@@ -264,7 +297,9 @@ class WindowSealer:
         is_whole &= ~is_truncated
         rows = self._create_rows(sources, reduced, totals)
         rows["flags"][is_resumed & ~self._has_own_watermarks[sources]] |= RESUMED
+        rows["flags"][is_reopened & (rows["flags"] & RESUMED == 0)] |= REOPENED
         self._overdue.record_window(window, sources[totals > 0], has_expired=start_ns < earliest)
+        self._overdue.record_arrival(sources, self._log.arrays, int(wall_time * 1e9))
         is_sent = (totals > 0) & (start_ns >= earliest)
         self._counters.unsealed += int(totals[~is_whole].sum())
         self._counters.incomplete_source_windows += int(
