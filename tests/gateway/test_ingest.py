@@ -34,9 +34,9 @@ def pipeline(plane, tmp_path):
 
 async def post_readings(pipeline, offset_ms, names, watermark_ms=None, client="first", after_decoding=lambda: None):
     body = encode_json(make_rows(START_NS + offset_ms * 10**6, dict.fromkeys(names, 1)))
-    readings = await decode_json_lines(body, pipeline.get_schema())
-    after_decoding()
     watermark_ns = START_NS + (offset_ms // 1000 * 1000 if watermark_ms is None else watermark_ms) * 10**6
+    readings = await decode_json_lines(body, pipeline.get_request_schema(watermark_ns))
+    after_decoding()
     return pipeline.submit_request(
         readings, watermark_ns, pipeline.streams.open_stream(client, pipeline.start_ns), body
     )
@@ -77,3 +77,10 @@ async def test_a_repeated_body_applies_the_readings_that_have_become_valid(plane
     plane.update_pipeline(make_version("ac"))
     reports = [await post_readings(pipeline, 400, "ac") for _ in range(2)]
     assert [(item.accepted, item.repeated, item.duplicate) for item in reports] == [(1, 1, False), (1, 1, True)]
+
+
+async def test_a_watermark_applies_to_a_source_whose_rows_in_a_large_body_have_expired(plane, pipeline):
+    await post_readings(pipeline, 1000, "ab")
+    plane.run_until(2)
+    assert (await post_readings(pipeline, -60_000, ["a", "b", *map(str, range(500))], 2000)).late >= 2
+    assert plane.wait_for_result(1).coverage == 1

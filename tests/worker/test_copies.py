@@ -35,12 +35,18 @@ def assert_conflicting(result):
     assert result.metrics["value"].count == 10
 
 
-@pytest.mark.parametrize(("rate", "max_latency_ms"), [(10, 50), (None, 100)])  # the second copy is sealed after 50 ms
-def test_equal_copies_count_once_without_raw_readings_and_wait_only_below_their_rate(rate, max_latency_ms):
+@pytest.mark.parametrize(("rate", "latency_ms"), [(10, 10), (None, 60)])
+def test_equal_copies_count_once_without_raw_readings_and_wait_only_below_their_rate(rate, latency_ms):
+    """The copies are sealed 0 and 50 ms after the window's end. The result follows in the next step of 10 ms."""
     pair = ProducerPair(make_pipeline(1, 2, rate))
     result = run_window(pair, 0, ALL, reversed(ALL))
     assert_whole(result)
-    assert result.latency_ms < max_latency_ms and not any(batch.raw for batch in pair.list_delivered(Batch))
+    assert result.latency_ms == pytest.approx(latency_ms, abs=0.1)
+    assert not any(batch.raw for batch in pair.list_delivered(Batch))
+
+
+def test_the_copy_of_a_single_producer_without_a_rate_does_not_wait():
+    assert run_window(ProducerPair(make_pipeline(1, 2)), 0, ALL).latency_ms == pytest.approx(10, abs=0.1)
 
 
 @pytest.mark.parametrize("rate", [None, 10])
@@ -316,3 +322,14 @@ def test_a_lagging_redundant_producer_costs_no_coverage():
             timestamps = np.full(1000, WINDOW * 10**9 + (tick - lag) * 10**8)
             producer.sealer.add_readings(np.arange(1000), timestamps, np.ones(1000), 0, pair.now.wall)
     assert [result.metrics["value"].count for result in pair.results] == [10_000] * 5
+
+
+def test_a_successor_that_replays_a_window_and_closes_at_once_covers_it():
+    pair = ProducerPair(make_pipeline(1, 1))
+    pair.run_until(1)
+    for share in (range(4), ALL):
+        pair.add_readings(0, 0, {100 * tick: 1 for tick in share})
+        if share is ALL:
+            pair.set_watermark(1)
+        pair.producers.pop(0).end_input(pair.now)
+    assert pair.wait_for_result(0).metrics["value"].count == 10

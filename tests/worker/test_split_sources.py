@@ -65,3 +65,15 @@ def test_the_first_split_window_is_not_truncated_when_its_leaf_moves(move_tick, 
         return [int(33 <= tick < 36)]
 
     assert run_sender(route_reading, 5, has_watermarks) == dict.fromkeys(range(1, 5), 1023)
+
+
+def test_a_successor_with_irregular_readings_gets_those_of_its_closed_predecessor():
+    def route_reading(plane, tick):
+        if tick == 27:
+            plane.producers[0].end_input(plane.now)
+            del plane.producers[0]
+            delayed = WINDOW * 10**9 + np.array([1940, 2040]) * 10**6
+            plane.producers[0].sealer.add_readings(np.zeros(2, int), delayed, np.array([512.0, 1]), 0, plane.now.wall)
+        return [int(tick >= 27)]
+
+    assert run_sender(route_reading, 4) == dict.fromkeys(range(1, 4), 1023)

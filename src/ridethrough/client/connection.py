@@ -70,12 +70,12 @@ class Client:
                 yield producer
             except BaseException:
                 try:
-                    await producer.wait_until_received()
+                    await producer.end_input()
                 except RidethroughError as error:
                     producer.close_error = error
                     logger.error("closing a producer failed: %s", error)
                 raise
-            await producer.wait_until_received()
+            await producer.end_input()
 
     async def subscribe(self, pipeline: str, output: str, min_coverage: float = 1.0) -> AsyncGenerator[Result]:
         """Yield at most one result per window: on reaching `min_coverage`, or else shortly before the deadline."""

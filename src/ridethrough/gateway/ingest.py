@@ -4,7 +4,7 @@ import codecs
 import importlib
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, lru_cache, partial
 from typing import Literal
 
@@ -123,8 +123,8 @@ class PipelineInput:
         self.is_closed = False
         self.problems: dict[str, str] = {}  # why each input is blocked; empty while it works
         self.max_lead_ns = context.config.max_lead_ms * 10**6
-        self.declare_gap = producer.declare_gap
-        self.streams = StreamTable(producer.declare_gap, self.read_time_ns, self.max_lead_ns)
+        self.declare_gap = producer.record_gap
+        self.streams = StreamTable(producer.record_gap, self.read_time_ns, self.max_lead_ns)
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value
         self.required_metrics: BoolArray = np.zeros((0, 0), np.bool_)  # by source and by metric of the schema
         self._producer = producer
@@ -165,6 +165,11 @@ class PipelineInput:
         self._schema.expiry_ms = self.layout.find_first_open_window(self._context.read_time()) * self.layout.window_ms
         return self._schema
 
+    def get_request_schema(self, watermark_ns: int | None) -> Schema:
+        """A watermark of an open window needs the sources of the expired rows too, so a decoder must not skip those."""
+        schema = self.get_schema()
+        return schema if (watermark_ns or 0) < schema.expiry_ms * 10**6 else replace(schema, expiry_ms=0)
+
     def _update_schema(self) -> None:
         schema, view, names = self._schema, self._producer.view, self._producer.source_names
         was_required = self.required_metrics
@@ -188,7 +193,7 @@ class PipelineInput:
         self._early_slots = compute_slots(self.name, names)
         if not len(was_required):
             until_ns = self._context.early_readings.read_timestamps(self._early_slots, self.read_time_ns()) + 1
-            self._producer.declare_gap(until_ns, np.arange(len(names)))
+            self._producer.record_gap(until_ns, np.arange(len(names)))
         else:  # readings with the added names were refused until now
             is_added = self.required_metrics.copy()
             is_added[: was_required.shape[0], : was_required.shape[1]] &= ~was_required
@@ -196,7 +201,7 @@ class PipelineInput:
 
     def _declare_input_gap(self, sources: IntArray) -> None:
         """Readings of `sources` have been dropped until now, possibly also of a window that has not begun."""
-        self._producer.declare_gap(max(self.read_time_ns(), self._newest_ns + 1), sources)
+        self._producer.record_gap(max(self.read_time_ns(), self._newest_ns + 1), sources)
 
     def parse_watermark(self, text: str) -> int:
         """Validate a watermark before the readings that it accompanies are applied."""

@@ -142,3 +142,15 @@ async def test_masked_elements_are_no_readings(client):
         ):
             with pytest.raises(InvalidInputError):
                 await producer.send(sources, times, [1, 2, 3])
+
+
+@pytest.mark.parametrize("until_ns", [WINDOW, WINDOW * 1000, float(START_NS), START_NS + 3600 * 10**9, [START_NS] * 3])
+def test_declare_gap_refuses_a_time_in_another_unit_or_far_ahead(until_ns):
+    pair = ProducerPair(make_pipeline(1, 2))
+    producer = api.Producer(pair.producers[0], MemoryClient(pair), MemoryClient(pair))
+    with pytest.raises(InvalidInputError, match="until_ns"):
+        producer.declare_gap(until_ns)
+    producer.declare_gap(START_NS + 1, [0])
+    pair.send_readings([0, 1], [1, 1])
+    pair.seal_window(0)
+    assert list(pair.wait_for_result(0).covered) == [1]

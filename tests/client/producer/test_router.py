@@ -107,3 +107,14 @@ def test_a_producer_recovers_after_its_time_was_an_hour_ahead():
     pair.set_watermark(1)
     pair.seal_window(1)
     assert pair.wait_for_result(1).coverage == 1
+
+
+def test_an_epoch_that_moves_no_leaf_leaves_old_windows_acknowledged():
+    pair = ProducerPair(make_pipeline(1, 1, deadline_ms=90_000))
+    pair.add_readings(0, 0, {0: 1})
+    pair.seal_window(0)
+    pair.run_until(15)
+    pair.assign_operators([0] * 3)
+    assert pair.producers[0].check_delivery(pair.now).list_undelivered() == []
+    pair.assign_operators([1] * 3)
+    assert pair.producers[0].check_delivery(pair.now).list_undelivered() == [(WINDOW, 1)]

@@ -32,7 +32,7 @@ class Sealer(WindowSealer):
         graph = build_graph(make_pipeline(**fields))
         super().__init__(build_layout(graph), allowed_lateness_ms, 5000, ProducerCounters())
         self.set_sources(self.layout, build_catalog(graph), np.arange(SOURCE_COUNT), START)
-        self.catalog = build_catalog(graph)
+        self.catalog, self.partial_values = build_catalog(graph), {}
 
     def remove_sources(self, is_removed):
         self.set_sources(self.layout, self.catalog, np.where(is_removed, -1, np.arange(SOURCE_COUNT)), START)
@@ -46,13 +46,15 @@ class Sealer(WindowSealer):
         self.advance_watermark(int(to_nanoseconds(offset_ms)), np.array(sources), START)
 
     def take_sealed(self):
-        """Return the sorted values by (window offset, source, metric)."""
+        """Return the sorted values by (window offset, source, metric). PARTIAL ones go to `partial_values`."""
         taken = {}
         for sealed in self.collect_sealed(START):
             for row, start in zip(sealed.rows, sealed.reading_starts, strict=True):
                 for metric, values in enumerate(np.split(sealed.readings[start:, 0], row["counts"].cumsum())[:-1]):
-                    if len(values) and not row["flags"] & PARTIAL:
-                        taken[sealed.window - START, row["source"], metric] = sorted(values)
+                    if len(values):
+                        assert row["flags"] & INCOMPLETE or not row["flags"] & PARTIAL
+                        table = self.partial_values if row["flags"] & PARTIAL else taken
+                        table[sealed.window - START, row["source"], metric] = sorted(values)
         return taken
 
 
@@ -71,6 +73,7 @@ def test_a_window_that_was_observed_only_in_part_is_never_sealed():
     sealer.send_readings([0, 1, 1], [0, 1, 1500], [1, 2, 3])
     sealer.set_watermark(2000)
     assert sealer.take_sealed() == {(0, 0, 0): [1], (1, 1, 0): [3]}
+    assert sealer.partial_values == {(0, 1, 0): [2]}
 
 
 def test_a_source_that_was_removed_for_part_of_a_window_does_not_cover_it():
@@ -83,6 +86,7 @@ def test_a_source_that_was_removed_for_part_of_a_window_does_not_cover_it():
     sealer.send_readings([0, 0], [600, 1200], [8, 16])
     sealer.set_watermark(2000)
     assert sealer.take_sealed() == {(0, 1, 0): [2], (1, 0, 0): [16]}
+    assert sealer.partial_values == {(0, 0, 0): [1, 8]}
 
 
 def test_the_wall_clock_seals_nothing():
@@ -202,6 +206,7 @@ def test_a_gap_invalidates_the_open_windows_before_it_whatever_the_watermark():
     sealer.send_readings([0, 0], [1600, 2000], [8, 16])
     sealer.set_watermark(3000)
     assert sealer.take_sealed() == {(0, 0, 0): [1], (1, 1, 0): [4], (2, 0, 0): [16]}
+    assert sealer.partial_values == {(1, 0, 0): [2, 8]}
 
 
 def test_invalid_indices_magnitudes_and_units_are_reported():
@@ -239,6 +244,7 @@ def test_a_reading_of_one_metric_is_no_observation_of_another():
     sealer.send_readings([0] * 2, [500, 1000], [8, 16])
     sealer.set_watermark(2000)
     assert sealer.take_sealed() == {(1, 0, 0): [16], (1, 0, 1): [4]}
+    assert sealer.partial_values == {(0, 0, 0): [8], (0, 0, 1): [1, 2]}
 
 
 @pytest.mark.parametrize(
@@ -301,9 +307,43 @@ def test_a_metric_that_a_source_does_not_declare_is_refused_and_not_required():
     assert list_covered_counts(sealer.collect_sealed(START)[0]) == [1]
 
 
-@pytest.mark.xfail(reason="W3: a timestamp behind fleet time is always trusted", raises=AssertionError, strict=True)
-def test_one_leading_timestamp_of_a_lagging_sender_truncates_no_window():
+@pytest.mark.parametrize("value", [1, np.nan])
+@pytest.mark.parametrize("wrong_ms", [1150, 4100, 5100])
+def test_one_leading_timestamp_of_a_lagging_sender_truncates_no_window(wrong_ms, value):
     sealer = Sealer(deadline_ms=10_000)
-    for offset in (0, 100, 4100, *range(200, 1200, 100)):
+    for offset in (0, 100, wrong_ms, *range(200, 1200, 100)):
+        wall_time = START + (5 if offset in (0, 100, wrong_ms) else 5.5)
+        sealer.advance_clock(wall_time)
+        sealer.send_readings([0], [offset], [value if offset == wrong_ms else 1], wall_time=wall_time)
+    assert list_covered_counts(sealer.collect_sealed(START + 5.5)[0]) == [10]
+
+
+def test_one_leading_timestamp_does_not_confirm_the_next():
+    sealer = Sealer(deadline_ms=10_000)
+    for offset in (0, 100, 4100, 200, 300, 4300, *range(400, 1200, 100)):
         sealer.send_readings([0], [offset], [1], wall_time=START + 5)
-    assert list_covered_counts(sealer.collect_sealed(START + 5)[0]) in ([], [10])
+    assert list_covered_counts(sealer.collect_sealed(START + 5)[0]) == [10]
+
+
+def test_the_reading_that_ends_a_pause_seals_at_once():
+    sealer = Sealer(deadline_ms=10_000)
+    for offset in (0, 100, 4100):
+        sealer.send_readings([0], [offset], [1], wall_time=START + 3 + offset / 1000)
+    assert sealer.take_sealed() == {(0, 0, 0): [1, 1]}
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_jump_that_nothing_refutes_seals_before_the_deadline_or_on_close(is_closed):
+    sealer = Sealer()
+    sealer.send_readings([0] * 3, [0, 100, 1200], [1, 2, 4], wall_time=START + 1.2)
+    assert sealer.take_sealed() == {} and sealer.clock_seal_time - START == pytest.approx(1.6, abs=1e-3)
+    sealer.end_input(START + 1.21) if is_closed else sealer.advance_clock(START + 1.61)
+    assert sealer.take_sealed() == {(0, 0, 0): [1, 2]}
+
+
+def test_no_reading_within_a_long_allowed_lateness_is_refused(monkeypatch):
+    monkeypatch.setattr(reading_log, "MIN_FOLDING_CAPACITY", 0)
+    sealer = Sealer(45_000, window_ms=60_000)
+    for second in range(50):
+        sealer.send_readings([0] * 50, 1000 * second + np.arange(0, 1000, 20), [1] * 50, wall_time=START + second + 1)
+    assert sealer.send_readings([0], [6001], [1], wall_time=START + 50).accepted == 1

@@ -13,10 +13,11 @@ from numpy.typing import ArrayLike, NDArray
 from pyroaring import AbstractBitMap
 
 from ridethrough.client.driver import ClientDriver
-from ridethrough.client.producer.reports import ProducerCounters, SendReport
+from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.layout import MAX_LEAD_MS
 from ridethrough.transport.tcp import TcpNetwork
 
 if TYPE_CHECKING:
@@ -31,6 +32,7 @@ BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
 # Seconds that calls wait for acknowledgements in total, after the producer opens or the caller has blocked the event
 # loop. It is short because a worker may be unreachable.
 IMPLICIT_FLUSH_BUDGET = 0.05
+SNAPSHOT_TIMEOUT = 0.2  # seconds for which closing waits for the acknowledgement of unsealed readings
 
 _loading_lock = threading.Lock()
 
@@ -165,7 +167,23 @@ class Producer:
         """
         indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
         now_ns = self.get_time_ns()
-        self._core.sealer.declare_gap(now_ns if until_ns is None else until_ns, indices, now_ns / 1e9)
+        times = np.asarray(now_ns if until_ns is None else until_ns)
+        if times.dtype.kind not in "iu" or times.shape not in ((), indices.shape):
+            raise InvalidInputError(
+                f"until_ns must be integer Unix nanoseconds, or one per source, got {until_ns!r:.80}"
+            )
+        for time_ns in (int(times.min()), int(times.max())) if times.size else ():
+            if hint := describe_timestamp_unit(time_ns, now_ns):
+                raise InvalidInputError(f"until_ns: {hint}")
+            if time_ns > (limit_ns := now_ns + (MAX_LEAD_MS + self.window_ms) * 10**6):
+                raise InvalidInputError(
+                    f"until_ns {time_ns} exceeds {limit_ns}, the fleet's time plus {MAX_LEAD_MS} ms and one window"
+                )
+        self.record_gap(times.astype(np.int64), indices)
+
+    def record_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
+        """Like `declare_gap`, for an adapter: takes valid indices and one time, or one for each."""
+        self._core.sealer.declare_gap(until_ns, sources, self._network.read_clock().wall)
 
     def get_time_ns(self) -> int:
         """Return the fleet's time, by which the producer judges timestamps."""
@@ -188,6 +206,17 @@ class Producer:
                 f"the workers of {self.view.deployment.name!r} did not acknowledge {sum(counts)} sealed source-windows "
                 f"{limit}; the first starts at {min(windows) * self.window_ms} ms"
             )
+
+    async def end_input(self) -> None:
+        """Called when the producer's block ends. Also tells the leaves which windows had unsealed readings."""
+        if self._driver.is_stopped:
+            await self.wait_until_received()
+            return
+        now = self._network.read_clock()
+        check = self._core.end_input(now)
+        await self.wait_until_received()
+        while check.list_undelivered() and self._network.read_clock().monotonic < now.monotonic + SNAPSHOT_TIMEOUT:
+            await asyncio.sleep(FLUSH_POLL_INTERVAL)
 
     async def _wait_for_delivery(self, timeout: float) -> list[tuple[int, int]]:
         """Return as `DeliveryCheck.list_undelivered` does."""

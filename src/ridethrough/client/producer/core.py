@@ -85,6 +85,16 @@ class ProducerCore:
         self._router.send_windows(now)
         return self.check_delivery(now)
 
+    def end_input(self, now: Instant) -> DeliveryCheck:
+        """Send the unsealed readings, which a successor's copies may lack, and return a check of their delivery."""
+        self.sealer.end_input(now.wall)
+        self.flush_windows(now)
+        self._router.add_raw_copies(self.sealer.find_first_windows(), now)  # a predecessor may have a part of those
+        for snapshot in self.sealer.copy_unsealed_readings(now.wall):
+            self._router.add_window(snapshot, now)
+        self._router.send_windows(now)
+        return self._router.create_delivery_check(now, is_snapshot=True)
+
     def check_delivery(self, now: Instant) -> DeliveryCheck:
         """Like `flush_windows`, but sends nothing."""
         self._route_sealed(now)

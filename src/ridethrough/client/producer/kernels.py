@@ -2,7 +2,8 @@
 
 A series is one source's readings of one metric. Each has a segment of one shared arena, sorted by timestamp. That order
 gives the identity check, and makes the moments independent of the order of arrival. In a large arena, a full segment
-folds the readings that are more than REORDER_LIMIT_NS behind its event time into moments, and loses their identities.
+folds the readings that are more than REORDER_LIMIT_NS and the allowed lateness behind its event time into moments, and
+loses their identities.
 """
 
 import math
@@ -23,6 +24,7 @@ NEVER = np.iinfo(np.int64).max
 MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, so that differing copies of it can be united
 MAX_INSERTION_DISTANCE = 64  # a reading that precedes more is DEFERRED to one merge, so no order takes quadratic time
 MIN_STRAY_LEAD_NS = 400_000_000  # a smaller lead is an ordinary clock error
+MIN_JUMP_NS = 50_000_000  # by which a timestamp must outpace the clock to need confirmation; less is delivery jitter
 PREFETCH_DISTANCE = 16  # in loop iterations; segments are too far apart for the hardware's prefetcher
 
 ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, DEFERRED, FOLDED = range(10)
@@ -30,6 +32,9 @@ ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, D
 # ahead of the clock. CALL_TIME is its value after the current call, or 0 if that call has no reading of the series.
 START, HEAD, END, LIMIT, EVENT_TIME, CALL_TIME, IS_AHEAD, FOLDED_COUNT = range(8)
 FOLDED_FINGERPRINT, FOLDED_WINDOW_END, LAST_TIME = range(3)
+# A jump is a single timestamp that follows an unusual interval sooner than that interval has elapsed. PENDING_JUMP is
+# that timestamp until CONFIRMATION_TIME, or 0. REFUTED_JUMP is the latest one that earlier timestamps have followed.
+ARRIVAL_TIME, PENDING_JUMP, CONFIRMATION_TIME, REFUTED_JUMP = range(4)
 
 OutcomeArray = NDArray[np.uint8]
 
@@ -40,6 +45,7 @@ class LogArrays(NamedTuple):
     headers: IntArray  # by series; one cache line each
     history: IntArray  # by series: FOLDED_FINGERPRINT, FOLDED_WINDOW_END, and the LAST_TIME that left the segment
     folded: FloatArray  # by series
+    jumps: IntArray  # by series; ARRIVAL_TIME is the clock at the latest call with a new timestamp
     is_expected: BoolArray  # by series: whether the pipeline has it
     is_angle: BoolArray  # by metric
     needs_raw: BoolArray  # this and the following are by source
@@ -48,6 +54,7 @@ class LogArrays(NamedTuple):
     oldest_times: IntArray  # of a reading that is not yet collected, or NEVER
     window_ns: int
     lateness_ns: int
+    deadline_ns: int
     min_folding_capacity: int  # of the arena, in readings
 
 
@@ -147,7 +154,7 @@ def _reserve_space(log: LogArrays, series: int, count: int, arena_end: int) -> i
     if is_large and not log.needs_raw[series // len(log.is_angle)]:
         if not header[FOLDED_COUNT]:
             history[FOLDED_WINDOW_END] = (log.times[2 * header[HEAD]] // log.window_ns + 1) * log.window_ns
-        limit = min(header[EVENT_TIME] - REORDER_LIMIT_NS, history[FOLDED_WINDOW_END])
+        limit = min(header[EVENT_TIME] - max(REORDER_LIMIT_NS, log.lateness_ns), history[FOLDED_WINDOW_END])
         folded_count = _find_position(log.times, header[HEAD], header[END], limit) - header[HEAD]
         if folded_count and log.times[2 * header[HEAD]] >= history[FOLDED_WINDOW_END] - log.window_ns:
             history[FOLDED_FINGERPRINT] = _reduce_readings(log, series, header[HEAD] + folded_count, log.folded[series])
@@ -257,19 +264,56 @@ def merge_readings(log: LogArrays, series: int, timestamps: IntArray, values: Fl
     return arena_end
 
 
+@compile_inline
+def _find_previous_time(log: LogArrays, series: int, timestamp: int) -> int:
+    """Return the series' newest timestamp before `timestamp`, or 0."""
+    head = log.headers[series, HEAD]
+    position = _find_position(log.times, head, log.headers[series, END], timestamp)
+    return int(log.times[2 * position - 2] if position > head else log.history[series, LAST_TIME])
+
+
+@compile_inline
+def _defer_jump(log: LogArrays, series: int, newest: int, now: int) -> int:
+    """Return `newest`, the greatest timestamp of a call, or if that is a jump, the timestamp before it."""
+    jumps, event_time = log.jumps, log.headers[series, EVENT_TIME]
+    pending, elapsed = jumps[series, PENDING_JUMP], now - jumps[series, ARRIVAL_TIME]
+    if newest < pending:
+        jumps[series, REFUTED_JUMP], pending = pending, 0
+    jumps[series, PENDING_JUMP], jumps[series, ARRIVAL_TIME] = 0, now
+    if newest < log.sealed_until[series // len(log.is_angle)] + log.window_ns + log.lateness_ns:
+        return newest
+    stored = _find_previous_time(log, series, newest)
+    if stored == jumps[series, REFUTED_JUMP] > event_time:  # one wrong timestamp does not confirm the next
+        stored = _find_previous_time(log, series, event_time + 1)
+    previous: int = max(stored, event_time, pending if pending < newest else 0)
+    interval, earlier = newest - previous, _find_previous_time(log, series, stored)
+    lead = interval - (elapsed if previous <= max(event_time, pending) else 0)
+    if not 0 < earlier < stored or interval <= 2 * (stored - earlier) or lead <= max(log.lateness_ns, MIN_JUMP_NS):
+        return newest
+    remaining = ((previous - log.lateness_ns) // log.window_ns + 1) * log.window_ns + log.deadline_ns - now
+    if remaining <= 0:
+        remaining = (previous // log.window_ns + 1) * log.window_ns + log.deadline_ns - now
+    jumps[series, PENDING_JUMP] = newest
+    jumps[series, CONFIRMATION_TIME] = max(now + min(lead, remaining // 2), newest)
+    return previous
+
+
 @compile_kernel
 def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> tuple[bool, int]:
     """Seal by event time. Return whether a window was sealed, and the first time at which the clock may seal one.
 
     A timestamp that was ahead of the clock counts once the clock has passed it, and only if the series' latest call had
     such a timestamp, other than a single one that follows an unusual interval. So a source with a fast clock is sealed
-    on time, and one wrong timestamp seals nothing.
+    on time, and one wrong timestamp seals nothing. A lagging sender's wrong timestamp is a jump. It counts once a later
+    one follows, or if no earlier one has followed within its lead and half of the time until the deadline.
     """
     headers, metric_count, has_sealed, clock_seal_time = log.headers, len(log.is_angle), False, NEVER
     for index in range(len(changed_series)):
         series = changed_series[index]
         source, head, end = series // metric_count, headers[series, HEAD], headers[series, END]
         event_time = max(headers[series, EVENT_TIME], headers[series, CALL_TIME])
+        if event_time > headers[series, EVENT_TIME] and not headers[series, IS_AHEAD]:
+            event_time = _defer_jump(log, series, event_time, now)
         if headers[series, IS_AHEAD]:
             position = _find_position(log.times, head, end, now + 1)
             if position > head:
@@ -279,6 +323,13 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
                 ahead, previous = log.times[2 * position], log.times[2 * position - 2]
                 if ahead > now + MIN_STRAY_LEAD_NS and ahead - previous > 2 * (previous - log.times[2 * position - 4]):
                     headers[series, IS_AHEAD] = 0
+                else:
+                    headers[series, IS_AHEAD] = _defer_jump(log, series, ahead, now) == ahead
+        if log.jumps[series, PENDING_JUMP]:
+            if now >= log.jumps[series, CONFIRMATION_TIME]:
+                event_time, log.jumps[series, PENDING_JUMP] = max(event_time, log.jumps[series, PENDING_JUMP]), 0
+            else:
+                clock_seal_time = min(clock_seal_time, log.jumps[series, CONFIRMATION_TIME])
         headers[series, EVENT_TIME], headers[series, CALL_TIME] = event_time, 0
         threshold, other = log.sealed_until[source] + log.window_ns + log.lateness_ns, (source + 1) * metric_count
         while event_time >= threshold and other > source * metric_count:

@@ -64,6 +64,7 @@ class ReadingLog:
             headers=np.zeros((0, kernels.FOLDED_COUNT + 1), dtype=np.int64),
             history=np.zeros((0, LAST_TIME + 1), dtype=np.int64),
             folded=np.zeros((0, MOMENT_COUNT)),
+            jumps=np.zeros((0, kernels.REFUTED_JUMP + 1), dtype=np.int64),
             is_expected=no_flags,
             is_angle=is_angle,
             needs_raw=no_flags,
@@ -72,16 +73,19 @@ class ReadingLog:
             oldest_times=no_times,
             window_ns=window_ns,
             lateness_ns=lateness_ns,
+            deadline_ns=0,
             min_folding_capacity=MIN_FOLDING_CAPACITY,
         )
 
-    def set_sources(self, is_expected: BoolArray, needs_raw: BoolArray) -> None:
+    def set_sources(self, is_expected: BoolArray, needs_raw: BoolArray, deadline_ns: int) -> None:
         """`is_expected` is source by metric. The source count may only grow."""
         arrays, source_count, series_count = self.arrays, len(is_expected), is_expected.size
         self.arrays = arrays._replace(
             headers=extend_array(arrays.headers, series_count),
             history=extend_array(arrays.history, series_count),
             folded=extend_array(arrays.folded, series_count),
+            jumps=extend_array(arrays.jumps, series_count),
+            deadline_ns=deadline_ns,
             is_expected=is_expected.ravel(),
             needs_raw=needs_raw,
             sealed_until=extend_array(arrays.sealed_until, source_count),
@@ -115,9 +119,15 @@ class ReadingLog:
         return outcomes, changed[:changed_count] // len(self.arrays.is_angle)
 
     def advance_clock(self, now_ns: int) -> None:
-        """Seal by the timestamps that were ahead of the clock and no longer are."""
+        """Seal by the timestamps that were ahead of the clock and no longer are, and by the jumps that are due."""
         self.clock_seal_time = NEVER
-        self._advance_event_times(self.arrays.headers[:, kernels.IS_AHEAD].nonzero()[0], now_ns)
+        is_pending = self.arrays.headers[:, kernels.IS_AHEAD] | self.arrays.jumps[:, kernels.PENDING_JUMP]
+        self._advance_event_times(is_pending.nonzero()[0], now_ns)
+
+    def confirm_jumps(self, now_ns: int) -> None:
+        """Seal by the pending jumps that are not ahead of the clock."""
+        self.arrays.jumps[:, kernels.CONFIRMATION_TIME] = self.arrays.jumps[:, kernels.PENDING_JUMP]
+        self.advance_clock(now_ns)
 
     def seal_until(self, sources: IndexArray, timestamps: IntArray | int) -> None:
         boundaries = timestamps // self.arrays.window_ns * self.arrays.window_ns
@@ -229,7 +239,7 @@ class ReadingLog:
 def warm_up() -> None:
     """Compile every kernel, or load it from the cache, so that no later call blocks the event loop."""
     log, count = ReadingLog(np.zeros(1, dtype=np.bool_), 1000, 0), 2 * kernels.MAX_INSERTION_DISTANCE
-    log.set_sources(np.ones((1, 1), dtype=np.bool_), np.zeros(1, dtype=np.bool_))
+    log.set_sources(np.ones((1, 1), dtype=np.bool_), np.zeros(1, dtype=np.bool_), 1000)
     sources = np.zeros(count, dtype=np.int64)
     log.insert_readings(sources, 0, np.arange(count, 0, -1), np.zeros(count), (0, 0, count, count))
     log.remove_window(sources[:1], 0)

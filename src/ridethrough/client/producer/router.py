@@ -19,7 +19,7 @@ from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT_FLAGS, SourceRows, encode_part_counts
+from ridethrough.operators.moments import AT_RATE, CONTESTED, HAS_RAW, SPLIT_FLAGS, SourceRows, encode_part_counts
 from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
@@ -30,6 +30,7 @@ TARGET_BATCH_BYTES = 512 << 10
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20  # to one worker
 RETRY_INTERVAL = 0.01  # for raw readings that wait
 RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for a `CopyConflict`
+_HASH_MULTIPLIER = 0x5851F42D4C957F2D
 
 
 class Router:
@@ -46,7 +47,7 @@ class Router:
         self._conflict_ends = np.zeros((0, 2), dtype=np.int64)  # by source: the first window not CONTESTED, not SPLIT
         self._part_counts = NO_INDICES  # by source, while it is SPLIT
         self._shared_ends = NO_INDICES  # by source: the window after the last one that another producer has claimed
-        self._receiver_sums = NO_INDICES  # by source: of its workers' incarnations
+        self._route_digests = NO_INDICES
         self._last_conflict_end = 0
         self._retained: list[RetainedWindow] = []
         self._send_times: dict[RetainedWindow, float] = {}
@@ -74,11 +75,10 @@ class Router:
         self._conflict_ends = extend_array(self._conflict_ends, len(pipeline_indices))
         self._part_counts = extend_array(self._part_counts, len(pipeline_indices))
         self._shared_ends = extend_array(self._shared_ends, len(pipeline_indices))
-        previous_sums = extend_array(self._receiver_sums, len(pipeline_indices)) * is_same_schema
-        self._receiver_sums = np.zeros(len(pipeline_indices), dtype=np.int64)
-        sources, _, slots = self._find_receivers(pipeline_indices)
-        np.add.at(self._receiver_sums, sources, view.record.epoch.incarnations[slots].astype(np.int64))
-        moved = np.flatnonzero(self._receiver_sums != previous_sums)
+        previous_digests = extend_array(self._route_digests, len(pipeline_indices))
+        self._route_digests = self._compute_route_digests()
+        is_moved = (self._route_digests != previous_digests) | (not is_same_schema)
+        moved = np.flatnonzero(is_moved)
         # A replayed copy could otherwise reach the new worker before the other producer's claim.
         np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
         self.replay_pacer = WindowPacer()
@@ -86,6 +86,8 @@ class Router:
             slots = retained.sent_keys // (2 * len(retained.sealed.rows))
             incarnations = view.record.epoch.incarnations.take(slots, mode="clip")
             is_current = (incarnations == retained.sent_incarnations) & is_same_schema
+            if retained.is_routed and is_current.all() and not is_moved[retained.sealed.rows["source"]].any():
+                continue
             retained.sent_keys, retained.sent_incarnations = retained.sent_keys[is_current], incarnations[is_current]
             window, replay = retained.sealed.window, partial(self._schedule_window, retained)
             if view.layout.is_window_awaited(window, now.wall):
@@ -101,6 +103,14 @@ class Router:
         self._retained.append(RetainedWindow(sealed, self._schema_digest, now.monotonic))
         self._schedule_window(self._retained[-1], now)
 
+    def add_raw_copies(self, last_windows: IntArray, now: Instant) -> None:
+        """Send the raw readings that a leaf could ask for, up to each source's window in `last_windows`."""
+        for sealed in [retained.sealed for retained in self._retained if not retained.sealed.is_snapshot]:
+            is_sent = sealed.rows["flags"] & (HAS_RAW | AT_RATE) == HAS_RAW
+            if (is_sent := is_sent & (sealed.window <= last_windows[sealed.rows["source"]])).any():
+                rows, starts = sealed.rows[is_sent], sealed.reading_starts[is_sent]
+                self.add_window(sealed._replace(rows=rows, reading_starts=starts, is_snapshot=True), now)
+
     def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
         """Mark and return those of the sources that this epoch routes to `sender`, an address or an incarnation."""
         layout, epoch = self._view.layout, self._view.record.epoch
@@ -115,7 +125,8 @@ class Router:
         def find_own_indices(sources: BitMap) -> IntArray:
             known = convert_bitmap(sources & BitMap(range(layout.source_count)))
             indices, _, slots = self._find_receivers(known)
-            return self._own_indices.take(known[indices[is_sender[slots]]])
+            own_indices: IntArray = self._own_indices[known[indices[is_sender[slots]]]]
+            return own_indices
 
         if conflict.shared_sources:
             np.maximum.at(self._shared_ends, find_own_indices(conflict.shared_sources), conflict.window + 1)
@@ -193,6 +204,15 @@ class Router:
         self._endpoint.set_destinations(addresses, spare_addresses, now.monotonic)
         self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
 
+    def _compute_route_digests(self) -> IntArray:
+        """Return, by source, a hash of its workers' incarnations and of whether each needs raw readings."""
+        sources, leaves, slots = self._find_receivers(self._pipeline_indices)
+        words = self._view.record.epoch.incarnations[slots].astype(np.int64) * _HASH_MULTIPLIER
+        words = (words ^ words >> 31) * _HASH_MULTIPLIER
+        digests = np.zeros(len(self._pipeline_indices), dtype=np.int64)
+        np.add.at(digests, sources, (words ^ words >> 29) * (1 + 2 * self._view.layout.needs_raw_readings[leaves]))
+        return digests
+
     def _schedule_window(self, retained: RetainedWindow, now: Instant) -> None:
         self._send_times[retained] = now.monotonic
 
@@ -225,7 +245,7 @@ class Router:
             split_flags = encode_part_counts(self._part_counts[sealed.rows["source"][is_split]])
             flags[is_split] = flags[is_split] & ~np.uint16(SPLIT_FLAGS) | split_flags
         indices, leaves, slots = self._find_receivers(sources)
-        has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0)) & (
+        has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0) | sealed.is_snapshot) & (
             flags[indices] & HAS_RAW > 0
         )
         keys = np.sort((slots * row_count + indices) * 2 + has_raw)

@@ -52,7 +52,7 @@ class SealedWindow(NamedTuple):
     rows: SourceRows  # with the producer's own source indices
     readings: FloatArray  # of the rows with HAS_RAW
     reading_starts: IntArray
-    is_snapshot: bool = False  # it has PARTIAL copies of readings that are not sealed
+    is_snapshot: bool = False  # an additional copy, whose delivery no caller is promised
 
     def update_flags(self, catalog: Catalog, pipeline_indices: IntArray) -> None:
         """Judge the rows' completeness by another pipeline version with the same metrics."""
@@ -105,7 +105,8 @@ class WindowSealer:
         self.layout, self._is_removed = layout, pipeline_indices < 0
         source_count = len(pipeline_indices)
         is_expected = _mark_expected_metrics(catalog, pipeline_indices, len(layout.metrics))
-        self._log.set_sources(is_expected, layout.mark_sources(layout.needs_raw_readings)[pipeline_indices])
+        needs_raw = layout.mark_sources(layout.needs_raw_readings)[pipeline_indices]
+        self._log.set_sources(is_expected, needs_raw, layout.deadline_ms * 1_000_000)
         self._rate_counts = catalog.get_rate_counts(pipeline_indices)
         self._gap_ends = extend_array(self._gap_ends, source_count)
         restored = np.flatnonzero((is_expected[: len(was_expected)] & ~was_expected).any(axis=1))
@@ -129,6 +130,10 @@ class WindowSealer:
 
     def list_observed_sources(self) -> IntArray:
         return np.flatnonzero((self._log.arrays.first_observed != NEVER).any(axis=1))
+
+    def find_first_windows(self) -> IntArray:
+        """Return, by source, the first window that was observed from its start."""
+        return -(-self._log.find_observation_starts(np.arange(len(self._gap_ends))) // self._window_ns)
 
     def find_input_ends(self) -> IntArray:
         """Return, by source, the time before which a sealer that replaces this one would lack readings."""
@@ -216,6 +221,10 @@ class WindowSealer:
     def advance_clock(self, wall_time: float) -> None:
         self._log.advance_clock(int(wall_time * 1e9))
 
+    def end_input(self, wall_time: float) -> None:
+        """No further reading can refute a series' newest timestamp."""
+        self._log.confirm_jumps(int(wall_time * 1e9))
+
     def discard_expired(self, wall_time: float) -> None:
         """Close the windows that are past their deadline. `collect_sealed` then drops them."""
         earliest = self._find_expiry(wall_time)
@@ -242,6 +251,17 @@ class WindowSealer:
     def describe_unsealed_readings(self, window: int) -> list[SealedWindow]:
         """Return UNSEALED rows, without raw readings, of the sources that have not sealed `window` and may never."""
         return self._copy_window(window, np.arange(len(self._gap_ends)), UNSEALED)
+
+    def copy_unsealed_readings(self, wall_time: float) -> list[SealedWindow]:
+        """Return UNSEALED rows, with raw readings, of each source's oldest and newest open window."""
+        sources = np.flatnonzero(self._log.arrays.oldest_times != NEVER)
+        windows = np.array([self._log.arrays.oldest_times[sources], self._log.find_newest_times(sources)])
+        windows //= self._window_ns
+        return [
+            copy
+            for window in np.unique(windows[windows >= self.layout.find_first_open_window(wall_time)]).tolist()
+            for copy in self._copy_window(window, sources[(windows == window).any(axis=0)], UNSEALED | HAS_RAW)
+        ]
 
     def _copy_window(self, window: int, sources: IntArray, flags: int) -> list[SealedWindow]:
         """Return at most one snapshot, whose PARTIAL rows also have `flags`."""

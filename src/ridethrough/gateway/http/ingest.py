@@ -65,7 +65,7 @@ class IngestHandlers:
             )
             stream = _open_stream(pipeline, request)
             digest = await compute_body_digest(body)
-            readings = await decode(body, pipeline.get_schema())
+            readings = await decode(body, pipeline.get_request_schema(watermark_ns))
             stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
             return create_json_response(pipeline.submit_request(readings, watermark_ns, stream, digest))
 
