@@ -1,8 +1,10 @@
 """Stores results in SQLite, within limits of age and size, and finds them by time."""
 
+import os
 import sqlite3
+import tempfile
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -122,6 +124,7 @@ class ArchiveWriter:
         with _translate_errors(self._path), ExitStack() as cleanup:
             self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._path.touch(mode=0o600)
+            self._reservation = cleanup.enter_context(tempfile.TemporaryFile(dir=self._path.resolve().parent))
             self._connection = sqlite3.connect(self._path, check_same_thread=False, cached_statements=16)
             cleanup.callback(self.close)
             if self._connection.execute("SELECT 1 FROM sqlite_master").fetchone() is None:
@@ -131,6 +134,8 @@ class ArchiveWriter:
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 4194304;"
             )
             self._count_bytes()  # the first access in this mode creates the write-ahead log
+            with suppress(sqlite3.OperationalError):  # before the log can take the space that a killed writer reserved
+                self._connection.execute("PRAGMA wal_checkpoint").fetchall()
             self._file_ids = self._read_file_ids()
             cleanup.pop_all()
 
@@ -145,6 +150,7 @@ class ArchiveWriter:
             with self._connection:
                 self._insert_rows("INSERT OR IGNORE INTO results VALUES {}", results)
                 byte_count = self._delete_old_rows(expiry_ms)
+                self._reserve_checkpoint_space(byte_count)
             if self._read_file_ids() != self._file_ids:  # a write to an unlinked file succeeds
                 raise OSError("the file was deleted or replaced")
         return byte_count
@@ -157,9 +163,18 @@ class ArchiveWriter:
             byte_count > self._config.max_bytes and connection.execute(_DELETE_OLDEST).rowcount
         ):
             if (byte_count := self._count_bytes()) < committed_bytes - _BYTES_PER_DELETION:
+                self._reserve_checkpoint_space(byte_count)
                 connection.commit()
                 committed_bytes = byte_count
         return byte_count
+
+    def _reserve_checkpoint_space(self, byte_count: int) -> None:
+        """Hold the space that the main file needs to grow to `byte_count`.
+
+        Otherwise the write-ahead log can fill the disk, and the checkpoint that would free it fails for good.
+        """
+        if (growth_bytes := byte_count - self._path.stat().st_size) > 0:
+            os.posix_fallocate(self._reservation.fileno(), 0, growth_bytes)
 
     def _insert_rows(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
         """Insert `rows` with their last column compressed, in few calls that release the interpreter lock."""
@@ -176,7 +191,8 @@ class ArchiveWriter:
         return int((page_count - free_page_count) * page_size)
 
     def close(self) -> None:
-        self._connection.close()
+        self._reservation.close()
+        self._connection.close()  # checkpoints and deletes the log
 
 
 def _connect_reader(path: Path, options: str = "") -> sqlite3.Connection:
