@@ -10,7 +10,8 @@
 continues from memory.
 
 The original case injects faults only into the ingesting process, which no longer opens the archive, so its pass is no
-evidence.
+evidence. Its port also attaches `strace` to the output process, and requires that an error was injected; its verdict is unchanged.
+The reader gets 0 of 20 results on 0.1.0, with 38 injected errors, and 20 of 20 now, with 10.
 
 **Tests:**
 

@@ -1,6 +1,8 @@
 """Creates librdkafka clients whose timeouts suit deadlines of about a second."""
 
 import logging
+import socket
+from contextlib import suppress
 from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
@@ -24,11 +26,14 @@ def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: Gatewa
         metrics.errors.labels(PROTOCOL).inc()
         logger.warning("Kafka client error", extra={"error": error.str()})
 
-    is_plaintext = allow_plaintext or all(is_loopback(split_address(broker)[0]) for broker in config.brokers)
+    # Without this property, librdkafka uses plaintext, which `list_partitions` confines to this host.
+    protocol = {"security.protocol": "plaintext" if allow_plaintext else "ssl"}
+    if not allow_plaintext and all(is_loopback(split_address(broker)[0]) for broker in config.brokers):
+        protocol = {}
     return {
         "bootstrap.servers": ",".join(config.brokers),
         "client.id": "ridethrough-gateway",
-        "security.protocol": "plaintext" if is_plaintext else "ssl",
+        **protocol,
         "reconnect.backoff.max.ms": 1000,
         # With the defaults of these three, a client waits a minute for a paused broker that has been replaced.
         "socket.timeout.ms": 3000,
@@ -71,9 +76,23 @@ def create_producer(properties: dict[str, Any]) -> Producer:
         raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
 
 
-def list_partitions(consumer: Consumer, topic: str) -> dict[int, int]:
+def _is_local_host(host: str) -> bool:
+    """A broker advertises its machine's name by default. Only an address of this machine can be bound."""
+    for family in (socket.AF_INET, socket.AF_INET6):
+        with suppress(OSError), socket.socket(family) as probe:
+            probe.bind((host, 0))
+            return True
+    return False
+
+
+def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:
     """Return the broker that leads each partition, or -1. Blocks, and raises KafkaException."""
-    metadata = consumer.list_topics(topic, REQUEST_TIMEOUT_S).topics[topic]
+    cluster = consumer.list_topics(topic, REQUEST_TIMEOUT_S)
+    for host in () if "security.protocol" in properties else {str(entry.host) for entry in cluster.brokers.values()}:
+        if not _is_local_host(host):
+            reason = f"a broker advertises the remote host {host!r}; set security.protocol in kafka.properties"
+            raise KafkaException(KafkaError(KafkaError._INVALID_ARG, reason))
+    metadata = cluster.topics[topic]
     if metadata.error is not None:
         raise KafkaException(metadata.error)
     return {index: entry.leader for index, entry in metadata.partitions.items()}

@@ -31,7 +31,7 @@ class OffsetClient:
         known, self._known_partitions = self._known_partitions, set()
         try:
             if not known.issuperset(partitions):  # the client refreshes only the topics that it consumes
-                list_partitions(self._consumer, self._topic)
+                list_partitions(self._consumer, self._topic, self._properties)
             entries = self._consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S) if requests else []
         finally:
             self._consumer.poll(0)  # runs the log and error callbacks

@@ -291,7 +291,7 @@ class PartitionSet:
 
     def _list_partitions(self) -> dict[int, int]:
         try:
-            return list_partitions(self._query_client, self._config.topic)
+            return list_partitions(self._query_client, self._config.topic, self._properties)
         finally:
             self._query_client.poll(0)  # runs the log and error callbacks
 

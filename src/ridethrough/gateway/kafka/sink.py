@@ -199,14 +199,14 @@ class KafkaSink:
     def _probe_leaders(self) -> set[int]:
         """Return the outputs' partitions. Raise KafkaException unless their leaders answer."""
         with closing(create_consumer(self._properties)) as consumer:
-            used = self._list_used_partitions(len(list_partitions(consumer, self._topic)))
+            used = self._list_used_partitions(len(list_partitions(consumer, self._topic, self._properties)))
             requests = [TopicPartition(self._topic, partition, LATEST_TIMESTAMP) for partition in used]
             consumer.offsets_for_times(requests, REQUEST_TIMEOUT_S)
         return used
 
     def _find_offsets(self, consumer: Consumer, since_ms: int) -> list[TopicPartition]:
         """Omit the unavailable partitions to which no output is sent."""
-        leaders, offsets = list_partitions(consumer, self._topic), []
+        leaders, offsets = list_partitions(consumer, self._topic, self._properties), []
         used = self._list_used_partitions(len(leaders))
         for broker in set(leaders.values()):
             partitions = {partition for partition, leader in leaders.items() if leader == broker}
