@@ -19,6 +19,7 @@ class OffsetClient:
 
     def __init__(self, topic: str, properties: dict[str, Any]) -> None:
         self._topic = topic
+        self._properties = properties
         self._consumer = create_consumer(properties | {"max.partition.fetch.bytes": 1, "queued.min.messages": 1})
         self._known_partitions: set[int] = set()  # for which the client's cached metadata has worked
 
