@@ -281,6 +281,25 @@ def test_pauses_elsewhere_do_not_delay_a_failover(prefixes, duration):
     run_script(pause_then_fail, **FLEET | {"cluster_sizes": (1, 2, 3, 1, 2, 3)})
 
 
+def test_workers_rejoin_if_the_only_member_has_a_broken_data_path():
+    def restart_other_workers(cluster):
+        Observation(cluster)
+        worker, *others = cluster.workers
+        peers = [host for host in cluster.network.hosts.values() if host not in (worker, *cluster.placers)]
+        routes = [*product(peers, [worker]), *product([worker], peers)]
+        for host in others:
+            cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(4.0)
+        cluster.network.block_routes(routes)
+        for host in others:
+            cluster.network.start_process(host)
+        cluster.scheduler.run_for(10.0)
+        assert all(is_member(cluster, host.process) for host in others)
+        cluster.network.unblock_routes(routes)
+
+    run_script(restart_other_workers, **FLEET)
+
+
 def test_every_placer_says_why_a_repair_is_withheld():
     def pause_all_workers(cluster):
         Observation(cluster)

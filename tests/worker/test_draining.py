@@ -24,19 +24,21 @@ def test_a_draining_epoch_does_not_wait_for_an_update_that_lacks_its_readings():
     assert len(plane.get_root_partial().summary.covered) == 4
 
 
-def move_operators(slots, successor_slots, capacity=10**6, epoch_count=1):
+def move_operators(slots, successor_slots, capacity=10**6, epoch_count=1, number_step=1):
     """Change the epoch while a window is open, and seal it. Return the plane and the first epoch's number."""
     plane = DataPlane(make_pipeline(), 3)
     plane.assign_operators(slots)
     plane.send_readings(range(4), [1.0] * 4)
     plane.run_at(0.9)
+    first_number = plane.record.epoch.number
     for _ in range(epoch_count):
+        plane.record = replace_epoch_fields(plane.record, number=plane.record.epoch.number + number_step - 1)
         plane.assign_operators(successor_slots, capacities=np.array([capacity, 10**6, 10**6]))
     plane.run_at(1)
     plane.delivered.clear()
     plane.set_watermark(1)
     plane.run_at(1.01)
-    return plane, plane.record.epoch.number - epoch_count
+    return plane, first_number
 
 
 def list_sent_partials(plane, epoch):
@@ -65,6 +67,12 @@ def test_only_the_most_recent_epochs_drain(epoch_count):
     plane, epoch = move_operators([0, 0, 1, 1], [0, 0, 2, 2], epoch_count=epoch_count)
     run_until(plane, 2)
     assert ((0, 0) in list_sent_partials(plane, epoch)) == (epoch_count == MAX_DRAINING_EPOCHS)
+
+
+def test_a_gap_in_the_epoch_numbers_does_not_end_draining():
+    plane, epoch = move_operators([0, 0, 1, 1], [0, 0, 2, 2], number_step=10**12)
+    run_until(plane, 2)
+    assert (0, 0) in list_sent_partials(plane, epoch)
 
 
 def test_a_worker_is_idle_once_the_deadline_of_its_last_draining_window_has_passed():

@@ -151,6 +151,7 @@ class Reconciler:
             self._withheld_evacuation.set_reason(None, now.monotonic)
             return
         candidates = [item for item in self.membership.list_candidates() if item.incarnation not in members]
+        self.verifier.lacks_coverage = state.shed_count > 0 or self.late_links.has_isolated_client
         self.admission.review_candidates(candidates, state, self._controller.settings.workers_per_cluster, agreed, now)
         is_busy = not self._tasks.is_ready("commit", now) or self.membership.is_rate_limited(now.monotonic)
         if is_busy or self._evacuate_slow_members(state, agreed, now) or not agreed.failed.isdisjoint(members):

@@ -7,7 +7,7 @@ every window that subscribers still wait for from the sealed source-windows.
 import functools
 import logging
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -87,6 +87,7 @@ class Dataflow:
         self.endpoint = Endpoint(network, self.handle_message)
         self._incarnation = incarnation
         self._epoch = 0
+        self._draining_epochs: deque[int] = deque(maxlen=MAX_DRAINING_EPOCHS)  # their numbers may have gaps
         self._capacity_share = 0.0
         self._fallback_addresses: set[str] = set()
         self._layouts: dict[bytes, Layout] = {}  # by schema digest
@@ -103,6 +104,7 @@ class Dataflow:
         self._subscribers = SubscriberTable()
 
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
+        self._draining_epochs.append(self._epoch)
         self._epoch = record.epoch.number
         self.endpoint.set_epoch(record.epoch, now.monotonic)
         current = []
@@ -112,7 +114,7 @@ class Dataflow:
             else:
                 self._capacity_share = compute_capacity_share(record, slot)
                 current = [build_assignment(record, deployment, slot) for deployment in record.epoch.deployments]
-        draining = [old for old in self._assignments.values() if old.epoch >= self._epoch - MAX_DRAINING_EPOCHS]
+        draining = [old for old in self._assignments.values() if old.epoch in self._draining_epochs]
         schema_digests = {layout.schema_digest for layout in record.layouts.values()}
         for old in draining:
             old.has_current_schema = old.layout.schema_digest in schema_digests

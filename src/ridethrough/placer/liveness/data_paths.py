@@ -46,7 +46,8 @@ class PathVerifier:
     def __init__(self, detector: FailureDetector) -> None:
         self._detector = detector
         self._paths: dict[int, _Path] = {}
-        self._probers: list[Register] = []
+        self.lacks_coverage = False  # operators are shed, or a client reaches none of its workers
+        self._probers: dict[bool, list[Register]] = {}  # by whether they are members
         self._random = random.Random(0)
 
     def probe_path(self, target: Register, byte_count: int, now: float) -> PathState:
@@ -57,7 +58,7 @@ class PathVerifier:
         # A prober reports its own timeout. Its silence shows nothing, because this placer may be cut off.
         retry_time = path.request_time + PATH_PROBE_TIMEOUT * (1 if path.is_answered else 2)
         if now >= retry_time and path.state is not PathState.PASSED:
-            path.prober, path.request_time = self._choose_prober(target, path.prober or target), now
+            path.prober, path.request_time = self._choose_prober(target, path), now
             path.is_answered = False
             if link := self._detector.get_link(path.prober.incarnation):
                 link.send(PathProbeRequest(target.incarnation, target.address, byte_count))
@@ -78,13 +79,24 @@ class PathVerifier:
             self._paths.pop(incarnation, None)
 
     def remove_expired(self, now: float) -> None:
-        self._probers = []
+        self._probers = {}
         self.discard_results([key for key, path in self._paths.items() if now > path.request_time + RESULT_LIFETIME])
 
-    def _choose_prober(self, target: Register, previous: Register) -> Register:
-        """Draw a punctual worker, if possible outside the clusters of `target` and of the `previous` prober."""
-        self._probers = self._probers or self._detector.list_punctual_workers()
-        sample = self._random.sample(self._probers, min(len(self._probers), PROBER_SAMPLE_SIZE))
+    def _choose_prober(self, target: Register, path: _Path) -> Register:
+        """Draw a punctual member, if possible outside the clusters of `target` and of the previous prober.
+
+        If the members are a minority that fails its probes and lacks coverage, their own paths may be the broken ones.
+        """
+        members, previous = self._detector.members, path.prober or target
+        if not self._probers:
+            self._probers = {True: [], False: []}
+            for identity in self._detector.list_punctual_workers():
+                self._probers[identity.incarnation in members].append(identity)
+        probers = self._probers[True]
+        is_suspect = self.lacks_coverage and path.failure_count >= 2 and target.incarnation not in members
+        if not probers or (is_suspect and len(self._probers[False]) > len(members)):
+            probers = self._probers[False]
+        sample = self._random.sample(probers, min(len(probers), PROBER_SAMPLE_SIZE))
         clusters = (target.cluster, previous.cluster)
         return min(
             sample, key=lambda item: (item == target, item == previous, item.cluster in clusters), default=target
@@ -111,6 +123,12 @@ class LateLinks:
     def remove_expired(self, now: float) -> None:
         self._reports = {key: report for key, report in self._reports.items() if now < report[2] + REPORT_LIFETIME}
         self._periods = {key: period for key, period in self._periods.items() if now < period[1] + REPORT_LIFETIME}
+
+    @property
+    def has_isolated_client(self) -> bool:
+        """Whether a client finds all of its peers late."""
+        reports = (report for witness, report in self._reports.items() if not isinstance(witness, int))
+        return any(len(targets) >= peer_count for targets, peer_count, _ in reports)
 
     def list_ends(self, members: frozenset[int], now: float) -> frozenset[int]:
         """Return the members at either end of a late link."""

@@ -145,10 +145,9 @@ class FailureDetector:
         return worker is not None and worker.latency.score > 1 and worker.latency.mean_delay >= STALLED_DELAY
 
     def list_punctual_workers(self) -> list[Register]:
-        """Return the connected members that are neither suspect nor late, or if there is none, all such workers."""
+        """Return the connected workers that are neither suspect nor late."""
         workers = (item for item in self._workers_by_link.values() if item.liveness is Liveness.ALIVE)
-        identities = [item.identity for item in workers if item.identity and not item.latency.score]
-        return [identity for identity in identities if identity.incarnation in self.members] or identities
+        return [item.identity for item in workers if item.identity and not item.latency.score]
 
     def record_layouts(self, record: EpochRecord, now: Instant) -> None:
         """Call this before `set_epoch`."""
