@@ -1,5 +1,7 @@
 """Pipeline updates that meet open windows."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -128,3 +130,40 @@ def test_random_updates_never_truncate_a_window_nor_uncover_an_unchanged_source(
     for result in plane.results:
         assert result.on_time and "a" in list_covered(result)
         assert result.metrics["value"].sum == 10 * sum(values[name] for name in list_covered(result))
+
+
+def run_metric_updates(seed, draw_fields):
+    """Send every metric of `a` and, 300 ms behind, of `b`, while `s` is silent. Return the results."""
+    rng, plane = np.random.default_rng(seed), start_plane(make_version("abs", metrics=tuple("xyz")))
+    values = {"x": 1, "y": 100, "z": 10_000}
+    for tick in range(150):
+        plane.run_until(tick / 10 + 0.01)
+        if tick < 80 and rng.random() < 0.08:
+            plane.update_pipeline(make_version("abs", **draw_fields(rng)))
+        for index, metric in enumerate(plane.producers[0].sealer.layout.metrics):
+            for source in range(2):
+                plane.add_readings(0, source, {100 * (tick - 3 * source): values[metric]}, index)
+    for result in plane.results:
+        count = (result.window_end_ms - result.window_start_ms) // 100 * len(result.covered)
+        assert {name: item.sum for name, item in result.metrics.items()} == {
+            name: count * values[name] for name in result.metrics
+        }
+    return plane.results
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_reordering_the_metrics_loses_no_window(seed):
+    results = run_metric_updates(seed, lambda rng: {"metrics": tuple(rng.permutation(list("xyz")).tolist())})
+    actual = [(result.window_start_ms // 1000 - WINDOW, list_covered(result)) for result in results]
+    assert actual[:11] == [(window, ["a", "b"]) for window in range(11)]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_updates_of_metrics_and_window_length_never_truncate_nor_repeat_a_window(seed):
+    def draw_fields(rng):
+        metrics = rng.permutation(list("xyz"))[: rng.integers(1, 4)]
+        return {"metrics": tuple(metrics.tolist()), "window_ms": int(rng.choice([500, 1000, 1000, 2000]))}
+
+    results = run_metric_updates(seed, draw_fields)
+    assert all(first.window_end_ms <= second.window_start_ms for first, second in pairwise(results))
+    assert results[-1].window_end_ms >= (WINDOW + 11) * 1000 and list_covered(results[-1]) == ["a", "b"]

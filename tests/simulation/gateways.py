@@ -23,12 +23,13 @@ from tests.gateway.encoding import encode_json
 from tests.simulation.scheduler import Host
 from tests.simulation.workload import MAIN_PIPELINE, READINGS_PER_WINDOW, compute_reading
 
-GATEWAY_COUNTS = {"gateway": 1, "redundant_gateways": 2}  # by `Schedule.producer_mode`
+GATEWAY_COUNTS = {"gateway": 1, "redundant_gateways": 2, "balanced_gateways": 2}  # by `Schedule.producer_mode`
 SOURCE_GROUPS = ([f"sub-{index}" for index in range(0, 7, 2)], [f"sub-{index}" for index in range(1, 7, 2)])
 METRICS = ("value", "voltage")  # senders do not know the pipeline's version, so they send every name
 MAX_NETWORK_DELAY = 0.01
 RETRY_TIMEOUT = 0.04
 LOSS_RATE = 0.1  # of the first attempt's request, and of its reply
+SWITCH_RATE = 0.3  # of a balanced sender, per sample
 _CONFIG = GatewayConfig(placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={})
 
 
@@ -163,6 +164,7 @@ class Sender:
         self._scheduler, self._monitor = cluster.scheduler, cluster.monitor
         self._channels = [_Channel(cluster, self, host) for host in hosts]
         self._recorded = set()
+        self._is_balanced = cluster.schedule.producer_mode == "balanced_gateways"  # each sample goes to one gateway
         window = int((self._scheduler.wall_time + self._lead) * 1000) // cluster.schedule.window_ms + 1
         self._schedule_sample(window * READINGS_PER_WINDOW)
 
@@ -203,7 +205,9 @@ class Sender:
             for source in self.source_names
             for metric in METRICS
         ]
-        for channel in self._channels:
+        if self._is_balanced and self._scheduler.random.random() < SWITCH_RATE:
+            self._channels.reverse()
+        for channel in self._channels[: 1 if self._is_balanced else None]:
             channel.enqueue_sample(sample_index, rows)
 
 

@@ -6,7 +6,6 @@ from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
 from ridethrough.testbed.history.report import Promise
 from ridethrough.worker.source_history import SourceHistory
-from tests.simulation.gateways import GATEWAY_COUNTS
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule
 
@@ -18,7 +17,7 @@ def run_restarts(producer_mode):
         yield run_schedule(Schedule(seed, RESTARTS, placer_count=1, deadline_ms=1000, producer_mode=producer_mode))
 
 
-@pytest.mark.parametrize("producer_mode", GATEWAY_COUNTS)
+@pytest.mark.parametrize("producer_mode", ["gateway", "redundant_gateways"])
 def test_no_result_lacks_or_repeats_a_reading_that_was_sent(producer_mode):
     for outcome in run_restarts(producer_mode):
         assert not outcome.violations, "\n".join(outcome.trace)
@@ -49,3 +48,18 @@ def test_a_restart_after_fleet_time_steps_back_covers_no_earlier_window(monkeypa
     schedules = (Schedule(seed, placer_count=1, producer_mode="gateway") for seed in range(30))
     violations = (item for schedule in schedules for item in run_schedule(schedule, restart_after_step).violations)
     assert not list(violations) if records_time else any(item.promise == Promise.EXACT_COVERAGE for item in violations)
+
+
+@pytest.mark.parametrize("awaits_producers", [True, False])
+def test_a_source_that_is_split_between_gateways_is_judged_by_what_was_sent(monkeypatch, awaits_producers):
+    if not awaits_producers:
+        monkeypatch.setattr(SourceHistory, "find_awaited_sources", lambda *_: {})
+    schedules = (
+        Schedule(seed, placer_count=1, deadline_ms=1000, producer_mode="balanced_gateways") for seed in range(6)
+    )
+    outcomes = list(map(run_schedule, schedules))
+    # A split source's windows may be absent, so only the promises about their contents apply.
+    promises = Promise.EXACT_COVERAGE, Promise.EXACTLY_ONCE
+    violations = [item for outcome in outcomes for item in outcome.violations if item.promise in promises]
+    assert all(outcome.counts["results"] for outcome in outcomes)
+    assert not violations if awaits_producers else violations

@@ -196,3 +196,10 @@ def test_a_placer_that_missed_a_rotation_supplies_no_certificate_key_or_epoch(st
     for address in ("a:1", addresses[stale_index]):
         with pytest.raises(ProtocolError):
             client.verify_epoch(sign_update(stale), address)
+
+
+def test_a_worker_without_placer_keys_does_not_call_a_certificate_invalid():
+    worker = Keychain(make_config(Role.WORKER))
+    worker.address = "worker:1"
+    with pytest.raises(ProtocolError, match="cannot be verified yet"):
+        worker.verify_hello(make_client(Role.PRODUCER).create_hello("worker:1"))

@@ -77,3 +77,23 @@ def test_a_successor_with_irregular_readings_gets_those_of_its_closed_predecesso
         return [int(tick >= 27)]
 
     assert run_sender(route_reading, 4) == dict.fromkeys(range(1, 4), 1023)
+
+
+@pytest.mark.parametrize("has_watermarks", [False, True])
+def test_a_window_is_not_covered_if_its_other_part_is_lost_in_a_crash(has_watermarks):
+    def route_reading(plane, tick):
+        if tick == 36:
+            del plane.producers[1]
+        return [int(33 <= tick < 36)]
+
+    assert run_sender(route_reading, 6, has_watermarks) == dict.fromkeys((1, 2, 4, 5), 1023)
+
+
+@pytest.mark.parametrize("failure_tick", [36, 39, 42, 46])
+def test_a_redundant_producer_that_crashes_again_after_its_restart_loses_no_window(failure_tick):
+    def route_reading(plane, tick):
+        if tick in (25, failure_tick):
+            del plane.producers[1]
+        return [0, 1] if tick < 25 else [0, 2] if 33 <= tick < failure_tick else [0]
+
+    assert run_sender(route_reading, 6) == dict.fromkeys(range(1, 6), 1023)

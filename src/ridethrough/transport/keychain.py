@@ -200,5 +200,9 @@ class Keychain:
 
     def _verify_placer_signature(self, signature: bytes, statement: tuple[object, ...]) -> None:
         keys = set(self._configured_keys).union(self._granted_keys)
+        if not keys:
+            raise ProtocolError(
+                f"the {statement[0]} cannot be verified yet: no placer has sent its keys to the receiver"
+            )
         if not any(_is_signed(key, signature, statement) for key in keys):
             raise ProtocolError(f"the {statement[0]} is not signed by a placer of this cluster")

@@ -2,7 +2,8 @@
 
 A copy of a source whose copies have recently differed waits until a fixed time after the window's end, so that it
 cannot win by arriving first. Until that time, a copy without exactly its declared rate also waits for the source's
-other recent producers. A RESUMED one is incomplete until they report, because they may have its first readings.
+other recent producers. It is incomplete until they report if they probably have readings that it lacks: if it is
+RESUMED or REOPENED, or if a second producer has claimed a source that had only one.
 """
 
 import math
@@ -119,6 +120,8 @@ class CopySelector:
             taken_over = self._history.find_taken_over(batch.producer, self._window, awaited)
             is_resumed = (rows["flags"] & RESUMED > 0) & _mark_rows(rows, taken_over)
             is_resumed |= rows["flags"] & moments.REOPENED > 0
+            if diverted := self._history.find_diverted(batch.producer, self._window, awaited):
+                is_resumed |= _mark_rows(rows, diverted)
             is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & (AT_RATE | INCOMPLETE) == 0)
             timeout_time = max(merge_time, self._find_timeout(wall_time, LATE_WAIT_SHARE * merge_delay))
             # Producers report their unsealed readings before `merge_time`, but a lagging sender's come later.

@@ -50,6 +50,15 @@ class SourceHistory:
             taken_over = BitMap.union(taken_over, *sent.values()) - sent.get(producer, BitMap())
         return taken_over & sources
 
+    def find_diverted(self, producer: int, window: int, sources: BitMap) -> BitMap:
+        """Return the `sources` that are not redundant, that only `producer` has sent, and that another claims."""
+        claims = (claimed for other, claimed in self._claimed.get(window, {}).items() if other != producer)
+        diverted = (BitMap.union(BitMap(), *claims) & sources) - self.redundant
+        for recent in range(window - RECENT_WINDOW_COUNT, window):
+            for other, sent in self._sent.get(recent, {}).items():
+                diverted = diverted if other == producer else diverted - sent
+        return diverted & self.get_sent_sources(producer, window - 1)
+
     def record_rows(self, producer: int, window: int, sources: BitMap) -> None:
         self._sent.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
 

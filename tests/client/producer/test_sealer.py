@@ -347,3 +347,13 @@ def test_no_reading_within_a_long_allowed_lateness_is_refused(monkeypatch):
     for second in range(50):
         sealer.send_readings([0] * 50, 1000 * second + np.arange(0, 1000, 20), [1] * 50, wall_time=START + second + 1)
     assert sealer.send_readings([0], [6001], [1], wall_time=START + 50).accepted == 1
+
+
+def test_reordering_the_metrics_of_a_sealed_window_reorders_its_raw_readings():
+    sealer = Sealer(metrics=tuple("xyz"))
+    sealer.set_watermark(0)
+    sealer.send_readings([0, 0, 0, 0, 1, 1], range(6), range(6), np.array([0, 1, 1, 2, 0, 2]))
+    sealer.set_watermark(1000)
+    sealed = sealer.collect_sealed(START)[0].reorder_metrics(np.array([1, 2, 0]))
+    assert (sealed.rows["counts"].tolist(), sealed.reading_starts.tolist()) == ([[2, 1, 1], [0, 1, 1]], [0, 4])
+    assert sealed.readings[:, 0].tolist() == [1, 2, 3, 0, 5, 4]

@@ -33,7 +33,7 @@ SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge a
 
 
 def _get_row_format(layout: Layout) -> object:
-    return layout.metrics, layout.angle_metrics, layout.window_ms
+    return set(layout.metrics), set(layout.angle_metrics), layout.window_ms
 
 
 def _record_acknowledgement(frame: Frame, now: float) -> None:
@@ -240,6 +240,10 @@ class ProducerCore:
             self._replace_sealer(view, now)
             self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
+            if previous.layout.metrics != layout.metrics:
+                order = np.array([previous.layout.metrics.index(metric) for metric in layout.metrics])
+                self.sealer.reorder_metrics(order)
+                self._router.reorder_metrics(order)
             self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
         self._endpoint.set_epoch(view.record.epoch, now.monotonic)
         moved = self._router.set_view(view, self._pipeline_indices, self._arrival_delay + MERGE_SHARE * scale, now)

@@ -93,6 +93,20 @@ class ReadingLog:
             oldest_times=extend_array(arrays.oldest_times, source_count, NEVER),
         )
 
+    def reorder_metrics(self, order: IntArray) -> None:
+        """`order` has the previous index of each metric."""
+        arrays = self.arrays
+        series = self._list_series(np.arange(len(arrays.sealed_until)))[:, order].ravel()
+        self.arrays = arrays._replace(
+            headers=arrays.headers[series],
+            history=arrays.history[series],
+            folded=arrays.folded[series],
+            jumps=arrays.jumps[series],
+            is_expected=arrays.is_expected[series],
+            is_angle=arrays.is_angle[order],
+            first_observed=arrays.first_observed.take(order, axis=1),
+        )
+
     def insert_readings(
         self,
         sources: IndexArray,

@@ -30,6 +30,11 @@ class RefusalTable:
     def is_full(self) -> bool:
         return sum(map(len, self._ranges.values())) >= MAX_RANGE_COUNT
 
+    def reorder_metrics(self, order: IntArray) -> None:
+        shifts = (order.argsort() - np.arange(len(order))).tolist()
+        for window, ranges in self._ranges.items():
+            self._ranges[window] = {series + shifts[series % len(order)]: item for series, item in ranges.items()}
+
     def record_readings(self, series: IntArray, timestamps: IntArray, is_distant: BoolArray) -> None:
         order = np.lexsort((timestamps, series))
         series, timestamps, is_distant = series[order], timestamps[order], is_distant[order]

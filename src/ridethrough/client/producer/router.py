@@ -103,6 +103,10 @@ class Router:
         self._retained.append(RetainedWindow(sealed, self._schema_digest, now.monotonic))
         self._schedule_window(self._retained[-1], now)
 
+    def reorder_metrics(self, order: IntArray) -> None:
+        for retained in self._retained:
+            retained.sealed = retained.sealed.reorder_metrics(order)
+
     def add_raw_copies(self, last_windows: IntArray, now: Instant) -> None:
         """Send the raw readings that a leaf could ask for, up to each source's window in `last_windows`."""
         for sealed in [retained.sealed for retained in self._retained if not retained.sealed.is_snapshot]:

@@ -16,7 +16,15 @@ from ridethrough.client.producer.overdue import OverdueSources
 from ridethrough.client.producer.reading_log import ReadingLog, ReducedWindow, extend_array
 from ridethrough.client.producer.refusals import RefusalTable
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
-from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray, compute_offsets
+from ridethrough.model.arrays import (
+    NO_INDICES,
+    BoolArray,
+    FloatArray,
+    IndexArray,
+    IntArray,
+    compute_offsets,
+    take_ranges,
+)
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS, Catalog, Layout
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
@@ -53,6 +61,17 @@ class SealedWindow(NamedTuple):
     readings: FloatArray  # of the rows with HAS_RAW
     reading_starts: IntArray
     is_snapshot: bool = False  # an additional copy, whose delivery no caller is promised
+
+    def reorder_metrics(self, order: IntArray) -> "SealedWindow":
+        """`order` has the previous index of each metric."""
+        rows, raw_counts = self.rows.copy(), self.rows["counts"] * (self.rows["flags"] & HAS_RAW > 0)[:, None]
+        rows["counts"], rows["moments"] = self.rows["counts"][:, order], self.rows["moments"][:, order]
+        if not raw_counts.any():
+            return self._replace(rows=rows)
+        starts = (self.reading_starts[:, None] + raw_counts.cumsum(axis=1) - raw_counts)[:, order].ravel()
+        lengths = raw_counts[:, order].ravel()
+        readings = take_ranges(self.readings, starts[lengths > 0], lengths[lengths > 0])
+        return self._replace(rows=rows, readings=readings, reading_starts=compute_offsets(raw_counts.sum(axis=1))[:-1])
 
     def update_flags(self, catalog: Catalog, pipeline_indices: IntArray) -> None:
         """Judge the rows' completeness by another pipeline version with the same metrics."""
@@ -114,6 +133,11 @@ class WindowSealer:
         self._overdue.set_source_count(source_count)
         self._has_own_watermarks = extend_array(self._has_own_watermarks, source_count)
         self._first_watermarks = extend_array(self._first_watermarks, source_count, NEVER)
+
+    def reorder_metrics(self, order: IntArray) -> None:
+        """`order` has the previous index of each metric. Call this between `collect_sealed` and `set_sources`."""
+        self._log.reorder_metrics(order)
+        self._refusals.reorder_metrics(order)
 
     @property
     def has_claims(self) -> bool:
