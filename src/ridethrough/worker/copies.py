@@ -287,6 +287,6 @@ class CopySelector:
                 self._conflicts.setdefault(producer, BitMap()).update(requested)
         for _, pending in self._reply_timeouts:
             pending.difference_update(united)
-        # A redundant producer that fails between its UNSEALED copy and its reply must not block a sealed copy.
+        # A redundant producer that fails between its PARTIAL copy and its reply must not block a sealed copy.
         if pending := (unresolved & history.redundant) - self._timed_out - self._uncompared:
             self._reply_timeouts.append((self._find_timeout(wall_time, self._merge_delay), pending))

@@ -120,12 +120,13 @@ class CopyTable:
         self._unindexed.append((batch, is_selected))
 
     def compare_copies(self, sources: BitMap, min_part_counts: IntArray, timed_out: BitMap) -> Comparison:
-        """Choose the rows of `sources`. Those in `timed_out` ignore an UNSEALED copy without raw readings."""
+        """Choose the rows of `sources`. Those in `timed_out` ignore an unrequested PARTIAL copy."""
         source_array = convert_bitmap(sources)
         copies = self._find_copies(source_array)
         previous_positions = copies.positions
         if timed_out:
             is_ignored = copies.flags & (UNSEALED | HAS_RAW) == UNSEALED
+            is_ignored |= copies.flags & (PARTIAL | HAS_RAW | moments.CONTESTED) == PARTIAL
             copies = copies.take_copies(~(is_ignored & np.isin(copies.sources, convert_bitmap(timed_out))))
         copies = _drop_superseded(copies)
         groups = source_array.searchsorted(copies.sources)
