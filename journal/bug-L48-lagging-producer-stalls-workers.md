@@ -6,8 +6,9 @@
 
 **Cause:** As L47, in every window, after the W67 fix.
 
-**Fix:** The limit of L47. The original script now covers every window.
+**Fix:** As L47. The original script covers every window with 40,000 sources. Cost: while one producer lags, both send
+raw readings, and results take about 460 ms instead of 140.
 
 **Tests:**
 
-- `tests/worker/test_copies.py::test_a_lagging_redundant_producer_costs_no_coverage_and_a_bounded_number_of_unions`
+- `tests/worker/test_copies.py::test_a_lagging_redundant_producer_costs_no_coverage`

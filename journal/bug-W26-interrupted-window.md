@@ -7,7 +7,9 @@
 **Cause:** The gap was kept by client, and expired with the old deadline.
 
 **Fix:** Since 641c20b, shedding declares gaps by source. A longer deadline now also reopens no expired window. The
-original script passes but no longer causes an overload, so only the tests show this.
+original script passes but no longer causes an overload, so it was ported. The port posts finite values from
+cached bodies, gives each pipeline a valuable silent source so that the other is shed first, counts `shed` as a refusal, and
+fails its set-up without one. It passes, and shows 16 of 20 readings on 2e1f414.
 
 **Tests:**
 

@@ -6,7 +6,7 @@
 
 **Cause:** One gateway sealed its half only after the deadline, so the leaf never learned of it.
 
-**Fix:** A producer sends a claimed source's unsealed readings as a PARTIAL copy. The limit of W4 applies.
+**Fix:** A producer reports its unsealed readings, and the leaf unites them with the sealed copy. See W4.
 
 **Tests:**
 

@@ -97,3 +97,13 @@ def test_a_redundant_producer_that_crashes_again_after_its_restart_loses_no_wind
         return [0, 1] if tick < 25 else [0, 2] if 33 <= tick < failure_tick else [0]
 
     assert run_sender(route_reading, 6) == dict.fromkeys(range(1, 6), 1023)
+
+
+@pytest.mark.xfail(reason="W71: a crashed producer's readings are unknown", raises=AssertionError, strict=True)
+def test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window():
+    def route_reading(plane, tick):
+        if tick == 36:
+            del plane.producers[1]
+        return [1] if tick == 34 else [0, 1] if tick < 36 else [0]
+
+    assert run_sender(route_reading, 5).get(3, 1023) == 1023
