@@ -333,3 +333,13 @@ def test_a_successor_that_replays_a_window_and_closes_at_once_covers_it():
             pair.set_watermark(1)
         pair.producers.pop(0).end_input(pair.now)
     assert pair.wait_for_result(0).metrics["value"].count == 10
+
+
+@pytest.mark.xfail(reason="W73: a copy at its declared rate waits for no other", raises=AssertionError, strict=True)
+def test_a_split_source_that_exceeds_its_declared_rate_is_whole_or_not_covered():
+    pair = ProducerPair(make_pipeline(1, 1, rate=5))
+    pair.run_until(0.95)
+    for index, share in enumerate((EVEN, ODD)):
+        pair.add_readings(index, 0, {100 * tick: 1 for tick in share})
+    pair.seal_window(0)
+    assert (result := pair.wait_for_result(0)) is None or result.metrics["value"].count == 10

@@ -357,3 +357,11 @@ def test_reordering_the_metrics_of_a_sealed_window_reorders_its_raw_readings():
     sealed = sealer.collect_sealed(START)[0].reorder_metrics(np.array([1, 2, 0]))
     assert (sealed.rows["counts"].tolist(), sealed.reading_starts.tolist()) == ([[2, 1, 1], [0, 1, 1]], [0, 4])
     assert sealed.readings[:, 0].tolist() == [1, 2, 3, 0, 5, 4]
+
+
+@pytest.mark.xfail(reason="W3: such a timestamp looks like a skipped reading", raises=AssertionError, strict=True)
+def test_a_timestamp_that_leads_by_one_interval_truncates_no_window():
+    sealer = Sealer(deadline_ms=10_000)
+    for offset in (0, 400, 1200, 800):
+        sealer.send_readings([0], [offset], [1], wall_time=START + 5)
+    assert [list_covered_counts(sealed) for sealed in sealer.collect_sealed(START + 5)] in ([], [[3]])
