@@ -15,5 +15,11 @@ show that its earlier 18 s cannot recur.
 - `tests/simulation/test_evacuation.py::test_a_starting_placer_that_keeps_stalling_completes_the_majority_for_a_repair`
 - `tests/simulation/test_open_failover_bugs.py::test_a_paused_worker_is_removed_within_10_seconds_while_every_placer_keeps_stalling`
 
-**Still open:** If every placer stalls for 0.8 s in each iteration of its event loop, the probe timeout alone takes eight
-iterations. Stalls of 0.2 and 0.4 s meet the limit in the simulator. No fix was tried.
+## Every placer stalls
+
+With stalls of 0.8 s in each iteration of five simulated placers, a majority agreed on a paused worker after 2.7 s, but the
+commit came at 18.0 s. The leader waited 0.3 s for further failures on its observer clock, which advances 20 ms per stall.
+That wait now also ends after 2 s of fleet time.
+
+**Still open:** The waits after a mass failure and after a placer's start also run on the observer clock. A commit took two
+iterations in these runs, so stalls of 5 s cannot meet the limit. A bare majority that keeps restarting was not examined.
