@@ -11,3 +11,8 @@
 shows that the failures have stopped.
 
 **Test:** No deterministic test reproduces them.
+
+## The slow-disk test's duration
+
+Three runs took 30, 32 and 58 s, and the test's waits allow 60 s. In the slowest, the quorum came and went for 36 s before the
+election timeout was raised: each successful read resets `QuorumTimer`, and a raise needs 5 s without one. No fix was tried.

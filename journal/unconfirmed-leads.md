@@ -1,0 +1,40 @@
+# Unconfirmed leads
+
+Independent model testers saw each of these on d46e064, without a control run, or only read it from the code. A lead that
+repeats gets a bug's ID.
+
+## The promise check
+
+Four runs with 48 faults, on shared cores. The checker's self-test detected 19 of its 20 seeded violations. It did not cover
+restores, classifier scores or a saturated gateway.
+
+- In one window at start-up, with split sources and no fault, the count and sum matched no choice of the senders' copies.
+  The cause may be in the checker.
+- Without faults, up to five sources were `incomplete` in three windows, although one copy was complete.
+- 18 send reports were inconsistent. A non-finite reading of a removed source may count as `removed`.
+- A partitioned placer gave a status that was 7 s old. Nobody checked whether it had `is_stale`.
+- A deploy got 412 after a lost quorum, without a restore.
+- With the standbys of operators other than aggregates counted, a cluster held 693 units of 645, in one of three runs with an
+  excess. Primaries and aggregates' standbys always fitted. The manual of 0.1.0 included all standbys in promise 4.
+- Differing redundant copies are united, where the manual of 0.1.0 said that one is used whole. Nothing counted twice.
+
+## The gateway
+
+- A C37.118 device reconnected at 1 frame/s after 50, and none of 10 windows had a result. `_record_reading` keeps the
+  smallest period for good. The mock device raised an exception in that run.
+- `EarlyReadingRecord.read_timestamps` catches no `OSError`, so a full or read-only state directory may block every input.
+- The Kafka output recovers from the topic's last message. On a shared topic, it may skip older archived results.
+- One sender that leads by 4 s may uncover 4 s more of every added or readmitted source.
+- An archive report may list windows that are not yet due as a gap.
+- `/healthz` may stay 200 while a configured input cannot open.
+
+## Operations
+
+- Three placers installed from a wheel of 2e1f414 loaded no epoch in three attempts, perhaps because of the harness. So the
+  upgrade from that wheel has not run.
+- After a host returns, `roll_out` with `--max-down-*` may let `wait` pass while the restarted host is absent.
+
+## The case scripts
+
+`failover_after_unrelated_stalls` (H7) failed once on crowded cores, with a repair of 0.8 s and 0.88 LCS, and then passed three
+runs. That time fits the doubled timeout of a worker that has just stalled, but no log shows it.
