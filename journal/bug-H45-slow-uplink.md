@@ -25,3 +25,17 @@ of 28. These are single runs. The remainder comes from copies that are sent befo
 **After H74:** A large or non-urgent backlog alone no longer postpones a timeout. One producer then lost 0 of 60 windows with a
 10 s deadline, and 0.2 of 28 with 1 s. **Two producers on one uplink still lost 3.8 of 28 and 5.2 of 60**, above the port's limit
 of 2, although no worker was evacuated. That remainder is open.
+
+**Later attempts, all reverted:** One run each, with two producers and a 10 s deadline.
+
+| Change | Lost of 60 windows |
+|---|---|
+| None | 2.0 |
+| After a planned move, replay one window at a time, waiting at most 1 s for its acknowledgement | 1.5 |
+| A client copies no large backlog with a distant deadline for 2 s | 3.2 |
+| Both | 2.0 |
+
+The drain and the rebalance after it each replay ten windows, which together take longer than the deadline on that uplink. So a
+fix must omit replays, not only delay them. That was not run, and it must not let the parts of a split source arrive apart.
+`tests/client/producer/test_replay.py` shows the unpaced replay, as an expected failure. On 2e1f414 the port fails in its set-up:
+latency grows before the drain, apparently because that release saturates the same uplink.

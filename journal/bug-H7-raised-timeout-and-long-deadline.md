@@ -12,3 +12,7 @@
 
 - `tests/simulation/test_evacuation.py::test_pauses_elsewhere_do_not_delay_a_failover`
 - `tests/transport/delivery/test_pacing.py`
+
+**Reruns:** `failover_after_unrelated_stalls` failed once on d46e064, with five clusters on six cores: the repair took 0.8 s and
+lost 0.88 coverage-seconds. Three later runs on 16 shared cores took 0.1 s and lost nothing. The 0.8 s fits the doubled timeout of a
+worker that has just answered late, but that was not shown.
