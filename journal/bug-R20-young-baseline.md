@@ -27,3 +27,28 @@ failure `test_a_single_source_finds_95_percent_of_the_steps_in_its_first_scored_
 
 **Cost.** One source's noise alerts in 0.22% of its first ten scored windows. The recorded frequency has 9.3 instead of
 5.8 alerts in 10,000 windows.
+
+## A calibrated t test (failed, not in the code)
+
+**What is attainable.** For one source of white noise, Student's t test with 95% power has these false alerts:
+
+| Windows learned | 10 | 11 | 12 | 13 | 15 | 20 |
+|---|---|---|---|---|---|---|
+| False alerts | 0.54% | 0.42% | 0.33% | 0.27% | 0.18% | 0.09% |
+
+So 95% and the checker's 0.31% conflict in each of the first three scored windows. The mean of the first eight is 0.28%,
+so only a nearly exact t test meets both on average.
+
+**Attempt.** The jump score became a t test against the mean, with a critical value from the noncentral t distribution.
+Von Neumann's ratio scaled down jumps that resembled a random walk, later windows had to confirm a jump, and a young
+level deviation was widened further. The figures are from the tuning seed; no other was run.
+
+| | 0.2.0 | Attempt |
+|---|---|---|
+| Steps found after 10 to 60 clean windows, 1 to 15 sources | 87 to 97% | 95 to 97% |
+| One source's false alerts in its first eight scored windows | 0.26% | 0.36% |
+| Three-window steps every 40 windows, also in the warm-up, found with 1 and 8 sources | 88%, 95% | 82%, 89% |
+| Alerts below one deviation in those 400,000 windows | 50, 11 | 73, 35 |
+
+It was withdrawn because of the last two rows, and because two existing tests failed: 0.3225% against 0.31% on young
+noise, and 24 runs of alerts against 23 on cross-correlated sources.
