@@ -35,3 +35,4 @@ dies in a transaction blocks `read_committed` consumers from the redundant gatew
 - `tests/gateway/kafka/test_brokers.py::test_a_restarted_gateway_writes_no_window_twice`
 - `tests/gateway/kafka/test_earlier_writes.py`
 - `tests/gateway/kafka/test_log_faults.py::test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark`
+- `tests/gateway/kafka/test_log_faults.py::test_a_request_that_arrives_after_the_successor_s_write_repeats_no_window` (expected to fail)

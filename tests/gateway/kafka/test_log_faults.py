@@ -227,6 +227,24 @@ async def test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_hi
     assert starts == [now_ms, now_ms + 1, now_ms + 2]
 
 
+@pytest.mark.xfail(reason="W18: no transactional id fences the predecessor", raises=AssertionError, strict=True)
+async def test_a_request_that_arrives_after_the_successor_s_write_repeats_no_window(kafka):
+    """The predecessor's queue holds the request, as a proxy would."""
+    kafka.create_topic("delayed")
+    now_ms, properties = time.time_ns() // 10**6, create_properties(kafka)
+    data = json.dumps({"pipeline": "grid", "output": "root", "window_start_ms": now_ms}).encode()
+    first = KafkaSink("delayed", [("grid", "root")], properties | {"linger.ms": 200_000}, GatewayMetrics())
+    second = KafkaSink("delayed", [("grid", "root")], properties, GatewayMetrics())
+    for sink in (first, second):
+        sink.enqueue_result(EncodedResult("grid", "root", now_ms, now_ms + 1, 1.0, data))
+    async with run_adapter(first.write_results):
+        await wait_until(lambda: first._producer is not None)
+        async with run_adapter(second.write_results):
+            await wait_until(lambda: not second.pending_count)
+        first._producer.flush(TIMEOUT_S)
+    assert len(kafka.read_messages("delayed")) == 1
+
+
 async def test_an_expired_message_causes_no_seek(kafka):
     kafka.create_topic("expired")
     send_values(kafka, "expired", [1])
