@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from ridethrough.model.config import PlacerEndpoint
-from ridethrough.model.placers import PlacerSet
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.placers import PlacerSet, StoreReport
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.log import EpochLog
@@ -90,3 +91,44 @@ async def test_a_single_placer_has_no_usable_store_while_its_disk_is_full(tmp_pa
 
     async with start_placer(tmp_path, 1) as (storage, core):
         await race_coroutines(fill_disk(), storage.run(core))
+
+
+@pytest.mark.xfail(reason="L51: after a lost disk, that file founds a store", raises=pytest.fail.Exception, strict=True)
+async def test_a_single_placer_gets_no_peer_while_its_file_names_only_itself(tmp_path):
+    async with start_placer(tmp_path, 1, knows_others=False) as (storage, core):
+        epoch = (await EpochLog(storage._replica).read_verified_record()).epoch
+        target = core.members.configured.members
+        core.evidence.set_report(StoreReport("sqlite", peer_url="http://127.0.0.1:1"))
+        assert isinstance(core.members.select_step(epoch, target, 0.0), str)
+        core.members.configured = PlacerSet(target[:1])
+        assert isinstance(core.members.select_step(epoch, target[1:], 0.0), str)
+        with pytest.raises(InvalidInputError, match="install its new files"):
+            core.members.select_step(epoch, target, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("has_mark", "was_empty", "expected"),
+    [
+        pytest.param(
+            True,
+            False,
+            False,
+            marks=pytest.mark.xfail(reason="R30: the backup is ignored", raises=AssertionError, strict=True),
+        ),
+        (True, True, True),
+        (False, False, True),
+    ],
+)
+async def test_a_placer_is_not_ready_if_external_etcd_prevents_its_restore(tmp_path, has_mark, was_empty, expected):
+    controller = Placer(store := SqliteStore(tmp_path / STORE_FILE)).controller
+    evidence = controller.evidence
+    evidence.is_verified = False
+    evidence.set_report(StoreReport("external", has_quorum=True, is_bootstrapped=has_mark, is_restoring=True))
+    if was_empty:
+        await controller.load_head()
+    await Placer(store).controller.create_first_epoch(make_inventory(0.01))
+    await controller.load_head()
+    await store.close()
+    evidence.update_evidence(controller.state.epoch, 1, AsyncioRuntime(1).read_clock())
+    assert evidence.is_verified is evidence.permits_commits is expected
+    assert expected or "set a new `key_prefix`" in controller.describe_wait()

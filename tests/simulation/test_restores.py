@@ -158,3 +158,19 @@ def test_a_restore_keeps_the_running_workers_and_their_operators():
         cluster.network.start_process(failed)
 
     run_script(restore_after_failure, rebalance_delay=600.0)
+
+
+@pytest.mark.xfail(reason="L52: only a restarted placer requires the relays", raises=AssertionError, strict=True)
+def test_a_placer_that_keeps_running_without_most_clusters_refuses_changes():
+    reasons = []
+
+    def isolate_with_one_cluster(cluster):
+        absent = [host for host in cluster.workers if host not in next(iter(cluster.hosts_by_cluster.values()))]
+        cluster.network.block_routes(routes := [*product(cluster.placers, absent), *product(absent, cluster.placers)])
+        cluster.scheduler.run_for(12.0)
+        core, epoch = cluster.placers[0].process.node, cluster.monitor.head
+        reasons.append(core.evidence.describe_missing_copies(epoch, epoch, 0))
+        cluster.network.unblock_routes(routes)
+
+    run_script(isolate_with_one_cluster)
+    assert reasons != [None]

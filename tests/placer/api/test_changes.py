@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.model.epoch import CauseKind
 from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError, VersionConflictError
 from ridethrough.model.inventory import Cluster, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
@@ -151,6 +152,16 @@ async def test_a_request_that_lost_to_one_without_effect_stays_refused_after_a_r
     with pytest.raises(VersionConflictError, match="precedes a restore"):
         await restored.submit_request(*attempt)
     await restored_store.close()
+
+
+@pytest.mark.parametrize("create_request", [requests.create_undeploy_request, requests.create_undrain_request])
+@pytest.mark.xfail(reason="W70: a changed version excuses the absence", raises=pytest.fail.Exception, strict=True)
+async def test_removing_an_unknown_name_fails_although_a_recovery_has_changed_its_version(placer, create_request):
+    request = create_request("gird")
+    version, _ = await placer.applier.read_version(request.target)
+    await placer.controller.apply_membership(MembershipChange(cause=CauseKind.RESTORE))
+    with pytest.raises(VersionConflictError, match="precedes a restore"):
+        await placer.submit_request(request, version)
 
 
 @pytest.fixture
