@@ -17,6 +17,3 @@ placers 1 and 2 stayed unready. By the code, a placer sends its epoch only to me
 majority hears it. A `roll_out` after `placers apply` removes both triggers.
 
 **Test:** `tests/placer/test_storage.py::test_a_single_placer_gets_no_peer_while_its_file_names_only_itself` (expected to fail)
-
-**Status in 0.2.1.** Commits b1d5740 to 84b2ff7, with the changes that this file describes, are reverted, because
-neither the whole test suite nor an independent tester had run on them. No failure is known. The README lists what is open.

@@ -19,6 +19,3 @@ changes. Requiring the relays for every change would also refuse the remedies fo
 
 - `test_a_placer_that_restarts_without_most_clusters_refuses_changes_until_they_return_or_it_is_overridden`
 - `test_a_placer_that_keeps_running_without_most_clusters_refuses_changes` (expected to fail)
-
-**Status in 0.2.1.** Commits b1d5740 to 84b2ff7, with the changes that this file describes, are reverted, because
-neither the whole test suite nor an independent tester had run on them. No failure is known. The README lists what is open.

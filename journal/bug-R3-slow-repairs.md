@@ -23,6 +23,3 @@ That wait now also ends after 2 s of fleet time.
 
 **Still open:** The waits after a mass failure and after a placer's start also run on the observer clock. A commit took two
 iterations in these runs, so stalls of 5 s cannot meet the limit. A bare majority that keeps restarting was not examined.
-
-**Status in 0.2.1.** Commits b1d5740 to 84b2ff7, with the changes that this file describes, are reverted, because
-neither the whole test suite nor an independent tester had run on them. No failure is known. The README lists what is open.

@@ -12,6 +12,3 @@ ready, and names the remedy. The procedure now includes a new `key_prefix`. The 
 **Cost:** If every placer restarts between the restore's commit and becoming ready, the restore must be repeated.
 
 **Test:** `tests/placer/test_storage.py::test_a_placer_is_not_ready_if_external_etcd_prevents_its_restore`
-
-**Status in 0.2.1.** Commits b1d5740 to 84b2ff7, with the changes that this file describes, are reverted, because
-neither the whole test suite nor an independent tester had run on them. No failure is known. The README lists what is open.

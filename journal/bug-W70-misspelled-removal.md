@@ -11,6 +11,3 @@ between the client's two requests changes every version.
 version precedes a restore.
 
 **Test:** `tests/placer/api/test_changes.py::test_removing_an_unknown_name_fails_although_a_recovery_has_changed_its_version`
-
-**Status in 0.2.1.** Commits b1d5740 to 84b2ff7, with the changes that this file describes, are reverted, because
-neither the whole test suite nor an independent tester had run on them. No failure is known. The README lists what is open.

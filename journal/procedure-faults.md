@@ -19,6 +19,3 @@ counts and sums, and full coverage afterwards.
 No acknowledged change was lost. In the failed case, the power failed after two placers' directories had been moved. Their
 units started again and refilled from the third, both refused `--bootstrap` with an error, and the store continued without the
 restore. The procedure now disables the unit, which `install.sh` enables again. That case was not rerun.
-
-**Status in 0.2.1.** Commits b1d5740 to 84b2ff7, with the changes that this file describes, are reverted, because
-neither the whole test suite nor an independent tester had run on them. No failure is known. The README lists what is open.

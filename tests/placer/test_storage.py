@@ -107,17 +107,7 @@ async def test_a_single_placer_gets_no_peer_while_its_file_names_only_itself(tmp
 
 
 @pytest.mark.parametrize(
-    ("has_mark", "was_empty", "expected"),
-    [
-        pytest.param(
-            True,
-            False,
-            False,
-            marks=pytest.mark.xfail(reason="R30: the backup is ignored", raises=AssertionError, strict=True),
-        ),
-        (True, True, True),
-        (False, False, True),
-    ],
+    ("has_mark", "was_empty", "expected"), [(True, False, False), (True, True, True), (False, False, True)]
 )
 async def test_a_placer_is_not_ready_if_external_etcd_prevents_its_restore(tmp_path, has_mark, was_empty, expected):
     controller = Placer(store := SqliteStore(tmp_path / STORE_FILE)).controller

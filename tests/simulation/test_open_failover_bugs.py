@@ -7,10 +7,8 @@ from tests.simulation.schedule import Schedule
 from tests.simulation.test_evacuation import pause_hosts
 from tests.simulation.test_regressions import is_member
 
-SLOW_DETECTION = pytest.mark.xfail(reason="R3: a probe timeout takes 8 stalled iterations", raises=AssertionError)
 
-
-@pytest.mark.parametrize("stall_seconds", [0.2, pytest.param(0.8, marks=SLOW_DETECTION)])
+@pytest.mark.parametrize("stall_seconds", [0.2, 0.8])
 def test_a_paused_worker_is_removed_within_10_seconds_while_every_placer_keeps_stalling(stall_seconds):
     memberships = []
 

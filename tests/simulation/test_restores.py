@@ -160,6 +160,29 @@ def test_a_restore_keeps_the_running_workers_and_their_operators():
     run_script(restore_after_failure, rebalance_delay=600.0)
 
 
+@pytest.mark.parametrize("remedy", ["reconnection", "override"])
+def test_a_placer_that_restarts_without_most_clusters_refuses_changes_until_they_return_or_it_is_overridden(remedy):
+    def restart_with_one_cluster(cluster):
+        absent = [host for host in cluster.workers if host not in next(iter(cluster.hosts_by_cluster.values()))]
+        cluster.network.block_routes(routes := [*product(cluster.placers, absent), *product(absent, cluster.placers)])
+        cluster.replace_disk(cluster.store.values)
+        core, epoch = cluster.placers[0].process.node, cluster.monitor.head
+        assert "restored at another address" in core.evidence.describe_missing_copies(epoch, epoch, 0)
+        target = f"worker:{absent[0].name}"
+        cluster.administrator.submit_request(requests.create_drain_request(target))
+        cluster.scheduler.run_for(2.0)
+        assert cluster.monitor.head.drained_targets == ()
+        if remedy == "override":
+            core.evidence.is_overridden = True
+            cluster.scheduler.run_for(2.0)
+            assert cluster.monitor.head.drained_targets == (target,)
+        cluster.network.unblock_routes(routes)
+        cluster.scheduler.run_for(12.0)
+        assert cluster.monitor.head.drained_targets == (target,)
+
+    run_script(restart_with_one_cluster)
+
+
 @pytest.mark.xfail(reason="L52: only a restarted placer requires the relays", raises=AssertionError, strict=True)
 def test_a_placer_that_keeps_running_without_most_clusters_refuses_changes():
     reasons = []

@@ -155,7 +155,6 @@ async def test_a_request_that_lost_to_one_without_effect_stays_refused_after_a_r
 
 
 @pytest.mark.parametrize("create_request", [requests.create_undeploy_request, requests.create_undrain_request])
-@pytest.mark.xfail(reason="W70: a changed version excuses the absence", raises=pytest.fail.Exception, strict=True)
 async def test_removing_an_unknown_name_fails_although_a_recovery_has_changed_its_version(placer, create_request):
     request = create_request("gird")
     version, _ = await placer.applier.read_version(request.target)

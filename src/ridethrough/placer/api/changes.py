@@ -229,14 +229,16 @@ def _edit_specification(
                 item.outcome = InvalidInputError(message)
             continue
         edited, expected = draft.copy(), current.version if item.expected_version is None else item.expected_version
+        # A rollback changes the version of an object that never existed too, so only a record explains its absence.
+        is_outdated, has_records = expected != current.version, current.stored is not None
         try:
-            item.request.apply(edited, item.is_retry or expected != current.version)
+            item.request.apply(edited, item.is_retry or (is_outdated and has_records))
         except RidethroughError as error:
-            item.outcome = error
+            item.outcome = current.create_conflict(expected) if is_outdated and not has_records else error
             continue
         if item.request.content == draft.get_content(current.target):
             continue
-        if expected != current.version:
+        if is_outdated:
             item.outcome = current.create_conflict(expected)
         else:
             draft = edited

@@ -106,6 +106,7 @@ class Controller:
         """Return False if the store is behind the epoch that was loaded before the call."""
         number = self.state.epoch.number if self.state else 0
         head = await self.log.read_head()
+        self.evidence.has_read_empty_store |= head is None
         is_stored = self.is_stored = (head.number if head else 0) >= number
         if head is not None and (self.state is None or head.number > self.state.epoch.number):
             self._adopt_state(await self._read_state(head))

@@ -42,6 +42,8 @@ class StoreEvidence:
         self.is_overridden = False
         self.min_number = 0  # the next epoch's number is above this
         self.claimed_number = 0  # the highest epoch that any process has reported, without proof
+        self.has_read_empty_store = False
+        self._has_heard_relays = False  # those of half of the clusters at once, since this placer started
         self._is_founder = False  # was bootstrapped, and some placer or worker has not been heard since
         self._index, self._election = index, election
         self._relays: dict[int, _RelayState] = {}  # by incarnation
@@ -135,6 +137,8 @@ class StoreEvidence:
         self._is_founder |= epoch.number == 1
         if self._is_founder and self._election.member_indices <= self._list_saved_epochs().keys():
             self._is_founder = bool((epoch.get_address_table() == b"").any())
+        if self._may_be_replaced:
+            self._has_heard_relays = self._describe_missing_relays(epoch, epoch, 0) is None
         if not self.is_verified:
             had_permission, self.evidence = self.permits_commits, self._find_evidence(epoch, highest_seen_epoch)
             self.is_verified = self.evidence is not Evidence.AWAITED and epoch.number >= highest_seen_epoch
@@ -161,6 +165,11 @@ class StoreEvidence:
             )
         if epoch is None:
             return self._describe_empty_store()
+        if self._is_restore_blocked:
+            return (
+                f"the backup is not restored, because external etcd already holds epoch {epoch.number}. Stop the "
+                "placers, and set a new `key_prefix` or delete the store's keys; to cancel, remove `restore_file`"
+            )
         if self.permits_supersession(epoch) or not absent:
             return f"this placer is catching up with epoch {highest_seen_epoch}"
         remedy = "If they are lost for good, run `ridethrough placers proceed`, which may lose acknowledged changes"
@@ -172,6 +181,8 @@ class StoreEvidence:
     def describe_missing_copies(self, base: Epoch, current: Epoch, number: int) -> str | None:
         """Return why the change from `base` to epoch `number` may not be acknowledged. With 0, why none could be."""
         saved_count = sum(report.saved_epoch >= number for report in self.get_reports().values())
+        if self._may_be_replaced and (reason := self._describe_missing_relays(base, base, 0)):
+            return f"this placer has restarted, and may have been restored at another address; {reason}"
         if not self.report.generation:  # SQLite has no second disk, and external etcd is its operator's concern
             return None
         if not self._election.is_majority(saved_count):
@@ -181,6 +192,19 @@ class StoreEvidence:
     @property
     def _is_supervised(self) -> bool:
         return self.report.state not in ("sqlite", "external")
+
+    @property
+    def _may_be_replaced(self) -> bool:
+        """Whether this single placer has restarted, and the workers may have moved to a restored one meanwhile."""
+        is_single = self.report.state == "sqlite" and len(self._election.member_indices) == 1
+        return is_single and self.evidence is Evidence.DISKS and not (self._has_heard_relays or self.is_overridden)
+
+    @property
+    def _is_restore_blocked(self) -> bool:
+        """Whether this placer is to restore a backup into external etcd that still holds the previous store."""
+        report = self.report
+        is_requested = report.state == "external" and report.is_restoring and report.is_bootstrapped
+        return is_requested and not self.has_read_empty_store
 
     def _list_restoring_reports(self) -> list[StoreReport]:
         return [report for report in self.get_reports().values() if report.is_restoring]
@@ -237,6 +261,8 @@ class StoreEvidence:
             is_in_generation = heartbeat.store and heartbeat.store.generation == self.report.generation
             if heartbeat.is_verified and is_in_generation and max(heartbeat.epoch, highest_seen_epoch) <= epoch.number:
                 return Evidence.PEER
+        if self._is_restore_blocked:
+            return Evidence.AWAITED
         if not self.report.generation:  # SQLite or external etcd, whose one copy may have been rolled back
             return Evidence.BOOTSTRAP if self.report.is_bootstrapped or epoch.number == 1 else Evidence.DISKS
         if self.report.awaits_restore:

@@ -14,6 +14,7 @@ from ridethrough.transport.node import Instant
 FAILURE_QUIET_PERIOD = 0.012  # failures become one epoch although their links close several milliseconds apart
 MAX_FAILURE_DELAY = 0.3  # while a silent cluster is undecided: an epoch for part of a domain has no prepared repair
 FINAL_QUIET_PERIOD = 0.03  # after that delay, for at most as long again
+MAX_WALL_FAILURE_DELAY = 2.0  # bounds both, because the observer clock of a stalling placer barely advances
 # Thousands of failures take longer to arrive. An epoch for the first of them would delay the epoch for the rest.
 LARGE_FLEET_SIZE = 1200
 GROUP_DELAY_PER_WORKER = 25e-6  # beyond that size
@@ -54,6 +55,7 @@ class _FailureHistory:
 class MembershipPolicy:
     _failed: frozenset[int] = frozenset()
     _detections: list[tuple[Instant, frozenset[int]]] = field(default_factory=list)  # of `_failed`, oldest first
+    _wall_time: float = -math.inf  # of the last `update_failures`
     _next_epoch_time: float = -math.inf
     _mass_failure_time: float | None = None  # since which most members look dead, until the first of them returns
     _reconnection_time: float = -math.inf  # by which the others have then returned too
@@ -80,6 +82,7 @@ class MembershipPolicy:
         return now < self._next_epoch_time
 
     def update_failures(self, failed: frozenset[int], now: Instant, members: frozenset[int] = frozenset()) -> None:
+        self._wall_time = now.wall
         if failed is not self._failed and failed != self._failed:
             if self._mass_failure_time is not None and (removed := self._failed - failed):
                 if not members.isdisjoint(removed):  # the others' backoff has grown with the outage
@@ -127,6 +130,7 @@ class MembershipPolicy:
         is_quiet = now - last.monotonic >= FAILURE_QUIET_PERIOD + GROUP_QUIET_SHARE * group_delay
         overdue = age - MAX_FAILURE_DELAY - group_delay
         has_timed_out = overdue >= (0 if now - last.monotonic >= FINAL_QUIET_PERIOD else MAX_FAILURE_DELAY)
+        has_timed_out |= self._wall_time - first.wall >= MAX_WALL_FAILURE_DELAY + group_delay
         if not (has_timed_out or (is_settled and (is_quiet or is_prepared))):
             return "further failures are being detected"
         return MembershipChange(failed=self._failed, detected_ms=int(first.wall * 1000), is_prepared=is_prepared)
