@@ -141,3 +141,25 @@ def test_a_gap_between_two_exports_is_no_uptime(tmp_path):
     log = read_epoch_history(tmp_path / "history.json", INVENTORY)
     options = EstimationOptions(since=0, until=30, horizon_seconds=1, correlation_seconds=1)
     assert {item.uptime_seconds for item in estimate_failures(INVENTORY, log.outages, options, log.unobserved)} == {20}
+
+
+@pytest.mark.parametrize(
+    ("cause", "epoch", "previous_digest", "expected"),
+    [("restore", 1_800_000_000_000, "b", (0, 20)), ("failure: east", 9, "x", (0, 20)), ("restore", 3, "b", (1, 30))],
+    ids=["backup", "missing export", "recovery without a lost epoch"],
+)
+def test_an_unlogged_period_has_neither_uptime_nor_failures(tmp_path, cause, epoch, previous_digest, expected):
+    rows = [
+        (1, "start", "", "a", [], 0),
+        (2, "deploy grid", "a", "b", [], 10),
+        (epoch, cause, previous_digest, "c", ["east"], 20),
+        (epoch + 1, "join: east", "c", "d", [], 25),
+        (epoch + 2, "rebalance", "d", "e", [], 35),
+    ]
+    keys = ("epoch", "cause", "previous_digest", "digest", "down_clusters")
+    entries = [dict(zip(keys, row, strict=True), committed_ms=seconds * 1000) for *row, seconds in rows]
+    (tmp_path / "history.json").write_text(json.dumps(entries))
+    log = read_epoch_history(tmp_path / "history.json", INVENTORY)
+    options = EstimationOptions(since=0, until=35, horizon_seconds=1, correlation_seconds=1)
+    estimates = {item.name: item for item in estimate_failures(INVENTORY, log.outages, options, log.unobserved)}
+    assert (sum(item.failure_count for item in estimates.values()), estimates["east"].uptime_seconds) == expected

@@ -16,6 +16,7 @@ from ridethrough.importers.table import Table, normalize_header, read_table
 from ridethrough.importers.timestamps import parse_timestamps
 from ridethrough.model.documents.loading import load_document
 from ridethrough.model.documents.messages import prefix_errors, quote_value, suggest_name
+from ridethrough.model.epoch import CauseKind
 from ridethrough.model.inventory import Inventory
 
 _HEADERS = {
@@ -51,6 +52,12 @@ class _HistoryEntry(msgspec.Struct):
     added_clusters: frozenset[str] = frozenset()
     digest: str = ""
     previous_digest: str = ""
+    cause: str = ""
+
+    def follows_gap(self, previous: "_HistoryEntry") -> bool:
+        """Return whether epochs after `previous` may be unlogged. A restore names the backup as its predecessor."""
+        is_successor = self.previous_digest == previous.digest and self.cause != CauseKind.RESTORE
+        return self.epoch > previous.epoch + 1 and not is_successor
 
 
 def read_outage_csv(
@@ -103,7 +110,7 @@ def read_epoch_history(path: Path, inventory: Inventory) -> OutageLog:
         unobserved.append(Outage(domain.name, -math.inf, min(times, default=-math.inf)))
     names = [*cluster_names, *(domain.name for domain in inventory.failure_domains)]
     for before, after in pairwise(entries):
-        if after.epoch > before.epoch + 1 and after.previous_digest != before.digest:  # a gap between two exports
+        if after.follows_gap(before):
             unobserved += [Outage(name, before.committed_ms / 1000, after.committed_ms / 1000) for name in names]
     return OutageLog(
         outages=sorted(outage for outage in outages if outage.target in cluster_names and outage[:2] not in planned),

@@ -47,13 +47,19 @@ class FailureEstimate:
 def estimate_failures(
     inventory: Inventory, outages: list[Outage], options: EstimationOptions, unobserved: Iterable[Outage] = ()
 ) -> list[FailureEstimate]:
-    """Return an estimate for every domain and cluster. Each outage names one of them. `unobserved` is no uptime."""
+    """Return an estimate for every domain and cluster. Each outage names one of them.
+
+    `unobserved` is no uptime, so a failure in it, or first seen at its end, is not counted either.
+    """
     _check_options(options)
     attribution = _Attribution(inventory, outages, options.correlation_seconds)
+    gaps = _merge_outages(unobserved)
     failure_counts = Counter(
-        name for name, start in attribution.find_failures() if options.since <= start <= options.until
+        name
+        for name, start in attribution.find_failures()
+        if options.since <= start <= options.until and not _contains_timestamp(gaps[name], start)
     )
-    excluded = _merge_outages(chain(unobserved, *attribution.downtimes.values()))
+    excluded = _merge_outages(chain(*gaps.values(), *attribution.downtimes.values()))
     domains_by_kind = defaultdict(list)
     for domain in inventory.failure_domains:
         domains_by_kind[domain.kind].append(domain.name)
@@ -98,6 +104,12 @@ def _check_options(options: EstimationOptions) -> None:
 def _compute_uptime(outages: list[Outage], options: EstimationOptions) -> float:
     downtime = sum(max(0.0, min(outage.end, options.until) - max(outage.start, options.since)) for outage in outages)
     return max(0.0, options.until - options.since - downtime)
+
+
+def _contains_timestamp(outages: list[Outage], timestamp: float) -> bool:
+    """Return whether `timestamp` is in (start, end] of one of the sorted, disjoint `outages`."""
+    index = bisect_left(outages, timestamp, key=attrgetter("end"))
+    return index < len(outages) and outages[index].start < timestamp
 
 
 def _merge_outages(outages: Iterable[Outage]) -> defaultdict[str, list[Outage]]:
