@@ -87,6 +87,30 @@ def test_a_returning_state_replaces_its_substitute_and_gains_that_ones_windows()
     assert len(last_substitute.payload) > 3 and all(item in results[-1].payload for item in last_substitute.payload)
 
 
+@pytest.mark.parametrize("phase", [0.55, 1.2, 1.7])
+@pytest.mark.parametrize("parameters", [{}, {"evaluation_seconds": 0.2}], ids=["fast", "slow"])
+def test_a_substitute_delays_no_result_past_its_deadline_after_half_of_the_workers_crash(phase, parameters):
+    crash_times = []
+
+    def crash_workers(cluster):
+        cluster.scheduler.run_for(10 + phase - cluster.scheduler.wall_time % 2)
+        holders = list_holders(cluster)
+        targets = [*holders, next(host for host in cluster.workers if host not in holders)]
+        for host in targets:
+            cluster.network.crash_process(host, loses_power=False)
+        crash_times.append(cluster.scheduler.wall_time)
+        cluster.scheduler.run_for(10)
+        for host in targets:
+            cluster.network.start_process(host)
+
+    schedule = make_schedule(window_ms=2000, deadline_ms=500, **FLEET)
+    [results] = collect_results(schedule, crash_workers, **parameters)
+    check_states(results)
+    first_end_ms = (int(crash_times[0]) // 2 + 1) * 2000
+    complete_ends = {result.window_end_ms for result in results if result.on_time and result.coverage == 1}
+    assert complete_ends >= set(range(first_end_ms, first_end_ms + 8000, 2000))
+
+
 def test_a_substitute_with_many_windows_is_kept():
     with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 2):
         [results] = collect_results(make_schedule(**FLEET), isolate_holders)

@@ -36,6 +36,7 @@ RECOVERY_TIMEOUT = 3.0  # without a record from the standby, after which a new p
 FORWARDING_DELAY_SHARE = 0.2  # of the deadline: an incomplete input is usually replaced within this time
 MAX_STATE_LEAD = 5.0  # seconds by which a state's last window may end after fleet time; its output pauses that long
 MAX_ATTEMPTS = 2  # for one input whose evaluation crashes
+OFFER_WAIT_SHARE = 0.5  # of the time that a window has left at its first input: the limit of its wait for an offer
 FAILURE_NOTICE_SHARE = 0.15  # of the deadline: how long before the release an unanswered input counts as failed
 
 
@@ -118,6 +119,8 @@ class OperatorReplica:
         offset = now.wall - self._get_end_time(number)
         if window.progress is None:
             window.progress = WindowProgress(covered, offset)
+            remaining_seconds = self.config.layout.get_release_time(number) - self.config.downstream_seconds - now.wall
+            window.max_output_time = now.monotonic + OFFER_WAIT_SHARE * remaining_seconds
         elif len(covered) > len(window.progress.covered):
             window.progress.covered, window.progress.growth_time = covered, offset
 
@@ -307,8 +310,6 @@ class OperatorReplica:
 
     def _start_evaluations(self) -> float:
         layout, log, now, next_time = self.config.layout, self.runner.log, self._now, math.inf
-        if now.monotonic < (evaluation_time := self.resumption.get_evaluation_time()):
-            return evaluation_time
         uncommitted_time = math.inf  # the release time of the first window that has an input but is not in the log
         for number, window in self._windows.items():
             if log is not None and number <= log.head.last_window:
@@ -408,6 +409,9 @@ class OperatorReplica:
     def _publish_outputs(self) -> float:
         layout, next_time = self.config.layout, math.inf
         for number, window in self._windows.items():
+            if (output_time := min(self.resumption.get_output_time(), window.max_output_time)) > self._now.monotonic:
+                next_time = min(next_time, output_time)
+                continue
             # An input that was replaced during its evaluation still yields the best output so far.
             for item, submission in list(window.running.items()):
                 if item not in self._evaluation_terms:

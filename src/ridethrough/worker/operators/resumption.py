@@ -21,7 +21,7 @@ from ridethrough.worker.operators.runner import Runner
 OFFER_TIMEOUT = 3.0  # without a record of an offer, or after the return of the last absent worker
 MAX_SUBSTITUTE_WINDOWS = 300  # a substitute state with more is kept
 # Before a substitute state's first result. After a partition, an offer's delay grows with the reconnection backoff.
-MIN_EVALUATION_DELAY, MAX_EVALUATION_DELAY = 0.25, 4.0
+MIN_OUTPUT_DELAY, MAX_OUTPUT_DELAY = 0.25, 4.0
 
 
 class RetainedState:
@@ -57,8 +57,8 @@ class Resumption:
         self._role: OperatorRole | None = None
         self._start = self._sender_incarnation = 0
         self._stream_timeout = self._substitution_timeout = -math.inf
-        self._promotion_time = self._evaluation_time = -math.inf
-        self._max_evaluation_delay = 0.0
+        self._promotion_time = self._output_time = -math.inf
+        self._max_output_delay = 0.0
 
     def configure(self, config: ReplicaConfig, now: float) -> None:
         previous_role = self._role if config.start == self._start else None
@@ -71,20 +71,20 @@ class Resumption:
             self._substitution_timeout = math.inf if config.absent_share else now + OFFER_TIMEOUT
         if config.role == OperatorRole.PRIMARY != previous_role:
             has_results = self._runner.log is not None and self._runner.log.head.window_count > 0
-            self._promotion_time, self._evaluation_time = now, -math.inf if has_results else math.inf
-            self._max_evaluation_delay = 0.0 if config.is_repair else MIN_EVALUATION_DELAY
+            self._promotion_time, self._output_time = now, -math.inf if has_results else math.inf
+            self._max_output_delay = 0.0 if config.is_repair else MIN_OUTPUT_DELAY
             if config.absent_share >= 0.5:  # this worker and the placers may be the ones that are cut off
-                self._max_evaluation_delay = MAX_EVALUATION_DELAY
+                self._max_output_delay = MAX_OUTPUT_DELAY
 
     def record_input(self, now: float) -> None:
-        if self._evaluation_time == math.inf:
-            delay = MIN_EVALUATION_DELAY + 2 * (now - self._promotion_time)
-            self._evaluation_time = now + min(delay, self._max_evaluation_delay)
+        if self._output_time == math.inf:
+            delay = MIN_OUTPUT_DELAY + 2 * (now - self._promotion_time)
+            self._output_time = now + min(delay, self._max_output_delay)
 
-    def get_evaluation_time(self) -> float:
-        """Return the time until which evaluations wait for an offer."""
+    def get_output_time(self) -> float:
+        """Return the time until which outputs wait for an offer."""
         log = self._runner.log
-        return self._evaluation_time if log is not None and log.resumable_term else -math.inf
+        return self._output_time if log is not None and log.resumable_term else -math.inf
 
     def is_offer_useful(self, term: int, start_window: int) -> bool:
         if (log := self._runner.log) is None:
@@ -123,5 +123,5 @@ class Resumption:
 
     def _extend_timeouts(self, now: float) -> None:
         self._substitution_timeout = max(self._substitution_timeout, now + OFFER_TIMEOUT)
-        if now < self._evaluation_time:
-            self._evaluation_time = now + OFFER_TIMEOUT
+        if now < self._output_time:
+            self._output_time = now + OFFER_TIMEOUT
