@@ -1,6 +1,6 @@
 """States whose every assigned replica is removed, while a worker that held one keeps running."""
 
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from itertools import product
 from unittest import mock
 
@@ -134,6 +134,37 @@ def test_a_log_that_a_later_term_has_extended_is_not_resumed():
     [results] = collect_results(make_schedule(**FLEET), crash_successors)
     check_states(results)
     assert results[-1].state.start_ms > results[0].state.start_ms and not results[-1].provisional
+
+
+def isolate_standby_before_its_promotion(cluster, exit_stack):
+    """Crash the primary, and cut off the standby at the commit of its promotion. Return the crashed host."""
+    cluster.scheduler.run_for(8)
+    (primary, standby), epoch_number = list_holders(cluster), cluster.monitor.head.number
+    cluster.network.crash_process(primary, loses_power=False)
+    while cluster.monitor.head.number == epoch_number:
+        cluster.scheduler.run_for(0.0001)
+    assert list_holders(cluster)[0] is standby and standby.process.node.operators._epoch == epoch_number
+    exit_stack.enter_context(isolate_hosts(cluster, [standby, list_holders(cluster)[1]]))
+    return primary
+
+
+@pytest.mark.parametrize("crashes_substitute", [False, True])
+def test_a_state_is_resumed_from_a_standby_that_never_learned_of_its_promotion(crashes_substitute):
+    def inject_faults(cluster):
+        with ExitStack() as exit_stack:
+            crashed_hosts = [isolate_standby_before_its_promotion(cluster, exit_stack)]
+            cluster.scheduler.run_for(6)
+            if crashes_substitute:  # its standby inherits the fence
+                crashed_hosts.append(list_holders(cluster)[0])
+                cluster.network.crash_process(crashed_hosts[-1], loses_power=False)
+                cluster.scheduler.run_for(3)
+        cluster.scheduler.run_for(8)
+        for host in crashed_hosts:
+            cluster.network.start_process(host)
+        wait_for_offers(cluster)
+
+    [results] = collect_results(make_schedule(cluster_sizes=(1,) * 9, utilization=0.1), inject_faults)
+    check_resumption(results)
 
 
 def test_the_state_of_an_undeployed_pipeline_is_not_resumed():

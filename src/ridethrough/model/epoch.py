@@ -133,6 +133,9 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     warm_standbys: BoolArray | None = None
     terms: IntArray | None = None
     previous_terms: IntArray | None = None
+    # Of the primary and the standby in the previous term, one array for each. Empty in an epoch of release 0.2.1.
+    previous_incarnations: tuple[IntArray, ...] = ()
+    previous_starts: tuple[IntArray, ...] = ()
     primary_starts: IntArray | None = None
     standby_starts: IntArray | None = None
     learner_starts: IntArray | None = None
@@ -165,6 +168,11 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
         if slot == self.get_learner_slot(operator):
             return Replica(OperatorRole.LEARNER, True, _get_item(self.learner_starts, operator), *terms)
         return None
+
+    def list_previous_replicas(self, operator: int) -> tuple[tuple[int, int], ...]:
+        """Return the incarnation and the start of the primary and the standby of `operator` in its previous term."""
+        rows = zip(self.previous_incarnations, self.previous_starts, strict=True)
+        return tuple((incarnations.item(operator), starts.item(operator)) for incarnations, starts in rows)
 
     def list_replica_operators(self, slot: int) -> list[int]:
         """Return the operators of which the worker in `slot` has a replica."""

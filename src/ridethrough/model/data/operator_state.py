@@ -27,6 +27,7 @@ class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only
     sequence: int = 0  # 0 for a `StartRecord`; the stream's other records count from 1
     resumable_term: int = 0  # of the sender's log
     offered_start_window: int | None = None  # of the log that a `StartRecord` offers on behalf of a former replica
+    resumable_replicas: tuple[tuple[int, int], ...] = ()  # of the sender's log, in a `SynchronizedRecord`
 
 
 class Record(_Sequenced, frozen=True):

@@ -21,6 +21,8 @@ class Replicas:
     starts: IntArray
     terms: IntArray
     previous_terms: IntArray
+    previous_incarnations: IntArray  # one row for the primary, and one for the standby
+    previous_starts: IntArray
     is_warm: BoolArray
     members: IntArray  # the incarnations of all workers, also of those without a replica
 
@@ -42,10 +44,14 @@ class Replicas:
         starts = np.where(inherited > 0, inherited, number) * (incarnations > 0)
         is_same_term = (incarnations == self.incarnations)[:LEARNER].all(axis=0) & (self.terms > 0)
         keeps_previous_term = is_same_term | (self.incarnations[PRIMARY] == 0)
+        previous_starts = np.where(keeps_previous_term, self.previous_starts, self.starts[:LEARNER]) * ~is_aggregate
+        previous_incarnations = np.where(keeps_previous_term, self.previous_incarnations, self.incarnations[:LEARNER])
         return fields | {
             "warm_standbys": is_warm,
             "terms": np.where(is_same_term, self.terms, number) * ~is_aggregate,
             "previous_terms": np.where(keeps_previous_term, self.previous_terms, self.terms) * ~is_aggregate,
+            "previous_incarnations": tuple(previous_incarnations * (previous_starts > 0)),
+            "previous_starts": tuple(previous_starts),
             "primary_starts": starts[PRIMARY],
             "standby_starts": starts[STANDBY],
             "learner_starts": starts[LEARNER] if "learner_slots" in fields else None,
@@ -59,6 +65,9 @@ def read_replicas(epoch: Epoch | None, fleet: Fleet, operator_mapping: IntArray,
         if values is None:
             return np.full(len(operator_mapping), default)
         return np.append(values, default).astype(np.int64)[operator_mapping]
+
+    def translate_pair(rows: tuple[IntArray, ...]) -> IntArray:
+        return np.array([translate_values(row, 0) for row in rows or (None, None)]) * keeps_state
 
     running = epoch.running_replicas if epoch else None
     starts: tuple[IntArray | None, ...]
@@ -80,6 +89,8 @@ def read_replicas(epoch: Epoch | None, fleet: Fleet, operator_mapping: IntArray,
         starts=np.array([translate_values(row, 0) for row in starts]) * keeps_state,
         terms=translate_values(source.terms if source else None, 0) * keeps_state,
         previous_terms=translate_values(epoch.previous_terms if epoch else None, 0) * keeps_state,
+        previous_incarnations=translate_pair(epoch.previous_incarnations if epoch else ()),
+        previous_starts=translate_pair(epoch.previous_starts if epoch else ()),
         is_warm=translate_values(source.warm_standbys if source else None, 0) > 0,
         members=members,
     )

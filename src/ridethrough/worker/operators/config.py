@@ -28,6 +28,7 @@ class ReplicaConfig:
     start: int
     term: int
     previous_term: int
+    previous_replicas: tuple[tuple[int, int], ...]  # the incarnation and start of that term's primary and standby
     receives_offers: bool  # of former replicas' logs
     absent_share: float  # of the workers that have ever joined
     is_repair: bool  # a failure caused the epoch
@@ -121,6 +122,7 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 start=replica.start,
                 term=replica.term,
                 previous_term=replica.previous_term,
+                previous_replicas=epoch.list_previous_replicas(operator),
                 receives_offers=slot == _find_offer_slot(epoch, operator),
                 absent_share=absent_share,
                 is_repair=epoch.cause_kind is CauseKind.FAILURE,

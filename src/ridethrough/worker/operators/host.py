@@ -102,7 +102,7 @@ class OperatorHost:
                     opened = replica.open_stream(record, message.incarnation)
                 elif not replica.config.receives_offers:  # one of the two workers has an older epoch
                     continue
-                elif replica.resumption.is_offer_useful(record.term, record.offered_start_window):
+                elif replica.resumption.is_offer_useful(message.incarnation, record.term, record.offered_start_window):
                     opened = replica.resumption.open_stream(message.incarnation, record.stream, now.monotonic)
                 else:
                     acknowledgements.append(StateAcknowledgement(record.stream, 0, False, None, is_declined=True))

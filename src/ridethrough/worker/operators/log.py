@@ -27,6 +27,7 @@ class StateLog:
     def __init__(self, position: Position, snapshot: memoryview, resumable_term: int = 0) -> None:
         self.snapshot = snapshot
         self.resumable_term = resumable_term  # of a substitute state: the first term whose log may replace it; else 0
+        self.resumable_replicas: tuple[tuple[int, int], ...] = ()  # the incarnation and start of that term's replicas
         self.entries: list[WindowInput] = []
         self.positions = [position]  # of the snapshot, and after each entry
         self.entry_bytes = 0

@@ -217,7 +217,8 @@ class StreamSender:
                 self.acknowledged = position
             for entry in log.entries[index:]:
                 self.forward_commit(entry, now)
-        self._queue.append(records.SynchronizedRecord(self.stream))
+        replicas = log.resumable_replicas if log is not None else ()
+        self._queue.append(records.SynchronizedRecord(self.stream, resumable_replicas=replicas))
         self._timeout = now + STREAM_TIMEOUT
         return self._timeout
 
@@ -277,6 +278,8 @@ class StreamReceiver:
                 self.log = StateLog(record.position, self._join_fragments(record.data))
             case records.SynchronizedRecord():
                 self.is_synchronized = True
+                if self.log is not None:
+                    self.log.resumable_replicas = record.resumable_replicas
         return None
 
     def _append_fragment(self, data: memoryview) -> mmap.mmap:

@@ -4,7 +4,8 @@ Such a worker retains its log and offers it to the operator's primary, or to a s
 has started without a log runs on a *substitute* state, whose results are provisional while an offer can replace it.
 
 An offer counts only from the last term with a primary before the receiver's assignment, or from a later one. Both
-replicas of that term have the state of every result that was not provisional, and an older log may not.
+replicas of that term have the state of every result that was not provisional, and an older log may not. A worker
+that was one of them without learning of that term offers an earlier term of the same assignment, which counts too.
 """
 
 import math
@@ -65,6 +66,7 @@ class Resumption:
         self._role, self._start = config.role, config.start
         if previous_role in (None, OperatorRole.LEARNER):
             self._runner.resumable_term = config.previous_term
+            self._runner.resumable_replicas = config.previous_replicas
         if previous_role is None or not config.receives_offers:
             self.receiver = None
         if config.absent_share or previous_role != config.role or self._substitution_timeout == math.inf:
@@ -86,10 +88,13 @@ class Resumption:
         log = self._runner.log
         return self._output_time if log is not None and log.resumable_term else -math.inf
 
-    def is_offer_useful(self, term: int, start_window: int) -> bool:
-        if (log := self._runner.log) is None:
-            return 0 < self._runner.resumable_term <= term and not self._runner.is_stateless
-        return 0 < log.resumable_term <= term and start_window < log.head.start_window
+    def is_offer_useful(self, incarnation: int, term: int, start_window: int) -> bool:
+        log = self._runner.log
+        fence = self._runner if log is None else log
+        min_term = dict(fence.resumable_replicas).get(incarnation, fence.resumable_term)
+        if not fence.resumable_term or term < min_term:
+            return False
+        return not self._runner.is_stateless if log is None else start_window < log.head.start_window
 
     def open_stream(self, incarnation: int, stream: int, now: float) -> StreamReceiver | None:
         """Return None while another log is on its way. The sender repeats its offer."""

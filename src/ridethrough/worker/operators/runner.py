@@ -57,6 +57,7 @@ class Runner:
         self.is_primary = False
         self.expects_log = False  # from another replica, so a primary creates none
         self.resumable_term = 0  # of the first log that it creates
+        self.resumable_replicas: tuple[tuple[int, int], ...] = ()
         self.instances: dict[bytes, Instance] = {}  # by definition digest
         self._pipeline, self._launcher, self._listener, self._wake = pipeline, launcher, listener, wake
         self._current = self._staged = definition
@@ -243,6 +244,7 @@ class Runner:
         elif call.request.encodes_state and self.is_primary and self.log is None:
             instance.position = _create_position(first_window, now)
             self.log = StateLog(instance.position, reply.buffers[0], self.resumable_term)
+            self.log.resumable_replicas = self.resumable_replicas
             self._listener.handle_new_log()
 
     def _handle_failure(self, call: Call, now: float) -> None:
