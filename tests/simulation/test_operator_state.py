@@ -511,6 +511,63 @@ def test_an_update_whose_instance_crashes_changes_nothing(step):
         check_no_loss(*collect_results(make_schedule(), deploy_update, IncompatibleRecorder))
 
 
+def update_classifier(cluster):
+    pipeline = workload.build_main_pipeline(cluster.schedule, 0)
+    classifier = replace(pipeline.operators[-1], parameters={"threshold": 5})
+    cluster.administrator.deploy_pipeline(replace(pipeline, operators=(*pipeline.operators[:-1], classifier)))
+
+
+@pytest.mark.parametrize("is_compatible", [False, True])
+def test_an_update_is_checked_against_the_state_while_the_primary_reloads(is_compatible):
+    class UpdatedRecorder(WindowRecorder):
+        def __init__(self, context):
+            super().__init__(context)
+            self._rejects_state = "threshold" in context.parameters and not is_compatible
+
+        def restore_state(self, state):
+            if self._rejects_state:
+                raise ValueError("bad state")
+            super().restore_state(state)
+
+    def deploy_update(cluster):
+        cluster.scheduler.run_for(14)
+        for process in list_processes(cluster):
+            process.crash()
+        cluster.scheduler.run_for(0.5)
+        deployments = cluster.monitor.head.deployments
+        update_classifier(cluster)
+        cluster.scheduler.run_for(25)
+        assert (cluster.monitor.head.deployments != deployments) == is_compatible
+        cluster.administrator.pending_requests.clear()
+
+    with mock.patch("tests.simulation.administrator.ATTEMPT_TIMEOUT", 100.0), mock.patch.object(instance, "logger"):
+        [results] = collect_results(make_schedule(), deploy_update, UpdatedRecorder, load_seconds=8.0)
+    assert len({result.state.start_ms for result in results if result.state}) == 1
+
+
+def test_one_failed_load_of_the_running_version_does_not_excuse_an_update_that_cannot_load():
+    class UpdatedRecorder(WindowRecorder):
+        def __init__(self, context):
+            super().__init__(context)
+            if "threshold" in context.parameters:
+                raise ValueError("bad parameter")
+
+    def deploy_update(cluster):
+        cluster.scheduler.run_for(2)
+        for process in list_processes(cluster):
+            process.crash()
+        cluster.scheduler.run_for(0.5)
+        deployments = cluster.monitor.head.deployments
+        update_classifier(cluster)
+        cluster.scheduler.run_for(12)
+        assert cluster.monitor.head.deployments == deployments
+        assert any("grid/classifier fails: loading raised ValueError" in line for line in cluster.monitor.trace)
+        cluster.administrator.pending_requests.clear()
+
+    with mock.patch("tests.simulation.administrator.ATTEMPT_TIMEOUT", 100.0), mock.patch.object(instance, "logger"):
+        collect_results(make_schedule(), deploy_update, UpdatedRecorder, load_seconds=8.0)
+
+
 def create_unloadable_kind(errors):
     """Return a kind whose constructor raises while `errors` is not empty."""
 

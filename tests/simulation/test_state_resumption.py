@@ -167,6 +167,30 @@ def test_a_state_is_resumed_from_a_standby_that_never_learned_of_its_promotion(c
     check_resumption(results)
 
 
+@pytest.mark.xfail(reason="L36: a final substitute is never replaced", raises=AssertionError, strict=True)
+def test_a_state_is_resumed_after_its_substitute_has_become_final():
+    with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 2):
+        [results] = collect_results(make_schedule(**FLEET), isolate_holders)
+    assert results[-1].payload[0] == results[1].payload[0]
+
+
+@pytest.mark.xfail(reason="L36: no log shows that a later term had no result", raises=AssertionError, strict=True)
+def test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_too():
+    def crash_successors(cluster):
+        cluster.scheduler.run_for(8)
+        with isolate_hosts(cluster, list_holders(cluster)):
+            cluster.scheduler.run_for(3)
+            for host in (successors := list_holders(cluster)):
+                cluster.network.crash_process(host, loses_power=False)
+            cluster.scheduler.run_for(3)
+        for host in successors:
+            cluster.network.start_process(host)
+        wait_for_offers(cluster)
+
+    [results] = collect_results(make_schedule(cluster_sizes=(1,) * 9, utilization=0.1), crash_successors)
+    assert results[-1].payload[0] == results[1].payload[0]
+
+
 def test_the_state_of_an_undeployed_pipeline_is_not_resumed():
     def redeploy_pipeline(cluster):
         cluster.scheduler.run_for(8)

@@ -12,7 +12,7 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorPhase
+from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorPhase, OperatorReport
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.measurements import OperatorKey, ReportTable
 
@@ -46,10 +46,11 @@ class Handover:
             if report is not None and is_loaded and (report.is_update_ready or not needs_update):
                 continue
             error = report.update_error if report is not None and needs_update else ""
-            if primary is not None and primary.error and (error == primary.error or not primary.holds_state):
+            is_state_unchecked = needs_update and not error and _is_state_unchecked(primary, report)
+            if primary is not None and primary.error and (error == primary.error or _fails_without_state(primary)):
                 error = ""  # the running version cannot load either, so the update loses nothing
             if primary is None or primary.phase is not OperatorPhase.READY:
-                if elapsed_seconds >= UNREADY_PRIMARY_TIMEOUT and not error:
+                if elapsed_seconds >= UNREADY_PRIMARY_TIMEOUT and not error and not is_state_unchecked:
                     continue
             elif report is not None and report.phase is OperatorPhase.FAILING and report.restart_count > 1:
                 error = report.error
@@ -57,6 +58,18 @@ class Handover:
                 raise RidethroughError(f"nothing was changed: the new instance of {'/'.join(key)} fails: {error}")
             return key
         return None
+
+
+def _is_state_unchecked(primary: OperatorReport | None, report: OperatorReport | None) -> bool:
+    """Whether `primary` has a state or awaits one, which the staged version of `report` has yet to restore."""
+    if primary is None or not primary.is_stateful or _fails_without_state(primary):
+        return False
+    return report is None or not (report.holds_state and report.is_update_ready)
+
+
+def _fails_without_state(report: OperatorReport) -> bool:
+    """A single failure does not count, because the next process may be loading successfully."""
+    return bool(report.error) and report.restart_count > 1 and not report.holds_state
 
 
 def _get_incarnations(epoch: Epoch, operator: int) -> tuple[int, int]:
