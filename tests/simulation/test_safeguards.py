@@ -11,7 +11,7 @@ from ridethrough.placer.epochs.log import HEAD_KEY, EpochLog
 from ridethrough.placer.liveness.membership import MembershipPolicy
 from ridethrough.placer.liveness.startup import StartupGuard
 from ridethrough.placer.planning import proposal
-from ridethrough.solver import planner
+from ridethrough.solver.repair import context
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
 from ridethrough.transport.feed import EpochFeed
@@ -157,7 +157,7 @@ def test_without_the_capacity_check_a_faulty_solver_overloads_a_cluster(monkeypa
     def overload_cluster(problem, previous, capacities, standbys=None):
         return np.full(problem.operator_count, np.flatnonzero(capacities).max(initial=-1))
 
-    monkeypatch.setattr(planner, "repair", overload_cluster)
+    monkeypatch.setattr(context, "repair", overload_cluster)
     outcome = run_schedule(CLUSTER_OUTAGE)
     assert has_violation(outcome, CORE_ERROR, "is invalid") and not has_violation(outcome, Promise.CAPACITY, "")
     monkeypatch.setattr(proposal, "verify_epoch", lambda record, specification: None)

@@ -9,18 +9,19 @@ import numpy as np
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.documents.messages import quote_value
-from ridethrough.model.documents.placement import Placement, find_violations, index_placement
+from ridethrough.model.documents.placement import Placement, RepairState, find_violations, index_placement
 from ridethrough.model.documents.validation import validate_deployment
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.pipeline import Pipeline
+from ridethrough.model.pipeline import AGGREGATE_KIND, Pipeline
 from ridethrough.solver import planner
 from ridethrough.solver.analysis.capacity import CapacityPlan, compute_capacity_plan
 from ridethrough.solver.analysis.marginal import MachineGain, estimate_machine_gains
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.repair.context import FailureRepair, RepairContext
 from ridethrough.solver.what_if import StartupTimes, WhatIfRow, compute_what_if, count_placer_hosts, index_gateway_hosts
 
 
@@ -47,6 +48,32 @@ def compute_live_capacities(problem: Problem, failed: Sequence[str]) -> IntArray
             raise InvalidInputError(f"--failed {quote_value(name)}: the inventory has no such cluster or domain")
         capacities[members] = 0
     return capacities
+
+
+def _read_repair_context(problem: Problem, placement: Placement, clusters: IntArray) -> RepairContext:
+    """Ignore the names that the pipeline or inventory lacks, as a placer does after an update."""
+    operators, state = problem.graphs[0].pipeline.operators, placement.repair_state or RepairState()
+    indices = {cluster.name: index for index, cluster in enumerate(problem.inventory.clusters)}
+
+    def index_clusters(names: Mapping[str, str], default: IntArray | int = SHED) -> IntArray:
+        named = np.array([indices.get(names.get(operator.name, ""), SHED) for operator in operators], np.int64)
+        return np.where(named == SHED, default, named)
+
+    return RepairContext(
+        is_aggregate=np.array([operator.kind == AGGREGATE_KIND for operator in operators]),
+        standbys=index_clusters(placement.standbys),
+        learners=index_clusters(state.learners),
+        fallback_domain=np.array([indices[name] for name in state.fallback_domain if name in indices], np.int64),
+        fallback=index_clusters(state.fallback),
+        planned=index_clusters(state.planned),
+        complete=index_clusters(state.complete, clusters),
+    )
+
+
+def _compute_degraded_capacities(problem: Problem, placement: Placement) -> IntArray:
+    degraded = (placement.repair_state or RepairState()).degraded
+    rows = [(cluster.units, *degraded.get(cluster.name, (1, 1))) for cluster in problem.inventory.clusters]
+    return np.array([units * min(live_count, count) // count for units, live_count, count in rows], np.int64)
 
 
 def _describe_placement(problem: Problem, solution: planner.Solution, start_time: float) -> Placement:
@@ -96,7 +123,9 @@ def repair_placement(
     planner.warm_up(())
     start_time = time.perf_counter()
     problem = _build_problem(pipeline, inventory)
-    clusters = planner.repair(problem, previous_clusters, compute_live_capacities(problem, failed))
+    capacities = np.minimum(compute_live_capacities(problem, failed), _compute_degraded_capacities(problem, previous))
+    context = _read_repair_context(problem, previous, previous_clusters)
+    clusters = FailureRepair(problem, previous_clusters, capacities, context).compute_clusters()
     solution = planner.Solution(clusters, compute_expected_loss(problem, clusters), None, 0.0)
     return _describe_placement(problem, solution, start_time)
 
@@ -132,7 +161,10 @@ def evaluate_placement(
             raise InvalidInputError(f"start-up time of {quote_value(kind)} is {seconds}; expected at least 0 seconds")
     clusters, target = np.array(indices), pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
     hosts = count_placer_hosts(inventory, placers, len(placers)) if placers else None
-    gateway_hosts, capacities = index_gateway_hosts(inventory, gateways), problem.capacities
+    gateway_hosts, capacities = (
+        index_gateway_hosts(inventory, gateways),
+        _compute_degraded_capacities(problem, placement),
+    )
     startup = StartupTimes(np.array([startup_seconds.get(kind, 0.0) for kind in kinds]), np.full_like(clusters, SHED))
     return Evaluation(
         expected_loss=compute_expected_loss(problem, clusters),
@@ -148,6 +180,7 @@ def evaluate_placement(
             includes_pairs=failures == 2,
             gateways=gateway_hosts,
             startup=startup,
+            context=_read_repair_context(problem, placement, clusters),
         ),
         machine_gains=estimate_machine_gains(problem, clusters),
     )

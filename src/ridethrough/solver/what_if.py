@@ -10,8 +10,8 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
 from ridethrough.solver.objective import compute_live_value
-from ridethrough.solver.problem import SHED, Problem
-from ridethrough.solver.repair.failover import complete_placement, repair
+from ridethrough.solver.problem import Problem
+from ridethrough.solver.repair.context import FailureRepair, RepairContext
 
 MAX_PAIR_COUNT = 20_000
 _STARTUP_LEVEL_COUNT = 8  # distinct start-up times; any others are rounded up
@@ -75,6 +75,7 @@ def compute_what_if(
     includes_pairs: bool = False,
     gateways: BoolArray | None = None,
     startup: StartupTimes | None = None,
+    context: RepairContext | None = None,
 ) -> list[WhatIfRow]:
     """Return one row for each cluster and failure domain, by descending `cut_share`, or only the first `limit`.
 
@@ -115,10 +116,7 @@ def compute_what_if(
         if loses_majority or (placers is not None and not placers.repairs_failures):
             is_repaired = is_survivor
         elif displaced_count:
-            previous, live_capacities = clusters.astype(np.int64), np.where(is_failed, 0, capacities)
-            is_repaired = complete_placement(problem, np.where(is_survivor, previous, SHED), live_capacities) != SHED
-            if not is_repaired.all():  # the later steps of a repair may restore more
-                is_repaired = repair(problem, previous, live_capacities) != SHED
+            is_repaired = FailureRepair(problem, clusters, np.where(is_failed, 0, capacities), context).find_placed()
         delays = np.zeros(len(clusters))
         if startup is not None:
             has_standby = problem.find_runnable(startup.warm_clusters, capacities * ~is_failed)

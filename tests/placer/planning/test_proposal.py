@@ -1,9 +1,13 @@
+import msgspec
 import numpy as np
 import pytest
 
+from ridethrough import repair_placement
+from ridethrough.model.documents.placement import Placement
+from ridethrough.placer.api.status import build_pipeline_statuses
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.liveness.membership import MembershipChange
-from ridethrough.solver.planner import repair
+from ridethrough.solver.what_if import compute_what_if
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.worker.assignment import check_capacity
 from tests.epochs import apply_change, list_identities, make_state, prepare_repairs, replace_epoch_fields
@@ -71,7 +75,7 @@ def test_a_prepared_repair_equals_the_one_computed_at_the_failure(monkeypatch):
     change = MembershipChange(failed=state.epoch.incarnations[slots].tolist())
     expected = apply_change(state, change)
     prepare_repairs(state)
-    monkeypatch.delattr("ridethrough.solver.planner.repair")
+    monkeypatch.delattr("ridethrough.solver.repair.context.repair")
     assert apply_change(state, change).record.data == expected.record.data
 
 
@@ -99,10 +103,34 @@ def test_a_repair_leaves_no_standby_of_an_aggregate_in_a_domain_of_its_primary(u
             assert domains[standbys[operator]].isdisjoint(domains[repaired.clusters[operator]])
 
 
-@pytest.mark.xfail(reason="R17: a placement file has no fallback or standbys", raises=AssertionError, strict=True)
+def repair_offline(state, pipeline, inventory, successor):
+    status = msgspec.json.encode(build_pipeline_statuses(state)[pipeline.name])
+    failed = [name for name, count in zip(state.epoch.cluster_names, successor.live_counts, strict=True) if not count]
+    return repair_placement(pipeline, inventory, msgspec.json.decode(status, type=Placement), failed).assignments
+
+
 def test_the_offline_repair_equals_the_placers_after_an_earlier_failure():
-    state = make_state(*make_workload(1, 0.5))
+    pipeline, inventory = make_workload(1, 0.5)
+    state = make_state(pipeline, inventory)
     fallback_cluster = state.epoch.find_cluster(state.epoch.fallback_slots.item(state.specification.main_output))
     state = apply_change(state, MembershipChange(state.list_members([fallback_cluster])))
     repaired = apply_change(state, MembershipChange(state.list_members(state.main_domain)))
-    assert (repair(state.specification.problem, state.clusters, repaired.epoch.capacities) == repaired.clusters).all()
+    expected = build_pipeline_statuses(repaired)[pipeline.name].assignments
+    assert repair_offline(state, pipeline, inventory, repaired) == expected
+
+
+@pytest.mark.parametrize(("utilization", "standby_budget"), [(0.5, 0), (0.5, 0.2), (0.9, 0)])
+@pytest.mark.parametrize("seed", range(3))
+def test_the_offline_repair_and_the_what_if_table_predict_each_repair(seed, utilization, standby_budget):
+    rng, (pipeline, inventory) = np.random.default_rng(seed), make_workload(seed, utilization)
+    state, settings = make_state(pipeline, inventory, standby_budget=standby_budget), {"standby_budget": standby_budget}
+    for _ in range(3):
+        problem, capacities = state.specification.problem, state.epoch.capacities
+        for row in compute_what_if(problem, state.clusters, capacities, 5, context=state.repair_context):
+            if members := state.list_members(inventory.find_clusters(row.name)):
+                repaired = apply_change(state, MembershipChange(members), **settings)
+                expected = build_pipeline_statuses(repaired)[pipeline.name].assignments
+                assert repair_offline(state, pipeline, inventory, repaired) == expected
+                assert row.shed_operator_count == np.sum((state.clusters >= 0) & (repaired.clusters < 0))
+        failed = state.list_members([rng.integers(10)]) | set(rng.integers(1, 51, 2).tolist())
+        state = apply_change(state, MembershipChange(failed), **settings)

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -14,6 +15,20 @@ from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.model.resources import SCALE, format_amount, list_machine_resources, tabulate_resources
 
+_WorkerCount = Annotated[int, msgspec.Meta(ge=1)]
+
+
+class RepairState(msgspec.Struct, frozen=True, kw_only=True):
+    """What a placer's next repair depends on besides `assignments` and `standbys`. See `RepairContext`."""
+
+    learners: dict[str, str] = {}  # operator name -> cluster name, as are the next three
+    fallback: dict[str, str] = {}
+    planned: dict[str, str] = {}  # of shed operators
+    complete: dict[str, str] = {}  # where it differs from `assignments`
+    fallback_domain: tuple[str, ...] = ()  # cluster names
+    # Cluster name -> its schedulable workers and all its workers, if only some are schedulable.
+    degraded: dict[str, tuple[_WorkerCount, _WorkerCount]] = {}
+
 
 class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     assignments: dict[str, str]  # operator name -> cluster name
@@ -24,6 +39,7 @@ class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     solve_seconds: float | None = None
     expected_loss_is_estimate: bool = False
     standbys: dict[str, str] = {}  # operator name -> cluster name
+    repair_state: RepairState | None = None  # only in a placer's status
 
 
 def load_placement(path: Path | str, pipeline: Pipeline, inventory: Inventory) -> Placement:

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from ridethrough.model.documents.placement import RepairState
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.operator_report import OperatorPhase, OperatorRole
 
@@ -67,6 +68,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     lower_bound: float | None
     solve_seconds: float
     standbys: dict[str, str] = {}  # operator to cluster
+    repair_state: RepairState | None = None
 
 
 class PlacerStatus(msgspec.Struct, frozen=True):

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.documents.placement import RepairState
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.reports.status import ClusterState, ClusterStatus, Health, PipelineStatus, PlacerStatus, Status
 from ridethrough.placer.api.liveness import build_liveness_status
@@ -23,6 +25,27 @@ def build_health(core: PlacerCore, now: float) -> Health:
     )
 
 
+def _describe_repair_state(state: State, pipeline: str) -> RepairState:
+    epoch, context, deployment = state.epoch, state.repair_context, state.epoch.find_deployment(pipeline)
+    assert deployment is not None
+    operators = state.specification.pipelines[pipeline].graph.pipeline.operators
+
+    def name_clusters(clusters: IntArray, is_selected: BoolArray | bool = True) -> dict[str, str]:
+        indices = np.flatnonzero(((clusters != UNASSIGNED) & is_selected)[deployment.operators])
+        pairs = zip(indices.tolist(), clusters[deployment.operators][indices].tolist(), strict=True)
+        return {operators[operator].name: epoch.cluster_names[cluster] for operator, cluster in pairs}
+
+    counts = zip(epoch.cluster_names, state.live_counts.tolist(), np.diff(epoch.slot_offsets).tolist(), strict=True)
+    return RepairState(
+        learners=name_clusters(context.learners),
+        fallback=name_clusters(context.fallback, context.fallback != state.clusters),
+        planned=name_clusters(context.planned, state.clusters == UNASSIGNED),
+        complete=name_clusters(context.complete, context.complete != state.clusters),
+        fallback_domain=tuple(epoch.cluster_names[cluster] for cluster in state.main_domain),
+        degraded={name: (live_count, count) for name, live_count, count in counts if 0 < live_count < count},
+    )
+
+
 def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
     """Scores the placement, so call it outside the event loop."""
     epoch = state.epoch
@@ -34,6 +57,7 @@ def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
             lower_bound=epoch.lower_bound if len(epoch.deployments) == 1 else None,
             solve_seconds=epoch.solve_seconds,
             standbys=list_standbys(state, name),
+            repair_state=_describe_repair_state(state, name),
         )
         for name, clusters in list_assignments(state).items()
     }

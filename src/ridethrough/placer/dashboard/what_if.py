@@ -19,6 +19,7 @@ from ridethrough.placer.epochs.state import State
 from ridethrough.process.sidecars import SidecarClient
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
 from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.repair.context import RepairContext
 from ridethrough.solver.what_if import (
     PlacerHosts,
     StartupTimes,
@@ -42,6 +43,7 @@ class WhatIfRequest(msgspec.Struct, frozen=True):
     placers: PlacerHosts
     gateway_clusters: tuple[tuple[str, ...], ...]
     startup: StartupTimes
+    context: RepairContext
 
 
 class PipelineShortfall(ShortfallProbability, frozen=True):
@@ -96,6 +98,7 @@ class WhatIfClient:
                     replace(hosts, repairs_failures=self._controller.settings.repair),
                     self._core.config.settings.gateway_clusters,
                     self._get_startup_times(state),
+                    state.repair_context,
                 )
                 response = await self._sidecar.send_request(path, ENCODER.encode(request))
                 if self._epoch < state.epoch.number or len(self._responses) >= MAX_CACHED_RESPONSES:
@@ -133,6 +136,7 @@ async def _compute_table(request: web.Request) -> web.Response:
             includes_pairs=includes_pairs,
             gateways=index_gateway_hosts(problem.inventory, query.gateway_clusters),
             startup=query.startup,
+            context=query.context,
         )
     )
 

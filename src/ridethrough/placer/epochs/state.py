@@ -14,6 +14,7 @@ from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.planning.fleet import list_machine_indices
 from ridethrough.solver.objective import compute_pipeline_losses
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
+from ridethrough.solver.repair.context import RepairContext
 
 MAX_OPERATORS_FOR_ONE_REBALANCE = 4 * STEP_MOVE_LIMIT  # two steps then come within about 1% of further ones
 MAX_SETTLED_IMPORTANCE = 0.01  # a share of all value
@@ -117,6 +118,21 @@ class State:
             name: {indices[slot]: slot for slot in slots}
             for name, slots in zip(epoch.cluster_names, ranges, strict=True)
         }
+
+    @cached_property
+    def repair_context(self) -> RepairContext:
+        """What `Allocator` reads from this epoch for a repair, by cluster."""
+        epoch, clusters = self.epoch, self.clusters
+        standbys, learners, fallback = (
+            np.full_like(clusters, UNASSIGNED) if slots is None else epoch.find_clusters(slots)
+            for slots in (epoch.standby_slots, epoch.learner_slots, epoch.fallback_slots)
+        )
+        planned, complete = (
+            clusters if table is None else table.astype(np.int64)
+            for table in (epoch.planned_clusters, epoch.complete_clusters)
+        )
+        domain = np.array(self.main_domain, np.int64)
+        return RepairContext(self.specification.is_aggregate, standbys, learners, domain, fallback, planned, complete)
 
     def shares_domain_with_main_output(self, cluster_name: str | None) -> bool:
         operator, clusters = self.specification.main_output, self.specification.inventory.clusters

@@ -25,6 +25,7 @@ from ridethrough.solver.objective import compute_expected_loss
 from ridethrough.solver.packing.headroom import reserve_headroom
 from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
 from ridethrough.solver.problem import Problem
+from ridethrough.solver.repair.context import repair_pinned, select_repair
 from ridethrough.solver.repair.failover import repair_machines
 from ridethrough.solver.repair.standbys import remove_exposed_standbys
 
@@ -352,13 +353,7 @@ class Allocator:
 
     def _repair_clusters(self, start: IntArray) -> IntArray:
         """Return the slots of a repair of `start`, or of `complete_clusters` if only that sheds nothing."""
-        slots, complete = self._repair_from(start), self.complete_clusters
-        if (slots != UNASSIGNED).all() or not self.problem.find_runnable(complete, self._capacities).all():
-            return slots
-        if (self.problem.compute_loads(complete) > self._capacities).any():
-            return slots
-        complete_slots = self._repair_from(complete)
-        return complete_slots if (complete_slots != UNASSIGNED).all() else slots
+        return select_repair(self.problem, start, self.complete_clusters, self._capacities, self._repair_from)
 
     def _repair_from(self, start: IntArray) -> IntArray:
         """Return the slots of a repair of `start`. It moves a pinned operator only to avoid shedding."""
@@ -368,11 +363,7 @@ class Allocator:
             return self._find_machine_slots(
                 repair_machines(self.problem, start, self._capacities, machines, is_pinned).machines
             )
-        pinned_problem = self.problem.pin_operators(np.where(is_pinned, start, UNASSIGNED))
-        clusters = planner.repair(pinned_problem, start, self._capacities)
-        if pinned_problem is not self.problem and (clusters == UNASSIGNED).any():
-            clusters = planner.repair(self.problem, clusters, self._capacities)
-        return self.assign_slots(clusters)
+        return self.assign_slots(repair_pinned(self.problem, start, self._capacities, is_pinned))
 
     def _find_preferred_slots(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
         """Return the slot that each operator should keep in its cluster, and whether a replica pins it there."""

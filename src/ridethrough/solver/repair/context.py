@@ -1,0 +1,90 @@
+"""A placer's repair, which starts from the replicas and the plans of its epoch as well as from the primaries."""
+
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.repair.failover import complete_placement, repair
+from ridethrough.solver.repair.standbys import promote_standbys
+
+
+class RepairContext(msgspec.Struct, frozen=True):
+    """Each array but `fallback_domain` has one element per operator. A cluster is SHED where there is none."""
+
+    is_aggregate: BoolArray
+    standbys: IntArray
+    learners: IntArray
+    fallback_domain: IntArray  # the clusters whose loss `fallback` is for
+    fallback: IntArray  # the moves whose links are open
+    planned: IntArray  # where a shed operator returns first
+    complete: IntArray  # a placement of every operator, kept while any is shed
+
+
+def repair_pinned(problem: Problem, start: IntArray, capacities: IntArray, is_pinned: BoolArray) -> IntArray:
+    """Return a `repair` of `start` that moves an operator of `is_pinned` only to avoid shedding."""
+    pinned_problem = problem.pin_operators(np.where(is_pinned, start, SHED))
+    clusters = repair(pinned_problem, start, capacities)
+    if pinned_problem is not problem and (clusters == SHED).any():
+        clusters = repair(problem, clusters, capacities)
+    return clusters
+
+
+def select_repair(
+    problem: Problem,
+    start: IntArray,
+    complete: IntArray,
+    capacities: IntArray,
+    repair_from: Callable[[IntArray], IntArray],
+) -> IntArray:
+    """Return `repair_from(start)`, or `repair_from(complete)` if only that sheds nothing."""
+    repaired = repair_from(start)
+    if (repaired != SHED).all() or not problem.find_runnable(complete, capacities).all():
+        return repaired
+    if (problem.compute_loads(complete) > capacities).any():
+        return repaired
+    alternative = repair_from(complete)
+    return alternative if (alternative != SHED).all() else repaired
+
+
+class FailureRepair:
+    """The repair that a placer commits once only `capacities` are left, after the failure of whole clusters."""
+
+    def __init__(
+        self, problem: Problem, previous: IntArray, capacities: IntArray, context: RepairContext | None = None
+    ) -> None:
+        self._problem, self._capacities = problem, capacities
+        self._start = self._complete = previous.astype(np.int64)
+        self._pinned_replicas = np.full((1, len(previous)), SHED)
+        if context is None:
+            return
+        replicas = np.array([previous, context.standbys, context.learners])
+        holders = np.full(len(previous), SHED)
+        for clusters in replicas[::-1]:
+            holders = np.where(problem.find_runnable(clusters, capacities), clusters, holders)
+        is_pinned = (holders != SHED) & (previous != SHED) & (~context.is_aggregate | (holders != previous))
+        start = previous
+        if not capacities[context.fallback_domain].any():
+            start = np.where(context.fallback == SHED, previous, context.fallback)
+        self._start = np.where(is_pinned, holders, np.where(start == SHED, context.planned, start))
+        self._pinned_replicas, self._complete = np.where(is_pinned, replicas, SHED), context.complete
+
+    def compute_clusters(self) -> IntArray:
+        def repair_from(start: IntArray) -> IntArray:
+            return repair_pinned(self._problem, start, self._capacities, self._find_pinned(start))
+
+        return select_repair(self._problem, self._start, self._complete, self._capacities, repair_from)
+
+    def find_placed(self) -> BoolArray:
+        """Return `compute_clusters() != SHED`, without the later steps of the repair if its first sheds nothing."""
+        start, capacities = self._start, self._capacities
+        problem = self._problem.pin_operators(np.where(self._find_pinned(start), start, SHED))
+        survivors = promote_standbys(problem, start, np.full_like(start, SHED), capacities)
+        is_placed: BoolArray = complete_placement(problem, survivors, capacities) != SHED
+        return is_placed if is_placed.all() else self.compute_clusters() != SHED
+
+    def _find_pinned(self, clusters: IntArray) -> BoolArray:
+        is_held: BoolArray = (self._pinned_replicas == clusters).any(axis=0)
+        return is_held & self._problem.find_runnable(clusters, self._capacities)
