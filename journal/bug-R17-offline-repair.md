@@ -14,3 +14,6 @@ with the placer's own `repair_pinned` and `select_repair`. Ignoring them in the 
 `test_the_offline_repair_and_the_what_if_table_predict_each_repair`.
 
 **Cost.** `status --json` grows by an entry per operator of the fallback. `plan` of 0.2.1 refuses the new key.
+
+**The what-if lead.** A row had once said 41% shed where the repair shed 21%; its input was not kept. In 750 random failures, the
+table's `shed_share` differed from the placer's repair 28 times, by up to 2.2 points. With `FailureRepair` it never did.

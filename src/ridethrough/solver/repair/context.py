@@ -58,7 +58,7 @@ class FailureRepair:
         self._problem, self._capacities = problem, capacities
         self._start = self._complete = previous.astype(np.int64)
         self._pinned_replicas = np.full((1, len(previous)), SHED)
-        if context is None:
+        if context is None or problem.resources is not None:  # those are pinned by machine, which `context` lacks
             return
         replicas = np.array([previous, context.standbys, context.learners])
         holders = np.full(len(previous), SHED)
