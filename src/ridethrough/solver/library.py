@@ -72,8 +72,9 @@ def _read_repair_context(problem: Problem, placement: Placement, clusters: IntAr
 
 def _compute_degraded_capacities(problem: Problem, placement: Placement) -> IntArray:
     degraded = (placement.repair_state or RepairState()).degraded
-    rows = [(cluster.units, *degraded.get(cluster.name, (1, 1))) for cluster in problem.inventory.clusters]
-    return np.array([units * min(live_count, count) // count for units, live_count, count in rows], np.int64)
+    counts = [degraded.get(cluster.name, (1, 1)) for cluster in problem.inventory.clusters]
+    pairs = zip(problem.capacities.tolist(), counts, strict=True)
+    return np.array([capacity * min(live_count, count) // count for capacity, (live_count, count) in pairs], np.int64)
 
 
 def _describe_placement(problem: Problem, solution: planner.Solution, start_time: float) -> Placement:
