@@ -1,6 +1,8 @@
 import numpy as np
 import pytest
 
+from ridethrough.gateway.c37118.receiver import _FIXED_COST
+from ridethrough.gateway.ingest import FORMAT_COSTS
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, SourceRanking
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 
@@ -101,3 +103,23 @@ def test_the_gap_of_a_readmitted_source_reaches_its_next_reading_although_its_cl
     for _ in range(2):
         table.record_rows(stream, sources, np.array([130, 130, 999]))
     assert gaps == [[10, 10, 10], [130, 150]]
+
+
+def select_half_of_the_load(input_format, stream_count):
+    costs, streams = FORMAT_COSTS.get(input_format), np.arange(8000) % stream_count
+    fixed_costs = np.full(stream_count, costs.shed_reading / costs.used_reading if costs else _FIXED_COST)
+    ranking = SourceRanking(np.random.default_rng(1).lognormal(size=8000), np.ones(8000), streams, fixed_costs)
+    return streams, *ranking.select_sources(0.5)
+
+
+@pytest.mark.parametrize("input_format", ["json", "arrow", "c37118"])
+def test_twice_the_capacity_sheds_whole_streams_instead_of_most_readings_of_each(input_format):
+    """A shed JSON reading was measured at 0.55 of a used one, so reading every stream would exceed the capacity."""
+    streams, is_admitted, _ = select_half_of_the_load(input_format, 8)
+    assert 0.55 * len(set(streams[is_admitted])) / 8 + 0.45 * is_admitted.mean() <= 0.52
+    assert is_admitted.mean() > 0.1
+
+
+@pytest.mark.xfail(reason="H11: receiving its requests exceeds the capacity", raises=AssertionError, strict=True)
+def test_a_lone_client_at_twice_the_capacity_can_be_kept_on_time():
+    assert select_half_of_the_load("json", 1)[2] <= 0.5
