@@ -285,6 +285,35 @@ def test_a_reconnection_is_a_gap_unless_another_device_bridged_it(backup_numbers
     assert track_frames(decoder, range(11, 20))[0] == expected_gaps
 
 
+def track_slow_frames(decoder, seconds, device):
+    """Like `track_frames` for a device with one frame per second, and in seconds."""
+    configuration = decode_configuration(CONFIGURATION_FRAME)._replace(data_rate=1)
+    gaps, watermarks = set(), set()
+    for second in seconds:
+        frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=START_NS + second * 10**9)
+        decoded = decode_frame(frame, configuration, CONFIG, decoder, device, START_NS + max(second, 3) * 10**9)
+        for times, rows in [(gaps, decoded.gaps), (watermarks, decoded.watermarks)]:
+            times.update((time_ns - START_NS) // 10**9 for source, time_ns in rows.tolist() if source == 0)
+    return gaps, watermarks
+
+
+def test_a_device_that_reconnects_at_a_lower_rate_declares_its_gap_and_advances_its_watermark():
+    decoder = FrameDecoder(1)
+    track_frames(decoder, range(120))
+    decoder.interrupt_device(0)
+    assert track_slow_frames(decoder, range(3, 6), 0) == ({3}, {4, 5, 6})
+
+
+@pytest.mark.parametrize(("is_closed", "expected"), [(True, ({4}, {5, 6, 7})), (False, ({5}, {6, 7}))])
+def test_a_slower_backup_advances_the_watermark_only_after_the_faster_device_has_stopped(is_closed, expected):
+    decoder = FrameDecoder(2)
+    track_frames(decoder, range(170))
+    assert track_slow_frames(decoder, range(4), 1) == (set(), set())
+    if is_closed:
+        decoder.interrupt_device(0)
+    assert track_slow_frames(decoder, range(4, 7), 1) == expected
+
+
 def test_the_watermark_waits_for_every_device_that_has_a_metric_of_the_source():
     decoder, items = FrameDecoder(2), list(CHANNELS.items())
     for device, (channels, expected) in enumerate([(items[:3], set()), (items[3:], {50})]):

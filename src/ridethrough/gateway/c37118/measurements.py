@@ -24,6 +24,7 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 MAX_MISSING_SHARE = 0.1  # of a window; a longer run without readings is a gap, and `min_completeness` judges the rest
 MAX_TRACKED_LEAD_NS = 50_000_000  # a jump to further ahead of the fleet's time may be a wrong timestamp
 _MAX_OUTLIER_COUNT = 2  # consecutive frames; more may be the true end of a gap in a stream that leads the clock
+_PERIOD_TIMEOUT_NS = 10**9  # for which a series' fastest carrier may be overdue before a slower one ends its windows
 _ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
 _ABSENT_INTEGER = 0x8000
 _UNUSABLE_OUTCOMES = ("invalid", "time_quality", "late", "shed")
@@ -51,7 +52,8 @@ DEVICE_DTYPE = np.dtype(
 _SERIES_DTYPE = np.dtype(
     [
         ("latest_ns", "i8"),  # of a usable reading
-        ("period_ns", "i8"),
+        ("period_ns", "i8"),  # of the fastest carrier
+        ("period_expiry_ns", "i8"),  # the fleet's time after which a slower carrier replaces `period_ns`
         ("watermark_ns", "i8"),
         ("carrier_count", "i8"),
         ("boundary_ns", "i8"),  # the latest window end that a carrier has reached
@@ -273,8 +275,19 @@ def _record_reading(series: Any, progress: Any, timestamp: int, period: int, win
         if abs(timestamp - progress["latest_ns"] - period) >= period // 2:
             progress["run_start_ns"] = timestamp
         progress["latest_ns"], series["latest_ns"] = timestamp, max(series["latest_ns"], timestamp)
-        series["period_ns"] = min(series["period_ns"] or period, period)
     return bool(ends_gap)
+
+
+@compile_inline
+def _record_period(series: Any, period: int, now_ns: int) -> bool:
+    """Keep the smallest period among the carriers that still deliver usable readings.
+
+    Return whether it has grown. That ends a gap, because a slower carrier lacks frames of the faster one.
+    """
+    previous_period = series["period_ns"]
+    if period <= series["period_ns"] or series["carrier_count"] == 1 or now_ns > series["period_expiry_ns"]:
+        series["period_ns"], series["period_expiry_ns"] = period, now_ns + period + _PERIOD_TIMEOUT_NS
+    return bool(0 < previous_period < series["period_ns"])
 
 
 @compile_inline
@@ -347,7 +360,8 @@ def _decode_frames(
                 and max(frame_error, station_error) <= device["max_time_error_s"]
             )
             is_recorded = is_usable and timestamp <= latest_ns
-            if is_recorded and _record_reading(series, progress, stream_ns, period, window_ns, is_tracked):
+            ends_gap = is_recorded and _record_reading(series, progress, stream_ns, period, window_ns, is_tracked)
+            if (is_recorded and is_tracked and _record_period(series, period, now_ns)) or ends_gap:
                 _append_row(output.gaps, counts, _GAP_COUNT, source, stream_ns)
             if timestamp < earliest_ns:
                 counts[_LATE] += 1
