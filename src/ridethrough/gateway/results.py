@@ -221,7 +221,7 @@ class ResultHub:
                 asyncio.get_running_loop().call_soon(self._encode_results)
 
     def _encode_result(self, result: Result, subscription: _Subscription) -> None:
-        data = msgspec.json.encode(result.to_dict(), enc_hook=repr)
+        data = msgspec.json.encode(result.to_dict() | {"deadline_ms": result.layout.deadline_ms}, enc_hook=repr)
         window = result.window_start_ms, result.window_end_ms
         encoded = EncodedResult(result.pipeline, result.output, *window, result.coverage, data)
         if subscription.archive is None:

@@ -13,6 +13,7 @@ from ridethrough.gateway.config import ArchiveConfig
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.sinks.archive import (
     FILE_NAME,
+    MAX_TIME_MS,
     ArchiveWriter,
     EncodedResult,
     ResultQuery,
@@ -20,6 +21,7 @@ from ridethrough.gateway.sinks.archive import (
     parse_time,
     read_pages,
 )
+from ridethrough.gateway.sinks.archive_reports import ArchiveReport
 from ridethrough.gateway.sinks.archive_sink import ArchiveSink
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 
@@ -182,6 +184,25 @@ def test_the_incident_query_includes_late_and_absent_windows(query_incident):
         "no result until 2023-11-14T22:15:10.000Z",
     ]
     assert list_fields(query_incident("--since", PAST_MS + 9000, "--coverage-below", 1, "--json"), "gap") == [(9, True)]
+
+
+@pytest.mark.parametrize("until_ms", [MAX_TIME_MS, START_MS + 20_000])
+@pytest.mark.parametrize(
+    ("fields", "now_ms", "expected"),
+    [
+        ({"deadline_ms": 30_000}, 31_999, []),
+        ({"deadline_ms": 30_000}, 33_500, [(1000, 3000)]),
+        ({"deadline_ms": 500}, 3000, [(1000, 2000)]),
+        ({}, 13_000, [(1000, 3000)]),  # archived by 0.2.1
+    ],
+)
+def test_a_gap_has_only_the_windows_that_are_due(tmp_path, until_ms, fields, now_ms, expected):
+    result = make_result(0)
+    write_results(tmp_path, [result._replace(data=json.dumps(json.loads(result.data) | fields).encode())])
+    for since_ms in (0, START_MS + 1000):
+        report = ArchiveReport(tmp_path, ResultQuery("grid", "root", since_ms, until_ms), 1, START_MS + now_ms)
+        gaps = filter(report.is_selected, report.generate_entries())
+        assert [(gap.start_ms - START_MS, gap.end_ms - START_MS) for gap in gaps] == expected
 
 
 def test_the_command_names_the_archived_outputs_when_given_another(tmp_path):

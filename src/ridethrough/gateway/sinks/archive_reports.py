@@ -9,8 +9,7 @@ import msgspec
 
 from ridethrough.gateway.sinks.archive import MAX_TIME_MS, EncodedResult, ResultQuery, find_previous_window, read_pages
 
-# The archive does not know the deadline, so the newest windows count as missing only after this long.
-ONGOING_GAP_DELAY_MS = 10_000
+_ASSUMED_DEADLINE_MS = 10_000  # for a result that was archived before 0.2.2
 
 
 class Entry(NamedTuple):
@@ -25,6 +24,7 @@ class Entry(NamedTuple):
 
 class _Timeliness(msgspec.Struct):
     on_time: bool = True
+    deadline_ms: int = _ASSUMED_DEADLINE_MS
 
 
 class ArchiveReport:
@@ -43,17 +43,24 @@ class ArchiveReport:
     def generate_entries(self) -> Iterator[Entry]:
         """Yield entries that cover the query's interval in order. The caller applies `is_selected`."""
         query = self._query
-        window_ms = self._find_window_ms()
+        window_ms, due_ms = self._find_window_ms(), self._find_due_time_ms()  # before further results can arrive
         cursor_ms = query.since_ms // window_ms * window_ms
         for result in chain.from_iterable(read_pages(self._directory, query)):
             if 0 < cursor_ms < result.window_start_ms:
                 yield self._create_gap(cursor_ms, result.window_start_ms)
             yield self._create_entry(result)
             cursor_ms, window_ms = result.window_end_ms, result.window_end_ms - result.window_start_ms
-        end_ms = min(-(-query.until_ms // window_ms), self._now_ms // window_ms) * window_ms
-        is_overdue = query.until_ms <= self._now_ms or cursor_ms + window_ms + ONGOING_GAP_DELAY_MS < self._now_ms
-        if 0 < cursor_ms < end_ms and is_overdue:
+        end_ms = min(-(-query.until_ms // window_ms), due_ms // window_ms) * window_ms
+        if 0 < cursor_ms < end_ms:
             yield self._create_gap(cursor_ms, end_ms)
+
+    def _find_due_time_ms(self) -> int:
+        """Return the time up to which no further result is expected. Results are archived in window order."""
+        start_ms, end_ms = find_previous_window(self._directory, self._query._replace(since_ms=MAX_TIME_MS)) or (0, 0)
+        if end_ms < self._query.until_ms:
+            for page in read_pages(self._directory, self._query._replace(since_ms=start_ms, until_ms=end_ms)):
+                return max(end_ms, self._now_ms - msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms)
+        return end_ms
 
     def _find_window_ms(self) -> int:
         if window := find_previous_window(self._directory, self._query):
