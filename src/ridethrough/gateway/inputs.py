@@ -22,6 +22,7 @@ from ridethrough.model.documents.messages import quote_value
 
 OPEN_TIMEOUT_S = 5.0
 _CHECK_INTERVAL_S = 1.0
+_RECOVERY_TIME_S = 2.0  # an adapter that runs for this long has recovered from its failures
 
 
 @dataclass
@@ -29,6 +30,17 @@ class _Entry:
     task: asyncio.Task[None]
     opened: asyncio.Event = field(default_factory=asyncio.Event)
     pipeline: PipelineInput | None = None
+    start_time: float = field(default_factory=time.monotonic)
+    attempt_count: int = 0  # to open `pipeline`
+    failure_times: dict[str, float] = field(default_factory=dict)  # since when each adapter keeps failing
+
+    async def run_adapter(self, label: str, run: Callable[[], Awaitable[None]]) -> None:
+        timer = asyncio.get_running_loop().call_later(_RECOVERY_TIME_S, self.failure_times.pop, label, None)
+        try:
+            await run()
+        finally:
+            timer.cancel()
+            self.failure_times.setdefault(label, time.monotonic())
 
 
 class InputRegistry:
@@ -77,6 +89,17 @@ class InputRegistry:
     def list_pipelines(self) -> list[PipelineInput]:
         return [entry.pipeline for entry in self._entries.values() if entry.pipeline]
 
+    def list_problems(self) -> list[str]:
+        """Describe each input that is blocked, cannot open or keeps failing."""
+        problems, limit = [], time.monotonic() - OPEN_TIMEOUT_S
+        for name, entry in self._entries.items():
+            if entry.pipeline is not None:
+                problems += [f"{label}: {text}" for label, text in entry.pipeline.problems.items() if text]
+                problems += [f"{label}: keeps failing" for label, since in entry.failure_times.items() if since < limit]
+            elif name in self._configured_names and (entry.attempt_count > 1 or entry.start_time < limit):
+                problems.append(f"pipeline {quote_value(name)}: its producer cannot open")
+        return problems
+
     def _start_input(self, name: str) -> _Entry:
         if name not in self._entries:
             service = run_with_retries("producer", partial(self._run_input, name), self._metrics)
@@ -86,11 +109,13 @@ class InputRegistry:
     async def _run_input(self, name: str) -> None:
         config, entry = self._config, self._entries[name]
         time_limits = {"allowed_lateness_ms": config.allowed_lateness_ms, "max_lead_ms": config.max_lead_ms}
+        entry.attempt_count += 1
         async with self._client.producer(name, **time_limits) as producer, asyncio.TaskGroup() as tasks:
             entry.pipeline = pipeline = PipelineInput(name, producer, self._context, self._start_times[name])
             entry.opened.set()
-            for adapter, run in self._create_adapters(name, entry.pipeline):
-                tasks.create_task(run_with_retries(adapter, run, self._metrics))
+            entry.failure_times.clear()
+            for adapter, label, run in self._create_adapters(name, entry.pipeline):
+                tasks.create_task(run_with_retries(adapter, partial(entry.run_adapter, label, run), self._metrics))
             try:
                 while True:
                     await asyncio.sleep(_CHECK_INTERVAL_S)
@@ -103,11 +128,12 @@ class InputRegistry:
 
     def _create_adapters(
         self, name: str, pipeline: PipelineInput
-    ) -> Iterator[tuple[str, Callable[[], Awaitable[None]]]]:
+    ) -> Iterator[tuple[str, str, Callable[[], Awaitable[None]]]]:
+        """Yield each adapter's metric label, its description and its function."""
         if pmus := [pmu for pmu in self._config.pmus if pmu.pipeline == name]:
             client = self._client
             standby = StandbyMonitor(pipeline, client.subscribe, lambda: not client.is_cut_off, self._metrics)
-            yield "c37118", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
+            yield "c37118", "C37.118.2", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
         if self._config.kafka is not None:
             from ridethrough.gateway.kafka.clients import build_properties
             from ridethrough.gateway.kafka.reader import read_topic
@@ -115,4 +141,5 @@ class InputRegistry:
             properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
             for entry in self._config.kafka.inputs:
                 if entry.pipeline == name:
-                    yield "kafka", partial(read_topic, entry, pipeline, properties, self._metrics)
+                    run = partial(read_topic, entry, pipeline, properties, self._metrics)
+                    yield "kafka", f"Kafka topic {entry.topic}", run

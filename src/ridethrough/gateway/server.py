@@ -111,8 +111,7 @@ class Gateway:
             raise HttpError(503, f"the gateway is cut off: most relays of epoch {self._epoch_number} do not answer")
         if self._outputs.is_unresponsive:
             raise HttpError(503, "the gateway's output process does not answer")
-        pipelines = self._inputs.list_pipelines()
-        if problems := [f"{name}: {text}" for entry in pipelines for name, text in entry.problems.items() if text]:
+        if problems := self._inputs.list_problems():
             raise HttpError(503, f"an input is blocked: {'; '.join(problems)}")
         return create_json_response({"epoch": self._epoch_number})
 

@@ -1,0 +1,65 @@
+"""The problems that `/healthz` reports for inputs that do not run."""
+
+import asyncio
+import contextlib
+import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from ridethrough.gateway.config import GatewayConfig, PmuConfig
+from ridethrough.gateway.inputs import InputRegistry
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.model.config import PlacerEndpoint
+from ridethrough.model.errors import RidethroughError
+from tests.polling import wait_until
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected"),
+    [
+        ("refused", 'pipeline "grid": its producer cannot open'),
+        ("unanswered", 'pipeline "grid": its producer cannot open'),
+        ("adapter", "C37.118.2: keeps failing"),
+    ],
+)
+async def test_a_configured_input_is_a_problem_until_it_runs(monkeypatch, fault, expected):
+    is_repaired = asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def open_producer(name, **_):
+        if fault == "refused" and not is_repaired.is_set():
+            raise RidethroughError("the token lacks the producer role")
+        if fault == "unanswered":
+            await is_repaired.wait()
+        yield AsyncMock()
+
+    async def receive_streams(*_):
+        if not is_repaired.is_set():
+            raise RidethroughError("injected")
+        await asyncio.Event().wait()
+
+    pipeline = SimpleNamespace(problems={}, read_time_ns=time.time_ns)
+    for name, value in {
+        "OPEN_TIMEOUT_S": 0.05,
+        "_RECOVERY_TIME_S": 0.05,
+        "PipelineInput": lambda *_: pipeline,
+        "StandbyMonitor": lambda *_: None,
+        "receive_pmu_streams": receive_streams,
+    }.items():
+        monkeypatch.setattr(f"ridethrough.gateway.inputs.{name}", value)
+    pmus = (PmuConfig(address="unused:1", id_code=1, pipeline="grid", channels={}),)
+    config = GatewayConfig(
+        placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={}, pmus=pmus
+    )
+    client = SimpleNamespace(read_time=time.time, producer=open_producer, subscribe=None)
+    registry = InputRegistry(client, config, GatewayMetrics())
+    assert registry.list_problems() == []  # the pipeline is not deployed
+    registry.update_pipelines({"grid"})
+    try:
+        assert await wait_until(registry.list_problems) == [expected]
+        is_repaired.set()
+        await wait_until(lambda: registry.list_pipelines() and not registry.list_problems())
+    finally:
+        await asyncio.wait(registry.update_pipelines(set()))
