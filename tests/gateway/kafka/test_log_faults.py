@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import ctypes
+import gc
 import json
 import os
 import signal
@@ -45,6 +47,9 @@ class RecordingPipeline:
         self._schema.update_names(["a"], ["value"])
 
     def get_schema(self):
+        return self._schema
+
+    def get_request_schema(self, watermark_ns):
         return self._schema
 
     def compute_replay_start_ms(self):
@@ -195,6 +200,56 @@ async def test_a_new_sink_writes_the_archived_results_that_its_predecessor_had_q
         async with run_adapter(sink.write_results):
             await wait_until(lambda sink=sink: not sink.pending_count)
     assert [message.value() for message in kafka.read_messages("resumed")] == [result.data for result in results[1:]]
+
+
+@pytest.mark.parametrize("lag_ms", [5000, 900_000])
+async def test_a_new_sink_writes_the_archived_results_although_another_output_has_later_messages(
+    kafka, tmp_path, lag_ms
+):
+    def create_result(output, start_ms):
+        data = json.dumps({"pipeline": "grid", "output": output, "window_start_ms": start_ms}).encode()
+        return EncodedResult("grid", output, start_ms, start_ms + 1000, 1.0, data)
+
+    kafka.create_topic(topic := f"shared{lag_ms}")
+    now_ms, producer = time.time_ns() // 10**6, kafka.create_producer()
+    results = [create_result("root", now_ms - age_ms) for age_ms in (lag_ms + 1000, lag_ms, 4000, 3000, 1000)]
+    write_results(tmp_path, [*results, create_result("added", now_ms - 4000)], now_ms)
+    messages = [results[1], create_result("other", now_ms - 1000)]
+    for result in messages:
+        producer.produce(topic, result.data, f"grid/{result.output}", timestamp=result.window_end_ms)
+    assert producer.flush(TIMEOUT_S) == 0
+    outputs = [("grid", "root"), ("grid", "added")]
+    sink = KafkaSink(topic, outputs, create_properties(kafka), GatewayMetrics(), str(tmp_path))
+    sink.enqueue_result(results[-1])
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: not sink.pending_count)
+    values = [message.value() for message in kafka.read_messages(topic)]
+    assert values == [result.data for result in messages + results[2:]]
+
+
+def count_free_thread_keys():
+    libc, keys = ctypes.CDLL(None), []
+    while libc.pthread_key_create(ctypes.byref(key := ctypes.c_uint()), None) == 0:
+        keys.append(key)
+    for key in keys:
+        libc.pthread_key_delete(key)
+    return len(keys)
+
+
+async def test_a_restarted_reader_holds_no_thread_local_key_until_a_garbage_collection(kafka):
+    kafka.create_topic("keys")
+    send_values(kafka, "keys", [1])
+    free_counts = []
+    gc.disable()
+    try:
+        for _ in range(6):
+            async with run_reader(kafka, "keys") as pipeline:
+                await wait_until(lambda pipeline=pipeline: pipeline.values)
+            free_counts.append(count_free_thread_keys())
+    finally:
+        gc.enable()
+    # The first run imports libraries that take keys. An executor's thread may still refer to the last run's clients.
+    assert free_counts[0] - free_counts[-1] <= 3, free_counts
 
 
 async def test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark(kafka):

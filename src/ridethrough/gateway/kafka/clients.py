@@ -1,10 +1,12 @@
 """Creates librdkafka clients whose timeouts suit deadlines of about a second."""
 
+import ipaddress
 import logging
 import socket
-from contextlib import suppress
+from itertools import chain
 from typing import Any
 
+import psutil
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
 
 from ridethrough.gateway.config import MEBIBYTE, KafkaConfig
@@ -77,12 +79,14 @@ def create_producer(properties: dict[str, Any]) -> Producer:
 
 
 def _is_local_host(host: str) -> bool:
-    """A broker advertises its machine's name by default. Only an address of this machine can be bound."""
-    for family in (socket.AF_INET, socket.AF_INET6):
-        with suppress(OSError), socket.socket(family) as probe:
-            probe.bind((host, 0))
-            return True
-    return False
+    """A broker advertises its machine's name by default. librdkafka may connect to any address of that name."""
+    try:
+        addresses = {ipaddress.ip_address(entry[4][0]) for entry in socket.getaddrinfo(host, None)}
+        if remote := {str(address) for address in addresses if not (address.is_loopback or address.is_unspecified)}:
+            remote -= {entry.address.partition("%")[0] for entry in chain(*psutil.net_if_addrs().values())}
+    except (OSError, UnicodeError):
+        return False
+    return not remote
 
 
 def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:

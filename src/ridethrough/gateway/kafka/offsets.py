@@ -25,6 +25,7 @@ class OffsetClient:
 
     def close(self) -> None:
         self._consumer.close()
+        del self._consumer  # releases its thread-local key, although a traceback may refer to this object
 
     def find_offsets(self, partitions: Collection[int], timestamp_ms: int) -> dict[int, TopicPartition]:
         """Return the position of each partition's first message from `timestamp_ms`; a negative one if it has none."""

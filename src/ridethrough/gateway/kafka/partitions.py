@@ -132,6 +132,10 @@ class PartitionSet:
         await asyncio.to_thread(self._executor.shutdown)
         closers = [self._consumer.close, self._query_client.close, self._topic_monitor.close]
         closers += [client.close for client in self._offset_clients.values()]
+        # A closed client holds one of the process's 1,024 thread-local keys until it is deallocated. Its error callback
+        # refers to this object, so that would otherwise wait for a full garbage collection.
+        del self._consumer, self._query_client
+        self._offset_clients.clear()
         await asyncio.gather(*map(asyncio.to_thread, closers))
 
     async def poll_messages(self) -> list[Message]:
@@ -153,7 +157,8 @@ class PartitionSet:
         for partition in [partition for partition, stream in self.assigned.items() if stream.is_shed]:
             self.release_partition(partition)
             self._skip_offsets[partition] = _END_OFFSET
-        messages: list[Message] = await self._run_call(self._consumer.consume, self._poll_count, _POLL_TIMEOUT_S)
+        # A bound method in a traceback would keep the consumer allocated after `close`.
+        messages = await self._run_call(lambda: self._consumer.consume(self._poll_count, _POLL_TIMEOUT_S))
         if len(messages) == self._poll_count > 1:  # the consumer's queue may be full, which pauses its fetches
             self._stall_starts.clear()
         if byte_count := sum(map(len, messages)):

@@ -126,7 +126,7 @@ class _MessageReader:
         for (stream, watermark_ns), bodies in groups.items():
             decoded = []
             for group in _group_json_bodies(bodies) if self._config.format == "json" else ([body] for body in bodies):
-                decoded += await self._decode_bodies(group)
+                decoded += await self._decode_bodies(group, watermark_ns)
             parts += [(stream, readings) for readings in decoded]
             if watermark_ns is not None:
                 watermarks += [(watermark_ns, readings.sources, stream) for readings in decoded]
@@ -140,9 +140,9 @@ class _MessageReader:
         for watermark in watermarks:
             self._pipeline.advance_watermark(*watermark)
 
-    async def _decode_bodies(self, bodies: list[_Body]) -> list[Readings]:
+    async def _decode_bodies(self, bodies: list[_Body], watermark_ns: int | None) -> list[Readings]:
         """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
-        schema, decoded = self._pipeline.get_schema(), []
+        schema, decoded = self._pipeline.get_request_schema(watermark_ns), []
         if self._reading_count < _UNFILTERED_READING_COUNT:
             schema = replace(schema, expiry_ms=0)
         if len(bodies) > 1:

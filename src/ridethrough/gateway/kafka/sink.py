@@ -26,7 +26,7 @@ from ridethrough.gateway.kafka.offsets import LATEST_TIMESTAMP
 from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey
-from ridethrough.gateway.sinks.archive import EncodedResult, ResultQuery, read_pages
+from ridethrough.gateway.sinks.archive import EncodedResult, ResultQuery, find_previous_window, read_pages
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS
 
@@ -37,7 +37,8 @@ _POLL_INTERVAL_S = 0.1
 _FLUSH_TIMEOUT_S = 3.0
 _READ_TIMEOUT_S = 10.0
 _STALL_TIMEOUT_S = 5.0
-_MAX_RECOVERY_MS = 3_600_000  # the age of a partition's last result, up to which the archive supplies the later ones
+_MAX_RECOVERY_MS = 3_600_000  # the age of an output's last message, up to which the archive supplies the later results
+_SEARCH_FACTOR = 4  # by which each search for an output's last message extends the previous one's interval
 _PERMANENT_ERRORS = (KafkaError.MSG_SIZE_TOO_LARGE, KafkaError.INVALID_RECORD, KafkaError.INVALID_TIMESTAMP)
 
 
@@ -148,8 +149,8 @@ class KafkaSink:
             await wait_for_earlier_writes(self._topic, await asyncio.to_thread(self._probe_leaders), self._properties)
             last_ms = await asyncio.to_thread(self._find_last_window, since_ms) if self._archive_directory else since_ms
             self._written = await asyncio.to_thread(self._read_windows, last_ms - MAX_LEAD_MS)
-            if self._archive_directory and last_ms < since_ms:
-                await self._queue_archived_results(self._archive_directory, last_ms)
+            if self._archive_directory:
+                await self._queue_archived_results(self._archive_directory, last_ms, since_ms)
             self._archive_directory = None
         except KafkaException as error:
             if error.args[0].code() not in (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.UNKNOWN_TOPIC_OR_PART):
@@ -164,17 +165,39 @@ class KafkaSink:
         starts = [key.window_start_ms for key in self._read_windows(LATEST_TIMESTAMP)]
         return min(start_ms for start_ms in (until_ms, *starts) if start_ms > until_ms - _MAX_RECOVERY_MS)
 
-    async def _queue_archived_results(self, directory: str, since_ms: int) -> None:
-        """Put the archived results after each output's last written window at the front of the queue."""
-        last_starts = dict.fromkeys(self._outputs, since_ms)
-        for key in self._written:
-            if (output := (key.pipeline, key.output)) in last_starts:
-                last_starts[output] = max(last_starts[output], key.window_start_ms)
+    def _find_older_windows(self, outputs: set[OutputKey], since_ms: int, limit_ms: int) -> set[_WindowKey]:
+        """Search back from `since_ms` to `limit_ms` for the last windows of `outputs`, past other writers' messages."""
+        windows: set[_WindowKey] = set()
+        step_ms, deadline = MAX_LEAD_MS, time.monotonic() + _READ_TIMEOUT_S
+        while (remaining := outputs - {(key.pipeline, key.output) for key in windows}) and since_ms > limit_ms:
+            if time.monotonic() > deadline:
+                self._metrics.errors.labels(PROTOCOL).inc()
+                fields = {"topic": self._topic, "output_count": len(remaining), "since_ms": since_ms}
+                logger.error("timeout in the search for the last Kafka messages; results may be absent", extra=fields)
+                break
+            step_ms *= _SEARCH_FACTOR
+            windows |= self._read_windows(since_ms := max(since_ms - step_ms, limit_ms), remaining)
+        return windows
+
+    async def _queue_archived_results(self, directory: str, last_ms: int, until_ms: int) -> None:
+        """Put the archived results after each output's last written window at the front of the queue.
+
+        For an output that has no recent message, those are the results from `last_ms`.
+        """
+        searched_ms, limit_ms = last_ms - MAX_LEAD_MS, until_ms - _MAX_RECOVERY_MS
+
+        def list_unresolved_outputs() -> set[OutputKey]:
+            absent = set(self._outputs) - {(key.pipeline, key.output) for key in self._written}
+            windows = {output: find_previous_window(directory, ResultQuery(*output, last_ms)) for output in absent}
+            return {output for output, window in windows.items() if window and window[1] > limit_ms}
 
         def read_results() -> dict[_WindowKey, EncodedResult]:
             results, byte_count = {}, 0
-            for output, start_ms in last_starts.items():
-                for result in chain.from_iterable(read_pages(directory, ResultQuery(*output, start_ms))):
+            written = sorted(self._written, key=lambda key: key.window_start_ms)
+            last_starts = {(key.pipeline, key.output): key.window_start_ms for key in written}
+            for output in self._outputs:
+                query = ResultQuery(*output, last_starts.get(output, last_ms))
+                for result in chain.from_iterable(read_pages(directory, query)):
                     if (byte_count := byte_count + len(result.data)) > MAX_PENDING_BYTES // 2:
                         self._metrics.sink_results.labels(PROTOCOL, "lost").inc()
                     elif (window := _WindowKey(*result[:3])) not in self._written:
@@ -182,6 +205,8 @@ class KafkaSink:
             return results
 
         try:
+            outputs = await asyncio.wait_for(asyncio.to_thread(list_unresolved_outputs), _READ_TIMEOUT_S)
+            self._written |= await asyncio.to_thread(self._find_older_windows, outputs, searched_ms, limit_ms)
             queued = await asyncio.wait_for(asyncio.to_thread(read_results), _READ_TIMEOUT_S) | self._pending
         except (RidethroughError, TimeoutError) as error:
             self._metrics.errors.labels("archive").inc()
@@ -220,8 +245,10 @@ class KafkaSink:
             raise KafkaException(errors[0])
         return [entry for entry in offsets if entry.offset >= 0 and not entry.error]
 
-    def _read_windows(self, since_ms: int) -> set[_WindowKey]:
+    def _read_windows(self, since_ms: int, outputs: Collection[OutputKey] = ()) -> set[_WindowKey]:
+        """Return the windows in the topic from `since_ms`; only those of `outputs` unless it is empty."""
         windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
+        message_keys = {"/".join(output).encode() for output in outputs}
         # With checksums, one corrupt result would prevent every later write.
         overrides = {"enable.partition.eof": True, "isolation.level": "read_uncommitted"}
         with closing(create_consumer(self._properties | overrides, checks_crcs=False)) as consumer:
@@ -235,8 +262,9 @@ class KafkaSink:
                     raise KafkaException(KafkaError(KafkaError._TIMED_OUT))
                 if (error := message.error()) is None:
                     deadline = time.monotonic() + _READ_TIMEOUT_S
-                    with suppress(ValueError):  # another application's message
-                        windows.add(msgspec.json.decode(message.value() or b"", type=_WindowKey))
+                    if not message_keys or message.key() in message_keys:
+                        with suppress(ValueError):  # another application's message
+                            windows.add(msgspec.json.decode(message.value() or b"", type=_WindowKey))
                 elif error.code() == KafkaError._PARTITION_EOF or (
                     error.code() == KafkaError._AUTO_OFFSET_RESET and since_ms == LATEST_TIMESTAMP
                 ):
