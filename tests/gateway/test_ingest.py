@@ -1,13 +1,17 @@
 """HTTP requests that meet a start, an update or shedding, on the in-memory data plane."""
 
+import errno
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
 from ridethrough.client.producer.api import Producer
-from ridethrough.gateway.config import GatewayConfig
-from ridethrough.gateway.early_readings import EarlyReadingRecord
+from ridethrough.gateway.config import GatewayConfig, KafkaInput
+from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
+from ridethrough.gateway.kafka.reader import _MessageReader
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController
 from ridethrough.model.config import PlacerEndpoint
@@ -26,6 +30,10 @@ def plane():
 
 @pytest.fixture
 def pipeline(plane, tmp_path):
+    return open_pipeline(plane, tmp_path)
+
+
+def open_pipeline(plane, tmp_path):
     config = GatewayConfig(placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={})
     record, client = EarlyReadingRecord(tmp_path / "early"), MemoryClient(plane)
     context = IngestContext(config, GatewayMetrics(), lambda: plane.now.wall, record, OverloadController(0, 0))
@@ -57,6 +65,48 @@ async def test_a_watermark_covers_no_window_that_was_open_at_the_start_or_during
     assert [(result.coverage, result.metrics["value"].count) for result in plane.results] == [(0.5, 5), (1, 10)]
 
 
+@pytest.mark.parametrize("event", ["add", "shed"])
+@pytest.mark.parametrize(("lead_ms", "first_window"), [(0, 2), (2000, 4)])
+async def test_a_gap_extends_only_by_the_lead_of_the_source_s_own_sender(plane, pipeline, event, lead_ms, first_window):
+    name = "c" if event == "add" else "b"
+    for offset_ms in range(600, 7400, 200):
+        plane.run_until(offset_ms / 1000 + 0.01)
+        if offset_ms in (1200, 1600) and event == "shed":
+            pipeline.set_shed_sources(np.array([False, offset_ms == 1200]))
+        elif offset_ms == 1600:
+            plane.update_pipeline(make_version("abc"))
+        await post_readings(pipeline, offset_ms + 4000, "a", client="leading")
+        await post_readings(pipeline, offset_ms + lead_ms, name)
+    plane.run_until(14)
+    results = [result for result in plane.results if "abc".index(name) in result.covered]
+    starts = [result.window_start_ms - START_NS // 10**6 for result in results]
+    assert [start_ms // 1000 for start_ms in starts if 200 + lead_ms < start_ms < 7000] == list(range(first_window, 7))
+
+
+@pytest.mark.parametrize(("fault", "first_window"), [("full", 1), ("read_only", 3), ("unreadable", 6)])
+async def test_a_faulty_state_directory_blocks_no_input(plane, tmp_path, monkeypatch, fault, first_window):
+    def raise_error(*_):
+        raise OSError(errno.EIO, "injected")
+
+    if fault == "full":
+        (tmp_path / "early").touch()
+    else:
+        record = EarlyReadingRecord(tmp_path / "early")
+        record.record_timestamps(compute_slots("grid", "ab"), np.full(2, START_NS + 2_100_000_000))
+    monkeypatch.setattr("os.posix_fallocate", raise_error)
+    if fault == "unreadable":
+        monkeypatch.setattr("pathlib.Path.read_bytes", raise_error)
+    pipeline = open_pipeline(plane, tmp_path)
+    monkeypatch.undo()
+    for offset_ms in range(600, 7400, 200):
+        plane.run_until(offset_ms / 1000 + 0.01)
+        await post_readings(pipeline, offset_ms, "ab")
+    plane.run_until(12)
+    assert [(result.window_start_ms - START_NS // 10**6) // 1000 for result in plane.results] == list(
+        range(first_window, 7)
+    )
+
+
 async def test_a_report_includes_a_source_that_is_removed_during_its_request(plane, pipeline):
     report = await post_readings(pipeline, 400, "ab", after_decoding=lambda: plane.update_pipeline(make_version("a")))
     assert (report.accepted, report.unknown, report.unknown_names) == (1, 1, ("b",))
@@ -83,4 +133,17 @@ async def test_a_watermark_applies_to_a_source_whose_rows_in_a_large_body_have_e
     await post_readings(pipeline, 1000, "ab")
     plane.run_until(2)
     assert (await post_readings(pipeline, -60_000, ["a", "b", *map(str, range(500))], 2000)).late >= 2
+    assert plane.wait_for_result(1).coverage == 1
+
+
+async def test_a_kafka_watermark_applies_to_a_source_whose_rows_have_expired(plane, pipeline, monkeypatch):
+    monkeypatch.setattr("ridethrough.gateway.kafka.reader._UNFILTERED_READING_COUNT", 0)
+    await post_readings(pipeline, 1000, "ab")
+    plane.run_until(2)
+    body = encode_json(make_rows(START_NS - 60 * 10**9, dict.fromkeys(["a", "b", *map(str, range(500))], 1)))
+    headers = [("watermark_ns", str(START_NS + 2 * 10**9).encode())]
+    message = Mock(value=lambda: body, headers=lambda: headers, timestamp=lambda: (1, 0))
+    partitions = Mock(accept_message=lambda _: pipeline.streams.open_stream("first", 0))
+    reader = _MessageReader(KafkaInput(topic="readings", pipeline="grid"), pipeline, partitions, GatewayMetrics())
+    await reader.submit_messages([message])
     assert plane.wait_for_result(1).coverage == 1

@@ -20,6 +20,7 @@ from ridethrough.client.producer.core import MAX_CLOCK_STEP
 from ridethrough.model.arrays import IntArray
 
 _SLOT_COUNT = 2**16  # sources that share a slot lose each other's windows after a restart, and nothing else
+_FILE_SIZE = 8 * (_SLOT_COUNT + 1)
 
 
 def compute_slots(pipeline: str, source_names: Sequence[str]) -> IntArray:
@@ -34,6 +35,11 @@ def find_default_path(listen_address: str) -> Path:
     return Path(directory or Path(tempfile.gettempdir(), f"ridethrough-gateway-{os.getuid()}"), name)
 
 
+def _find_latest_time(timestamps: IntArray, now_ns: int) -> int:
+    recorded_ns = timestamps.item(-1)
+    return recorded_ns if 0 < recorded_ns - now_ns <= MAX_CLOCK_STEP * 1e9 else now_ns
+
+
 class EarlyReadingRecord:
     """A file that is mapped into memory, and created at the first request. Its last entry is the latest fleet time."""
 
@@ -42,31 +48,42 @@ class EarlyReadingRecord:
         self._timestamps: IntArray | None = None
 
     def read_timestamps(self, slots: IntArray, now_ns: int) -> IntArray:
-        """Return the latest recorded timestamp of each of `slots`, or 0. A step back of fleet time makes all early."""
-        if self._timestamps is None and not os.path.exists(self._path):
-            return np.zeros(len(slots), np.int64)
-        latest_ns = self._find_latest_time(now_ns)
-        return np.maximum(self._map_file()[slots], latest_ns if latest_ns > now_ns else 0)
+        """Return the latest recorded timestamp of each of `slots`, or 0. A step back of fleet time makes all early.
+
+        Needs no writable disk. Raise OSError if the file exists and cannot be read.
+        """
+        timestamps = self._read_file() if self._timestamps is None else self._timestamps
+        latest_ns = _find_latest_time(timestamps, now_ns)
+        return np.maximum(timestamps[slots], latest_ns if latest_ns > now_ns else 0)
 
     def record_time(self, now_ns: int) -> None:
         with contextlib.suppress(OSError):
-            self._map_file()[-1] = self._find_latest_time(now_ns)
+            timestamps = self._map_file()
+            timestamps[-1] = _find_latest_time(timestamps, now_ns)
 
     def record_timestamps(self, slots: IntArray, timestamps: IntArray) -> None:
         """Raise OSError if the file cannot be written."""
         np.maximum.at(self._map_file(), slots, timestamps)
 
-    def _find_latest_time(self, now_ns: int) -> int:
-        recorded_ns = self._map_file().item(-1)
-        return recorded_ns if 0 < recorded_ns - now_ns <= MAX_CLOCK_STEP * 1e9 else now_ns
+    def _check_directory(self) -> None:
+        status = self._path.parent.stat()
+        if status.st_uid != os.getuid() or status.st_mode & stat.S_IWOTH:
+            raise PermissionError(f"another user can write to {self._path.parent}")
+
+    def _read_file(self) -> IntArray:
+        """A full disk leaves the file absent or short, and then no early reading has been acknowledged."""
+        data = b""
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            self._path.stat()
+            self._check_directory()
+            data = self._path.read_bytes()
+        return np.frombuffer(data.ljust(_FILE_SIZE, b"\0"), np.int64, _SLOT_COUNT + 1)
 
     def _map_file(self) -> IntArray:
         if self._timestamps is None:
             self._path.parent.mkdir(mode=0o700, exist_ok=True)
-            status = self._path.parent.stat()
-            if status.st_uid != os.getuid() or status.st_mode & stat.S_IWOTH:
-                raise PermissionError(f"another user can write to {self._path.parent}")
+            self._check_directory()
             with open(self._path, "a+b") as file:
-                os.posix_fallocate(file.fileno(), 0, 8 * (_SLOT_COUNT + 1))  # or a full disk would raise SIGBUS
+                os.posix_fallocate(file.fileno(), 0, _FILE_SIZE)  # or a full disk would raise SIGBUS
                 self._timestamps = np.asarray(np.memmap(file, np.int64, "r+", shape=_SLOT_COUNT + 1))
         return self._timestamps

@@ -134,7 +134,7 @@ class PipelineInput:
         self._digests = (b"", b"")
         self._metric_indices: IndexArray | None = None  # the producer's for each of the schema's, if they differ
         self._early_slots = NO_INDICES
-        self._newest_ns = 0
+        self._newest_unknown_ns = 0  # among the readings that were refused with an unknown source or metric
         self._request_log = RequestLog()
         self._logged_hints: set[str] = set()
         self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
@@ -192,16 +192,22 @@ class PipelineInput:
             self._metric_indices[metrics] = np.arange(len(metrics))
         self._early_slots = compute_slots(self.name, names)
         if not len(was_required):
-            until_ns = self._context.early_readings.read_timestamps(self._early_slots, self.read_time_ns()) + 1
-            self._producer.record_gap(until_ns, np.arange(len(names)))
-        else:  # readings with the added names were refused until now
+            self._producer.record_gap(self._read_early_timestamps() + 1, np.arange(len(names)))
+        else:  # readings with the added names were refused until now, possibly also of a window that has not begun
             is_added = self.required_metrics.copy()
             is_added[: was_required.shape[0], : was_required.shape[1]] &= ~was_required
-            self._declare_input_gap(np.flatnonzero(is_added.any(axis=1)))
+            until_ns = max(self.read_time_ns(), self._newest_unknown_ns + 1)
+            self._producer.record_gap(until_ns, np.flatnonzero(is_added.any(axis=1)))
 
-    def _declare_input_gap(self, sources: IntArray) -> None:
-        """Readings of `sources` have been dropped until now, possibly also of a window that has not begun."""
-        self._producer.record_gap(max(self.read_time_ns(), self._newest_ns + 1), sources)
+    def _read_early_timestamps(self) -> IntArray | int:
+        """Return the latest timestamp, by source, that a predecessor can have acknowledged."""
+        now_ns = self.read_time_ns()
+        try:
+            return self._context.early_readings.read_timestamps(self._early_slots, now_ns)
+        except OSError as error:
+            message = "cannot read the record of early readings; no window within max_lead_ms is covered"
+            logger.error(message, extra={"pipeline": self.name, "error": error})
+            return now_ns + self.max_lead_ns
 
     def parse_watermark(self, text: str) -> int:
         """Validate a watermark before the readings that it accompanies are applied."""
@@ -244,8 +250,7 @@ class PipelineInput:
     def set_shed_sources(self, is_shed: BoolArray) -> None:
         """Drop the readings of these sources from now on. Call this again in each interval while any is shed."""
         is_affected = is_shed | self._schema.is_shed if len(self._schema.is_shed) else is_shed
-        self._declare_input_gap(is_affected.nonzero()[0])
-        self.streams.is_interrupted |= is_affected
+        self.streams.record_shed_sources(is_affected.nonzero()[0])
         self._schema.is_shed = is_shed if is_shed.any() else is_shed[:0]
         source_streams = self.streams.source_streams
         used, admitted = (np.bincount(part + 1).nonzero()[0] - 1 for part in (source_streams, source_streams[~is_shed]))
@@ -309,7 +314,7 @@ class PipelineInput:
         for stream, part in parts:
             kept_parts.append(kept := self._remove_skipped_rows(part, report))
             self.streams.record_rows(stream, kept.sources, kept.timestamps)
-            self._newest_ns = max(self._newest_ns, newest_ns := self._find_newest_time(part.timestamps))
+            stream.newest_ns = max(stream.newest_ns, newest_ns := self._find_newest_time(part.timestamps))
             if newest_ns > stream.complete_since_ns:  # an earlier backlog, as of a readmitted stream, is no overload
                 self.record_lag(stream, len(part.sources), newest_ns)
         sources, metrics, timestamps, values, report.unknown_names = concatenate_readings(kept_parts)
@@ -319,6 +324,8 @@ class PipelineInput:
         for outcome in _OUTCOMES[:-1]:
             setattr(report, outcome, getattr(report, outcome) + getattr(sent, outcome))
         report.unknown, report.hint = report.unknown + sent.removed, sent.hint or msgspec.UNSET
+        if report.unknown:
+            self._newest_unknown_ns = max(self._newest_unknown_ns, self._find_newest_time(timestamps[sent.refused]))
         if sent.removed:  # by an update since the readings were decoded
             all_names = self._producer.source_names
             names = [all_names[index] for index in np.unique(sources[sent.refused]).tolist() if index >= 0]

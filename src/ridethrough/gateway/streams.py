@@ -30,6 +30,8 @@ class InputStream:
     poll_duration_s: float = 0.0  # for which a reading may wait, although each read returns the newest one
     is_shed: bool = False  # the adapter should not read or decode it
     total_cost: float = 0.0
+    newest_ns: int = 0  # among the timestamps that were decoded
+    shed_until_ns: int = 0  # a source's shed readings in this stream can precede this time
 
     def record_messages(self, message_count: int, reading_count: int, costs: InputCosts) -> None:
         """Update `fixed_cost`. Shedding a source saves next to nothing in a stream of small messages."""
@@ -88,8 +90,16 @@ class StreamTable:
             rows, was_interrupted = np.divmod(first_rows[:count], 2)
             first_times, now_ns = timestamps if isinstance(timestamps, int) else timestamps[rows], self._read_time_ns()
             limits = np.where(was_interrupted, now_ns + self._max_lead_ns, 0)
-            until_ns = np.maximum(np.minimum(first_times, limits), stream.complete_since_ns)
-            self._declare_gap(until_ns, sources[rows].astype(np.int64))
+            until_ns = np.minimum(np.maximum(first_times, stream.shed_until_ns), limits)
+            self._declare_gap(np.maximum(until_ns, stream.complete_since_ns), sources[rows].astype(np.int64))
+
+    def record_shed_sources(self, sources: IntArray) -> None:
+        """Readings of `sources` have been dropped until now, and may lead the clock as far as their stream does."""
+        for stream in self.streams.values():
+            stream.shed_until_ns = stream.newest_ns + 1
+        stream_ends = np.array([*(stream.shed_until_ns for stream in self.streams.values()), 0])  # 0 for NO_STREAM
+        self._declare_gap(np.maximum(stream_ends[self.source_streams[sources]], self._read_time_ns()), sources)
+        self.is_interrupted[sources] = True
 
     def record_gap(self, stream: InputStream, until_ns: int) -> None:
         """Record that readings of `stream` before `until_ns` may be missing, also of sources that appear later."""
