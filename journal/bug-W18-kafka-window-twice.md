@@ -26,9 +26,25 @@ taken for an empty partition.
 retransmission, which can take as long as the cut did: 15 s instead of 1.9 s above. Results stay queued meanwhile.
 
 **Still open:** A request that is held elsewhere for over 2 s after the successor reaches the leader, as by a proxy or by the
-predecessor's former host. Only a transactional id can fence it. That was rejected by reasoning, without a trial: a gateway that
-dies in a transaction blocks `read_committed` consumers from the redundant gateway's results until the transaction times out, and
-`read_uncommitted` consumers, Java's default, get the aborted results twice. It also needs further permissions and a coordinator.
+predecessor's former host.
+
+**Failed attempt: fencing.** A writer with a `transactional.id`, one transaction per write and a timeout of 3 s ran as a separate
+process against a real broker, and was killed. Its successor took the id, read the topic and wrote the absent windows. Single runs:
+
+| Fault | The successor reads | `read_committed` consumer | `read_uncommitted` consumer |
+|---|---|---|---|
+| A proxy holds a request until after the successor's write | Committed messages | Each window once | The held window once, the transaction's earlier one twice |
+| A kill between the write and its commit | Committed messages | Each window once | **That window twice** |
+| The same kill | All messages | **That window is lost** | Each window once |
+
+So the fence works, but no recovery is right for both kinds of consumer, and both are defaults: librdkafka's and Java's. The trigger
+would become a plain kill during a transaction, which took 19 ms, where it now takes a kill and a holding proxy. A writer that died in a
+transaction also hid a second gateway's result from `read_committed` consumers for 5.8, 9.1 and 9.0 s, because a broker looks for
+expired transactions every 10 s. That breaks the promise that a redundant gateway needs no failover. The sink was left unchanged.
+
+Fencing without transactions is not available: librdkafka refused a write outside a transaction (`_STATE`) once it had the id, and
+has no setting to adopt a predecessor's producer id. Waiting until the broker has closed the old connection was not tried: it would delay
+all results by `connections.max.idle.ms`, 10 minutes by default.
 
 **Tests:**
 
