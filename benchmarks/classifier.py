@@ -54,7 +54,7 @@ def find_alerts(values, is_covered=None):
     for window, means in enumerate(values):
         sources = np.arange(means.size) if is_covered is None else np.flatnonzero(is_covered[window])
         arguments = (window + 1000, sources // source_count, sources, means.reshape(-1, 1)[sources])
-        scores.append(baseline.compute_scores(*arguments)[:, 0])
+        scores.append(baseline.compute_scores(*arguments).scores[:, 0])
         baseline.learn_window(*arguments)
     return np.abs(scores) > DEFAULT_THRESHOLD, ~np.isnan(scores)
 

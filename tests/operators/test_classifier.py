@@ -288,3 +288,11 @@ def test_ordinary_signals_alert_in_at_most_3_of_10000_windows(kind):
     values = generate_signal(kind, 11, 2000, 40, 4)
     if (alert_rate := measure_false_alerts(values, generate_outages(11, values.shape))) > 3:
         raise AlertRateError(f"{alert_rate} of 10,000 windows alert")
+
+
+def test_one_unscored_source_sets_warming_up_and_the_others_are_still_scored():
+    grid = Grid(21, 15)
+    grid.count_alerts(40, coverage=np.arange(15) > 0)
+    classification = grid.run_window(50.0)
+    assert (len(classification.anomalies), classification.warming_up) == (LEAF_COUNT, True)
+    assert [grid.run_window().warming_up for _ in range(12)] == [True] * 10 + [False] * 2

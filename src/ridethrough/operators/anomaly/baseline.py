@@ -1,7 +1,7 @@
 """The state of an `anomaly` operator. It is processed in blocks of metrics."""
 
 from collections.abc import Iterator
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
 
@@ -11,6 +11,11 @@ from ridethrough.operators.anomaly.series import FIT_WINDOWS, RETENTION_WINDOWS,
 
 MIN_WARMUP_WINDOWS = 4  # a trend and a variance need this many
 BLOCK_SERIES_COUNT = 24_000  # that are processed together, so that their arrays stay in the CPU's cache
+
+
+class WindowScores(NamedTuple):
+    scores: FloatArray  # signed, by input and metric: 0 without sources, NaN while most are warming up
+    is_warming_up: bool  # any of the window's sources
 
 
 class Baseline:
@@ -23,17 +28,17 @@ class Baseline:
         self._is_angle, self._threshold = is_angle, threshold
         self._warmup_windows = max(warmup_windows, MIN_WARMUP_WINDOWS)
         self._table = SeriesTable(len(is_angle))
-        self._last_window = 0
+        self.last_window = 0
         self._inputs = np.zeros((len(InputHistory._fields), len(is_angle), input_count))
 
     def write_state(self, file: BinaryIO) -> None:
-        np.save(file, self._last_window)
+        np.save(file, self.last_window)
         np.save(file, self._inputs)
         self._table.write_state(file)
 
     def read_state(self, file: BinaryIO, input_map: IntArray, source_map: IntArray, metric_map: IntArray) -> None:
         """Replace the state. Each map gives the new index of an index in `file`, or -1 if it has none."""
-        self._last_window = int(np.load(file, allow_pickle=False))
+        self.last_window = int(np.load(file, allow_pickle=False))
         metrics, inputs = np.ix_(metric_map >= 0, input_map >= 0)
         self._inputs[:] = 0
         self._inputs[:, metric_map[metrics], input_map[inputs]] = np.load(file, allow_pickle=False)[:, metrics, inputs]
@@ -42,16 +47,17 @@ class Baseline:
     def list_sources(self) -> list[int]:
         return sorted(set((self._table.keys % (1 << SOURCE_BITS)).tolist()))
 
-    def compute_scores(self, window: int, inputs: IntArray, sources: IntArray, means: FloatArray) -> FloatArray:
-        """Return the signed score of each input and metric: 0 without sources, NaN while most are warming up."""
+    def compute_scores(self, window: int, inputs: IntArray, sources: IntArray, means: FloatArray) -> WindowScores:
         values, is_known = self._table.arrange_means(inputs << SOURCE_BITS | sources, means)
         groups, (scores, cold_excess) = self._table.groups, np.zeros((2, *self._inputs.shape[1:]))
         np.add.at(cold_excess.T, inputs[~is_known], 1.0 - np.isnan(means[~is_known]))
+        is_warming_up = bool(cold_excess.any())
         for metrics, scored in self._score_blocks(window, values):
             is_warm = scored.has_value & (scored.window_counts >= self._warmup_windows)
             cold_excess[metrics, groups.indices] += groups.sum_rows(scored.has_value) - 2 * groups.sum_rows(is_warm)
             scores[metrics, groups.indices] = scored.scores
-        return np.where(cold_excess > 0, np.nan, scores).T
+            is_warming_up = is_warming_up or not np.array_equal(is_warm, scored.has_value)
+        return WindowScores(np.where(cold_excess > 0, np.nan, scores).T, is_warming_up)
 
     def learn_window(self, window: int, inputs: IntArray, sources: IntArray, means: FloatArray) -> None:
         """Add a window to the baseline, except where it deviates. Windows must increase."""
@@ -59,13 +65,13 @@ class Baseline:
         table.prepare_rows(keys, means)
         for metrics, scored in self._score_blocks(window, table.arrange_means(keys, means)[0]):
             self._inputs[:, metrics, table.groups.indices] = scored.learn_values(self._threshold)
-        self._last_window = window
+        self.last_window = window
 
     def _score_blocks(self, window: int, values: FloatArray) -> Iterator[tuple[slice, ScoredWindow]]:
         table, fit_windows = self._table, min(self._warmup_windows, FIT_WINDOWS)
         if not len(table.keys):
             return
-        elapsed = min(max(window - self._last_window, 1), RETENTION_WINDOWS)
+        elapsed = min(max(window - self.last_window, 1), RETENTION_WINDOWS)
         step = BLOCK_SERIES_COUNT // len(table.keys) + 1
         for start in range(0, len(values), step):
             metrics = slice(start, start + step)

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from ridethrough.model.arrays import FloatArray, IntArray
+from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import Anomaly
 from ridethrough.operators.anomaly.baseline import Baseline
+from ridethrough.operators.anomaly.lookahead import Lookahead, WindowMeans
 from ridethrough.operators.interface import Classification, OperatorContext, OperatorWindow
 
 DEFAULT_THRESHOLD = 4.0  # the highest round value that finds 95% of six-sigma steps in their first window
@@ -38,17 +39,19 @@ class AnomalyClassifier:
         is_angle = np.array([metric in context.angle_metrics for metric in context.metrics])
         warmup_windows = context.parameters.get("warmup_windows", DEFAULT_WARMUP_WINDOWS)
         self._baseline = Baseline(len(self._input_names), is_angle, self._threshold, warmup_windows)
+        self._lookahead = Lookahead(self._baseline)
 
     def evaluate_window(self, window: OperatorWindow) -> Classification:
-        scores = self._baseline.compute_scores(*self._read_window(window))
+        self._lookahead.record_input(item := self._read_window(window))
+        scores, is_warming_up = self._lookahead.prepare_baseline(item.window).compute_scores(*item)
         anomalies = []
         for index, metric in np.argwhere(np.abs(scores) > self._threshold).tolist():
             names, score = (self._input_names[index], self._context.metrics[metric]), scores.item(index, metric)
             anomalies.append(Anomaly(*names, abs(score), "above" if score > 0 else "below"))
-        return Classification(anomalies, warming_up=bool(np.isnan(scores).any()))
+        return Classification(anomalies, warming_up=is_warming_up)
 
     def commit_window(self, window: OperatorWindow) -> None:
-        self._baseline.learn_window(*self._read_window(window))
+        self._lookahead.commit_window(self._read_window(window))
 
     def encode_state(self) -> bytes:
         sources = {index: self._context.source_names[index] for index in self._baseline.list_sources()}
@@ -67,14 +70,15 @@ class AnomalyClassifier:
             _map_indices(header.sources, self._context.source_names),
             _map_indices(header.metrics, self._context.metrics),
         )
+        self._lookahead.discard_committed(invalidates_branches=True)
 
-    def _read_window(self, window: OperatorWindow) -> tuple[int, IntArray, IntArray, FloatArray]:
+    def _read_window(self, window: OperatorWindow) -> WindowMeans:
         parts = {
             index: means
             for index, name in enumerate(self._input_names)
             if name in window.inputs and (means := window.inputs[name].source_means) is not None
         }
-        return (
+        return WindowMeans(
             window.window_start_ms // self._context.window_ms,
             np.array(list(parts), dtype=np.int64).repeat([len(part.sources) for part in parts.values()]),
             np.concatenate([part.sources for part in parts.values()], dtype=np.int64),
