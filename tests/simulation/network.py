@@ -11,7 +11,7 @@ from ridethrough.transport.clock import SynchronizedNode
 from ridethrough.transport.node import CONNECT_TIMEOUT
 from ridethrough.transport.tcp import KEEPALIVE_IDLE_S, UNACKNOWLEDGED_TIMEOUT_MS
 from tests.epochs import PlainKeychain
-from tests.simulation.scheduler import Process
+from tests.simulation.scheduler import Process, sleep
 
 # These are immutable and make up most of the traffic, so only some schedules encode them.
 PERIODIC_MESSAGES = frozenset(
@@ -131,6 +131,7 @@ class VirtualNetwork:
         process = host.process = Process(self.scheduler, host, self._quantum)
         keychain = PlainKeychain(host.role, self.scheduler.random.getrandbits(62) + 1)
         network = SimpleNamespace(connect=partial(self._open_link, process), keychain=keychain)
+        process.check_refusals = partial(self._check_refusals, host)
         process.node = host.create_node(process, network)
         process.synchronized_node = SynchronizedNode(process.node, process.clock)
 
@@ -165,6 +166,12 @@ class VirtualNetwork:
     def unblock_routes(self, routes):
         self._block_counts -= Counter(routes)
         self._release_links()
+
+    async def _check_refusals(self, source, addresses):
+        hosts = {address: self.hosts[address.partition(":")[0]] for address in addresses}
+        is_reachable = all(self.is_connected(source, host) for host in hosts.values())
+        await sleep(2 * self.latency if is_reachable else CONNECT_TIMEOUT)
+        return is_reachable and all(host.process is None or host.address != key for key, host in hosts.items())
 
     def _open_link(self, process, address):
         link = VirtualLink(self, process, self.hosts[address.partition(":")[0]], framing.SERVER_DECODER)

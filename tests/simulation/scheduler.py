@@ -53,7 +53,7 @@ class Process:
 
     def __init__(self, scheduler, host, quantum):
         self.host = host
-        self.node = self.synchronized_node = None
+        self.node = self.synchronized_node = self.check_refusals = None
         self.clock = FleetClock()
         self.links = {}  # the open ones, as an ordered set
         self.is_alive = True

@@ -160,40 +160,45 @@ def test_a_restore_keeps_the_running_workers_and_their_operators():
     run_script(restore_after_failure, rebalance_delay=600.0)
 
 
+def list_remote_workers(cluster):
+    """Return the workers outside the first cluster."""
+    return [host for host in cluster.workers if host not in next(iter(cluster.hosts_by_cluster.values()))]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("remedy", ["reconnection", "override"])
-def test_a_placer_that_restarts_without_most_clusters_refuses_changes_until_they_return_or_it_is_overridden(remedy):
-    def restart_with_one_cluster(cluster):
-        absent = [host for host in cluster.workers if host not in next(iter(cluster.hosts_by_cluster.values()))]
+def test_a_placer_without_most_clusters_refuses_changes_until_they_return_or_it_is_overridden(remedy, restarts):
+    def isolate_with_one_cluster(cluster):
+        absent = list_remote_workers(cluster)
         cluster.network.block_routes(routes := [*product(cluster.placers, absent), *product(absent, cluster.placers)])
-        cluster.replace_disk(cluster.store.values)
-        core, epoch = cluster.placers[0].process.node, cluster.monitor.head
-        assert "restored at another address" in core.evidence.describe_missing_copies(epoch, epoch, 0)
+        if restarts:
+            cluster.replace_disk(cluster.store.values)
+        else:
+            cluster.scheduler.run_for(12.0)
         target = f"worker:{absent[0].name}"
         cluster.administrator.submit_request(requests.create_drain_request(target))
-        cluster.scheduler.run_for(2.0)
+        cluster.scheduler.run_for(8.0)
         assert cluster.monitor.head.drained_targets == ()
         if remedy == "override":
-            core.evidence.is_overridden = True
-            cluster.scheduler.run_for(2.0)
+            cluster.placers[0].process.node.evidence.is_overridden = True
+            cluster.scheduler.run_for(3.0)
             assert cluster.monitor.head.drained_targets == (target,)
         cluster.network.unblock_routes(routes)
         cluster.scheduler.run_for(12.0)
         assert cluster.monitor.head.drained_targets == (target,)
 
-    run_script(restart_with_one_cluster)
-
-
-@pytest.mark.xfail(reason="L52: only a restarted placer requires the relays", raises=AssertionError, strict=True)
-def test_a_placer_that_keeps_running_without_most_clusters_refuses_changes():
-    reasons = []
-
-    def isolate_with_one_cluster(cluster):
-        absent = [host for host in cluster.workers if host not in next(iter(cluster.hosts_by_cluster.values()))]
-        cluster.network.block_routes(routes := [*product(cluster.placers, absent), *product(absent, cluster.placers)])
-        cluster.scheduler.run_for(12.0)
-        core, epoch = cluster.placers[0].process.node, cluster.monitor.head
-        reasons.append(core.evidence.describe_missing_copies(epoch, epoch, 0))
-        cluster.network.unblock_routes(routes)
-
     run_script(isolate_with_one_cluster)
-    assert reasons != [None]
+
+
+def test_a_placer_acknowledges_changes_while_the_workers_of_most_clusters_are_stopped():
+    def stop_workers(cluster):
+        for host in (absent := list_remote_workers(cluster)):
+            cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(5.0)
+        cluster.administrator.submit_request(requests.create_drain_request(target := f"worker:{absent[0].name}"))
+        cluster.scheduler.run_for(1.0)
+        assert cluster.monitor.head.drained_targets == (target,) and not cluster.administrator.pending_requests
+        for host in absent:
+            cluster.network.start_process(host)
+
+    run_script(stop_workers)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
@@ -29,7 +29,7 @@ from ridethrough.process.tasks import cancel_tasks
 from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.http import serve_http
 from ridethrough.transport.node import Instant
-from ridethrough.transport.tcp import TcpNetwork, read_clock
+from ridethrough.transport.tcp import TcpNetwork, is_connection_refused, read_clock
 from ridethrough.transport.tls import read_certificate_expiry
 
 logger = logging.getLogger(__name__)
@@ -53,6 +53,9 @@ class AsyncioRuntime:
 
     def sleep(self, seconds: float) -> Awaitable[None]:
         return asyncio.sleep(seconds)
+
+    async def check_refusals(self, addresses: Sequence[str]) -> bool:
+        return all(await asyncio.gather(*map(is_connection_refused, addresses)))
 
     def read_clock(self) -> Instant:
         return self.clock.convert_time(read_clock())

@@ -94,6 +94,32 @@ async def _connect_address(loop: asyncio.AbstractEventLoop, connection: socket.s
         raise OSError(error, os.strerror(error))
 
 
+async def _connect_host(host: str, port: int) -> socket.socket:
+    """Return a TCP connection to the first address of `host` that accepts one."""
+    loop, last_error = asyncio.get_running_loop(), OSError(f"{host} has no address")
+    for family, address in await resolve_host(host, port):
+        with contextlib.ExitStack() as cleanup:
+            try:
+                connection = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP))
+                await _connect_address(loop, connection, address)
+            except OSError as error:
+                last_error = error
+                continue
+            cleanup.pop_all()
+            return connection
+    raise last_error
+
+
+async def is_connection_refused(address: str) -> bool:
+    """Return whether the host of `address` answers that nothing listens there. A timeout is no such answer."""
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT):
+            (await _connect_host(*split_address(address))).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
 class TcpLink(asyncio.Protocol):
     """One connection. `address` is None for an accepted one. Small messages of one loop iteration share a write."""
 
@@ -175,19 +201,7 @@ class TcpLink(asyncio.Protocol):
         self.network.loop.call_soon(self.flush)  # also after `TcpNetwork.stop`
 
     async def connect_socket(self, host: str, port: int) -> socket.socket:
-        """Return a TCP connection to the first address of `host` that accepts one."""
-        loop, last_error = self.network.loop, OSError(f"{host} has no address")
-        for family, address in await resolve_host(host, port):
-            with contextlib.ExitStack() as cleanup:
-                try:
-                    connection = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM, socket.IPPROTO_TCP))
-                    await _connect_address(loop, connection, address)
-                except OSError as error:
-                    last_error = error
-                    continue
-                cleanup.pop_all()
-                return connection
-        raise last_error
+        return await _connect_host(host, port)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)

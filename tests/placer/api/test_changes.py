@@ -58,10 +58,15 @@ class Placer:
         runtime, settings = AsyncioRuntime(2), PlacerSettings(solve_time_limit_s=0.2)
         evidence = StoreEvidence(0, Election(0, 1))
         evidence.is_verified = True
-        self.controller = Controller(store, runtime, settings, lambda _: None, evidence, PlacerSet())
+        self.controller = Controller(store, runtime, settings, self._record_relays, evidence, PlacerSet())
         self.controller.has_heard_workers = True
         self.applier = ChangeApplier(self.controller, store, runtime)
         self.queue = queue.ChangeQueue(self.applier)
+
+    def _record_relays(self, state):
+        """Each worker confirms an epoch at once."""
+        for incarnation in state.epoch.incarnations.tolist():
+            self.controller.evidence.record_relay(incarnation, state.epoch.number, 0.0)
 
     async def submit_request(self, *arguments, **fields):
         return await self.queue.apply_submission(make_submission(*arguments, **fields))

@@ -6,7 +6,7 @@ rejects all but one. Nothing is acknowledged or distributed before its commit.
 
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, Protocol, TypeVar
@@ -47,6 +47,7 @@ MAX_UNCONFIRMED_ENTRIES = 32
 ResultT = TypeVar("ResultT")
 
 CONFIRMATION_TIMEOUT, CONFIRMATION_POLL_INTERVAL = 5.0, 0.01
+PROBE_RETRY_DELAY = 0.5
 
 
 class Runtime(Protocol):
@@ -59,6 +60,9 @@ class Runtime(Protocol):
         """Run CPU-bound work outside the event loop."""
 
     def sleep(self, seconds: float) -> Awaitable[None]: ...
+
+    def check_refusals(self, addresses: Sequence[str]) -> Awaitable[bool]:
+        """Return whether each of `addresses` refuses a connection."""
 
     def read_clock(self) -> Instant: ...
 
@@ -129,15 +133,28 @@ class Controller:
     async def confirm_epoch(self, base: State, number: int) -> None:
         """Return once no recovery can lose epoch `number`, which follows or is `base`. It may then be acknowledged."""
         generation = self.evidence.report.generation
-        deadline = self._runtime.read_clock().monotonic + CONFIRMATION_TIMEOUT
-        while reason := self.evidence.describe_missing_copies(base.epoch, self.get_state().epoch, number):
-            if self._runtime.read_clock().monotonic > deadline:
-                raise RidethroughError(f"epoch {number} is committed, but not yet safe from a lost disk: {reason}")
-            await self._runtime.sleep(CONFIRMATION_POLL_INTERVAL)
+        if reason := await self._wait_for_copies(base, number):
+            raise RidethroughError(f"epoch {number} is committed, but not yet safe from {self._loss_cause}: {reason}")
         if generation:  # if it is still live, any later one collects its evidence after those copies were made
             await self.log.read_head()
         if self.evidence.report.generation != generation or not self.evidence.is_verified:
             raise RidethroughError(f"the store restarted while epoch {number} was being confirmed; try again")
+
+    @property
+    def _loss_cause(self) -> str:
+        return "a lost disk" if self.evidence.report.generation else "a restore at another address"
+
+    async def _wait_for_copies(self, base: State, number: int) -> str | None:
+        """Return the result of `StoreEvidence.describe_missing_copies` once it is None, or after the timeout."""
+        deadline = self._runtime.read_clock().monotonic + CONFIRMATION_TIMEOUT
+        while reason := self.evidence.describe_missing_copies(base.epoch, self.get_state().epoch, number):
+            addresses = self.evidence.select_probe_addresses(self.get_state().epoch, number)
+            if addresses is not None and await self._runtime.check_refusals(addresses):
+                return None
+            if self._runtime.read_clock().monotonic > deadline:
+                break
+            await self._runtime.sleep(CONFIRMATION_POLL_INTERVAL if addresses is None else PROBE_RETRY_DELAY)
+        return reason
 
     async def _read_state(self, head: Head) -> State:
         data = await self.log.read_epoch(head)
@@ -193,8 +210,10 @@ class Controller:
         self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
     ) -> State | None:
         """Commit `placement` once its new replicas are ready. Return None if another epoch intervenes."""
-        if transaction.changes:
+        if transaction.changes and self.evidence.report.generation:
             self._require_copies(base)
+        elif transaction.changes:
+            self._refuse_change(await self._wait_for_copies(base, 0))
         if base.specification.operator_keys:
             prepared = await prepare_replicas(self, self._runtime, base, proposal, placement, transaction)
             if prepared is None:
@@ -265,7 +284,7 @@ class Controller:
             is_current = evidence.report.generation == generation and number > evidence.min_number
             if base is not None and not (is_current and evidence.permits_commits):
                 raise RidethroughError("the store is being recovered; try again")
-            if base and state.epoch.cause_kind is CauseKind.REQUEST:
+            if base and generation and state.epoch.cause_kind is CauseKind.REQUEST:
                 self._require_copies(base)
             return transaction.is_cancelled()
 
@@ -284,8 +303,11 @@ class Controller:
         return state
 
     def _require_copies(self, base: State) -> None:
-        if reason := self.evidence.describe_missing_copies(base.epoch, base.epoch, 0):
-            raise RidethroughError(f"the change was not applied, because a lost disk could undo it: {reason}")
+        self._refuse_change(self.evidence.describe_missing_copies(base.epoch, base.epoch, 0))
+
+    def _refuse_change(self, reason: str | None) -> None:
+        if reason:
+            raise RidethroughError(f"the change was not applied, because {self._loss_cause} could undo it: {reason}")
 
     def _record_commit_end(self, state: State) -> None:
         """Time the commit of `state` if it is this placer's. A write that timed out is confirmed by a later read."""

@@ -17,6 +17,7 @@ from ridethrough.placer.liveness.election import Election
 from ridethrough.transport.node import Instant
 
 RELAY_REPORT_LIFETIME = 2.0
+MAX_PROBE_COUNT = 128  # more workers are sampled evenly
 MIN_NUMBER_GAP = 1000  # applies if the clock is behind the epoch numbers
 
 
@@ -43,7 +44,6 @@ class StoreEvidence:
         self.min_number = 0  # the next epoch's number is above this
         self.claimed_number = 0  # the highest epoch that any process has reported, without proof
         self.has_read_empty_store = False
-        self._has_heard_relays = False  # those of half of the clusters at once, since this placer started
         self._is_founder = False  # was bootstrapped, and some placer or worker has not been heard since
         self._index, self._election = index, election
         self._relays: dict[int, _RelayState] = {}  # by incarnation
@@ -137,8 +137,6 @@ class StoreEvidence:
         self._is_founder |= epoch.number == 1
         if self._is_founder and self._election.member_indices <= self._list_saved_epochs().keys():
             self._is_founder = bool((epoch.get_address_table() == b"").any())
-        if self._may_be_replaced:
-            self._has_heard_relays = self._describe_missing_relays(epoch, epoch, 0) is None
         if not self.is_verified:
             had_permission, self.evidence = self.permits_commits, self._find_evidence(epoch, highest_seen_epoch)
             self.is_verified = self.evidence is not Evidence.AWAITED and epoch.number >= highest_seen_epoch
@@ -181,23 +179,25 @@ class StoreEvidence:
     def describe_missing_copies(self, base: Epoch, current: Epoch, number: int) -> str | None:
         """Return why the change from `base` to epoch `number` may not be acknowledged. With 0, why none could be."""
         saved_count = sum(report.saved_epoch >= number for report in self.get_reports().values())
-        if self._may_be_replaced and (reason := self._describe_missing_relays(base, base, 0)):
-            return f"this placer has restarted, and may have been restored at another address; {reason}"
-        if not self.report.generation:  # SQLite has no second disk, and external etcd is its operator's concern
-            return None
-        if not self._election.is_majority(saved_count):
+        # SQLite has no second disk, and external etcd is its operator's concern. Their relays confirm that the
+        # workers have not moved to a store that was restored at another address.
+        if self.report.generation and not self._election.is_majority(saved_count):
             return f"only {saved_count} of {len(self._election.member_indices)} placers can save it"
         return None if self.is_overridden else self._describe_missing_relays(base, current, number)
+
+    def select_probe_addresses(self, epoch: Epoch, number: int) -> list[str] | None:
+        """Return addresses of the workers that are down in `epoch`, or None if no probe can replace their relays.
+
+        If each refuses a connection, those workers are stopped, so they use no other store.
+        """
+        if self.report.generation or not self._list_holders(number).issuperset(epoch.incarnations[epoch.relay_slots]):
+            return None
+        addresses = [item for item in epoch.get_address_table()[epoch.incarnations == 0].tolist() if item]
+        return [item.decode() for item in addresses[:: 1 + len(addresses) // MAX_PROBE_COUNT]]
 
     @property
     def _is_supervised(self) -> bool:
         return self.report.state not in ("sqlite", "external")
-
-    @property
-    def _may_be_replaced(self) -> bool:
-        """Whether this single placer has restarted, and the workers may have moved to a restored one meanwhile."""
-        is_single = self.report.state == "sqlite" and len(self._election.member_indices) == 1
-        return is_single and self.evidence is Evidence.DISKS and not (self._has_heard_relays or self.is_overridden)
 
     @property
     def _is_restore_blocked(self) -> bool:
@@ -231,8 +231,11 @@ class StoreEvidence:
     def _list_saved_epochs(self) -> dict[int, int]:
         return self._saved_epochs | {index: report.saved_epoch for index, report in self.get_reports().items()}
 
+    def _list_holders(self, number: int) -> set[int]:
+        return {incarnation for incarnation, relay in self._relays.items() if relay.epoch >= number}
+
     def _describe_missing_relays(self, base: Epoch, current: Epoch, number: int) -> str | None:
-        holders = {incarnation for incarnation, relay in self._relays.items() if relay.epoch >= number}
+        holders = self._list_holders(number)
         relays = _list_relays(base) | _list_relays(current)
         addresses = base.get_address_table() if base.addresses else None
         lacking_count = sum(

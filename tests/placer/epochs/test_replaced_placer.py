@@ -1,0 +1,60 @@
+"""A placer without supervised etcd, whose workers may have moved to a store that was restored elsewhere."""
+
+import contextlib
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.model.errors import RidethroughError
+from ridethrough.model.placers import StoreReport
+from ridethrough.placer.epochs import controller
+from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.store.sqlite import SqliteStore
+from tests.epochs import list_identities
+from tests.placer.api.test_changes import Placer, make_deploy, make_inventory
+
+
+@pytest.fixture(params=["sqlite", "external"])
+async def fleet(request, tmp_path, monkeypatch):
+    """A placer with three workers, and their sockets. Each refuses connections until it listens."""
+    monkeypatch.setattr(controller, "CONFIRMATION_TIMEOUT", 0.0)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((store := SqliteStore(tmp_path / "store.sqlite")).close)
+        placer, inventory, sockets, identities = Placer(store), make_inventory(0.01, 0.01, 0.01), [], []
+        for identity in list_identities(inventory):
+            sockets.append(stack.enter_context(socket.socket()))
+            sockets[-1].bind(("127.0.0.1", 0))
+            identities.append(replace(identity, address=f"127.0.0.1:{sockets[-1].getsockname()[1]}"))
+        placer.controller.evidence.report = StoreReport(request.param, has_quorum=True)
+        await placer.controller.create_first_epoch(inventory)
+        await placer.controller.apply_membership(MembershipChange(joined=tuple(identities)))
+        yield placer, sockets
+
+
+async def remove_workers(placer, count):
+    failed = frozenset(placer.controller.state.epoch.incarnations[:count].tolist())
+    await placer.controller.apply_membership(MembershipChange(failed=failed))
+
+
+async def test_a_change_is_refused_while_most_clusters_are_down_and_one_of_their_workers_runs(fleet):
+    placer, sockets = fleet
+    await remove_workers(placer, 2)
+    sockets[1].listen()
+    with pytest.raises(RidethroughError, match="not applied, because a restore at another address"):
+        await placer.submit_request(make_deploy())
+    assert not placer.controller.state.epoch.deployments
+
+
+async def test_a_change_is_acknowledged_while_the_absent_workers_are_stopped(fleet):
+    placer, _ = fleet
+    await remove_workers(placer, 2)
+    assert (await placer.submit_request(make_deploy())).committed
+
+
+async def test_relay_reports_from_before_a_change_do_not_confirm_it(fleet):
+    """They are all that a placer has after a pause, during which its workers may have moved."""
+    placer, _ = fleet
+    placer.controller.evidence.record_relay = lambda *_: None
+    with pytest.raises(RidethroughError, match="is committed, but not yet safe from a restore"):
+        await placer.submit_request(make_deploy())
