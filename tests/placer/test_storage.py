@@ -93,7 +93,6 @@ async def test_a_single_placer_has_no_usable_store_while_its_disk_is_full(tmp_pa
         await race_coroutines(fill_disk(), storage.run(core))
 
 
-@pytest.mark.xfail(reason="L51: after a lost disk, that file founds a store", raises=pytest.fail.Exception, strict=True)
 async def test_a_single_placer_gets_no_peer_while_its_file_names_only_itself(tmp_path):
     async with start_placer(tmp_path, 1, knows_others=False) as (storage, core):
         epoch = (await EpochLog(storage._replica).read_verified_record()).epoch

@@ -321,6 +321,8 @@ class PlacerCore:
             self._request_claimed_epoch(now.monotonic)
         if state is None:
             return
+        if self.election.has_majority and self.evidence.is_verified:
+            self._updates.enqueue_unheard(self.detector.get_votes().joined, agreed.joined, now.monotonic)
         if self.election.is_leader and self.members.is_configured_set_due(now.monotonic):
             with contextlib.suppress(InvalidInputError):  # `placers apply` reports it
                 self.change_placers(self.members.configured.members)

@@ -82,6 +82,13 @@ class PlacerMembers:
             raise InvalidInputError(
                 f"placer {current.indices[0]} cannot run etcd; it needs the executable, and a file with an [etcd] table"
             )
+        own_indices = self.configured.indices
+        is_alone_in_file = len(own_indices) == 1 and own_indices[0] in indices and report.state != "external"
+        if is_alone_in_file and not indices.issubset(current.indices):
+            raise InvalidInputError(
+                f"placer {own_indices[0]} runs with a file that names no other placer, so it could start a second "
+                "store after losing its disk; install its new files, and repeat the command"
+            )
         if reused := indices.intersection(current.removed_indices):
             raise InvalidInputError(
                 f"placer {min(reused)} was removed, and an index is never reused; use the current site directory"

@@ -13,6 +13,7 @@ from ridethrough.transport.node import Link
 
 EAGER_UPDATE_BYTES = 32_768  # every placer pushes a smaller update to the relays; larger ones are left to the leader
 UPDATE_BYTES_PER_TICK = 512 << 10  # more would queue ahead of heartbeats and of the store's traffic
+UNHEARD_CHECK_INTERVAL = 2.0
 
 
 class UpdateQueue:
@@ -21,6 +22,8 @@ class UpdateQueue:
         self._get_link = get_link  # of a worker's incarnation
         self._budget = UPDATE_BYTES_PER_TICK
         self._urgent_count = 0
+        self._unheard: frozenset[int] = frozenset()
+        self._unheard_check_time = -math.inf
         # Each entry is a watcher or a relay's incarnation, with its `max_bytes`.
         self._receivers: deque[tuple[Link | int, float]] = deque()
 
@@ -49,6 +52,13 @@ class UpdateQueue:
                 self._urgent_count = 0 if epoch.detected_ms is None else len(self._receivers)
         self._receivers.extend((relay, EAGER_UPDATE_BYTES) for relay in relays[~is_first].tolist())
         self._send_queued()
+
+    def enqueue_unheard(self, joined: frozenset[int], agreed: frozenset[int], now: float) -> None:
+        """Send the epoch to the `joined` workers that a majority still lacks. Their files may not name its placers."""
+        if now >= self._unheard_check_time:
+            previous, self._unheard = self._unheard, joined - agreed
+            self._unheard_check_time = now + UNHEARD_CHECK_INTERVAL
+            self._receivers.extend((incarnation, math.inf) for incarnation in sorted(previous & self._unheard))
 
     def start_tick(self) -> None:
         self._budget = min(self._budget, 0) + UPDATE_BYTES_PER_TICK
