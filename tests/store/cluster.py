@@ -209,10 +209,9 @@ class EtcdCluster:
 
 
 def resume_processes(processes):
-    """Only etcd is paused, not its supervisor, which restarts a member that has no quorum."""
+    """Raise `psutil.NoSuchProcess` if a supervisor has replaced its paused etcd."""
     for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.resume()
+        process.resume()
 
 
 class Writer:

@@ -7,15 +7,22 @@ import random
 import pytest
 
 from ridethrough.store.base import StoreUnavailableError
+from ridethrough.store.etcd.membership import format_unused_url
 from tests.polling import wait_until
 from tests.store.cluster import EtcdCluster, Writer, resume_processes
 
 pytestmark = pytest.mark.cluster
 
 
-async def wait_for_all_voters(cluster):
+async def wait_for_all_voters(cluster, crashed_indices=()):
+    """A join replaces the peer URL of a member that seems absent, and only that member restores it."""
+
+    def get_peer_urls(member):
+        is_replaced = member.placer_index in crashed_indices and member.peer_urls == [format_unused_url(member.id)]
+        return [cluster.members[member.placer_index].peer_url] if is_replaced else member.peer_urls
+
     async def has_expected_members():
-        actual = sorted((member.name, member.peer_urls, member.is_learner) for member in await cluster.list_members())
+        actual = sorted((item.name, get_peer_urls(item), item.is_learner) for item in await cluster.list_members())
         return actual == [(member.name, [member.peer_url], False) for member in cluster.members]
 
     await wait_until(has_expected_members, cluster.describe_members)
@@ -57,7 +64,8 @@ async def test_member_rejoins_from_a_snapshot_while_a_peer_is_paused(cluster):
         await cluster.restart(4)
         cluster.find_process(1).resume()
         await cluster.crash(2, 3)
-    await cluster.restart(2, 3)  # A join replaces the peer URLs of absent members, until they return.
+    await wait_for_all_voters(cluster, crashed_indices=(2, 3))
+    await cluster.restart(2, 3)
     await wait_for_all_voters(cluster)
 
 
