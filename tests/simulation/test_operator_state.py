@@ -426,6 +426,8 @@ def test_a_state_survives_a_restart_of_all_placers_during_an_epoch_without_worke
         cluster.network.block_routes(routes)
         cluster.scheduler.run_for(5)
         if changes_indices:
+            for host in cluster.placers:  # `placers proceed`, because no relay can confirm the change
+                host.process.node.evidence.is_overridden = True
             cluster.administrator.apply_inventory(replace(cluster.inventory, clusters=cluster.inventory.clusters[::-1]))
             cluster.scheduler.run_for(2)
             assert cluster.monitor.head.cluster_names[0] == cluster.inventory.clusters[-1].name

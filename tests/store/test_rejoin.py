@@ -15,17 +15,19 @@ pytestmark = pytest.mark.cluster
 
 
 async def wait_for_all_voters(cluster, crashed_indices=()):
-    """A join replaces the peer URL of a member that seems absent, and only that member restores it."""
+    """A join or a new generation gives an absent member an unused peer URL, which only that member restores."""
 
     def get_peer_urls(member):
-        is_replaced = member.placer_index in crashed_indices and member.peer_urls == [format_unused_url(member.id)]
+        unused = [format_unused_url(member.id)], [format_unused_url(member.placer_index)]
+        is_replaced = member.placer_index in crashed_indices and member.peer_urls in unused
         return [cluster.members[member.placer_index].peer_url] if is_replaced else member.peer_urls
 
     async def has_expected_members():
-        actual = sorted((item.name, get_peer_urls(item), item.is_learner) for item in await cluster.list_members())
+        actual[:] = sorted((item.name, get_peer_urls(item), item.is_learner) for item in await cluster.list_members())
         return actual == [(member.name, [member.peer_url], False) for member in cluster.members]
 
-    await wait_until(has_expected_members, cluster.describe_members)
+    actual = []
+    await wait_until(has_expected_members, lambda: (actual, cluster.describe_members()))
 
 
 async def test_rolling_restart_gives_every_member_a_new_identity(cluster):

@@ -19,6 +19,7 @@ from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import RETAINED_EPOCH_COUNT, EpochLog
+from ridethrough.placer.epochs.recent_history import MAX_CARRIED_ENTRIES
 from ridethrough.placer.epochs.specification import compile_pipeline
 from ridethrough.placer.liveness.election import Election
 from ridethrough.placer.liveness.membership import MembershipChange
@@ -189,10 +190,38 @@ async def test_the_history_lists_a_recovered_epoch(recovered_log):
     assert [entry.cause for entry in await recovered_log.read_history(2)] == ["drain: c0", "restore"]
 
 
-@pytest.mark.xfail(reason="L37: an epoch does not carry its requester", raises=AssertionError, strict=True)
 async def test_the_history_names_the_requester_of_a_recovered_epoch(recovered_log):
     entry, _ = await recovered_log.read_history(2)
     assert [item.token_name for item in entry.changes] == ["alice"]
+
+
+@pytest.mark.parametrize(
+    "lost_count",
+    [
+        1,
+        MAX_CARRIED_ENTRIES,
+        pytest.param(
+            MAX_CARRIED_ENTRIES + 1,
+            marks=pytest.mark.xfail(reason="L37: an epoch carries 16 entries", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+async def test_a_recovery_restores_each_lost_history_entry(placer, store, tmp_path, lost_count):
+    backup = await export_backup(store)
+    for index in range(lost_count):
+        await placer.submit_request((requests.create_drain_request, requests.create_undrain_request)[index % 2]("c0"))
+    expected = await EpochLog(store).read_history(100)
+    assert any(entry.moved_count for entry in expected[-lost_count:])
+    restored = Placer(restored_store := SqliteStore(tmp_path / "restored.sqlite"))
+    await restored_store.put_all(decode_backup(backup))
+    await restored.controller.load_record(placer.controller.state.record)
+    await restored.controller.load_current_state()
+    actual = await restored.controller.log.read_history(100)
+    await restored_store.close()
+    # The end of a slow commit is stored separately.
+    assert [replace(item, committed_ms=0) for item in actual[:-1]] == [
+        replace(item, committed_ms=0) for item in expected
+    ]
 
 
 async def test_no_commit_precedes_the_copy_of_a_replica_into_an_empty_store(placer, tmp_path):

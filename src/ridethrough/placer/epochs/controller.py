@@ -261,7 +261,7 @@ class Controller:
         self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
     ) -> State | None:
         wall_time = self._runtime.read_clock().wall
-        build_state = partial(proposal.build_state, placement, wall_time=wall_time)
+        build_state = partial(proposal.build_state, placement, wall_time=wall_time, changes=transaction.changes)
         return await self._commit_state(base, build_state, transaction=transaction)
 
     async def _commit_state(

@@ -12,7 +12,6 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import NamedTuple
 
-import msgspec
 import zstandard
 
 from ridethrough.model.encoding import compress, compute_digest, decompress
@@ -21,6 +20,7 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.epochs.commit_times import CommitTimes
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
+from ridethrough.placer.epochs.recent_history import decode_entry, encode_entry, list_carried_entries
 from ridethrough.placer.epochs.specification import Blob
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.history import build_history_entry
@@ -75,10 +75,6 @@ def _get_head(record: EpochRecord) -> Head:
 def decode_head(value: bytes) -> Head:
     number, digest = value.decode().split("-")
     return Head(int(number), bytes.fromhex(digest))
-
-
-def _encode_entry(entry: StoredHistoryEntry) -> bytes:
-    return compress(msgspec.json.encode(entry))
 
 
 def _split_chunks(prefix: str, data: bytes) -> dict[str, bytes]:
@@ -150,7 +146,7 @@ class EpochLog:
         if missing_keys := [key for key in keys if key not in history]:
             async for page in read_pages(self._store, missing_keys[0], missing_keys[-1] + "\0"):
                 for key, value in page.items():
-                    history[key] = msgspec.json.decode(decompress(value), type=StoredHistoryEntry)
+                    history[key] = decode_entry(value)
         return await self.commit_times.correct_entries([history[key] for key in keys if key in history])
 
     async def commit_epoch(
@@ -182,8 +178,7 @@ class EpochLog:
             # `base` was committed, so a store that is behind it has been restored from a backup.
             logger.warning("the store is behind a committed epoch", extra={"epoch": base.epoch.number})
             puts[ROLLBACK_KEY] = b"%d" % base.epoch.number
-            if decode_epoch_number(actual) < base.epoch.number:  # its moves and requester are unknown
-                puts[format_history_key(base.epoch.number)] = _encode_entry(build_history_entry(base, base))
+            await self._write_lost_entries(base, decode_epoch_number(actual))
             actual = await self._swap_head(actual, state, entry, {}, transaction, puts)
         return actual == head
 
@@ -197,6 +192,12 @@ class EpochLog:
             *_exclude_blobs(blob_keys, state.specification.blobs),
             *history_keys[:-RETAINED_HISTORY_COUNT],
         ]
+
+    async def _write_lost_entries(self, base: State, stored_number: int) -> None:
+        # An epoch of release 0.2.1 carries no entry, so its moves and requester are unknown.
+        entries = list_carried_entries(base.record) or [build_history_entry(base, base)]
+        if lost := [entry for entry in entries if entry.epoch > stored_number]:
+            await self._store.put_all({format_history_key(entry.epoch): encode_entry(entry) for entry in lost})
 
     async def _swap_head(
         self,
@@ -213,8 +214,7 @@ class EpochLog:
             if digest not in stored_blobs:
                 chunks |= _split_chunks(f"blobs/{digest.hex()}", data)
         chunks |= _split_chunks(f"epochs/{head.decode()}", compress(state.record.data))
-        entry = msgspec.structs.replace(entry, changes=transaction.changes)
-        puts = dict([chunks.popitem(), (format_history_key(entry.epoch), _encode_entry(entry))])
+        puts = dict([chunks.popitem(), (format_history_key(entry.epoch), encode_entry(entry))])
         for key, value in chunks.items():
             await self._store.put(key, value)
         if transaction.is_cancelled():

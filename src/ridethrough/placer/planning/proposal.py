@@ -10,8 +10,10 @@ from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
 from ridethrough.model.encoding import RUN_LENGTH_ENCODER
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord, Evacuation, decode_record
 from ridethrough.model.placers import PlacerSet
+from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
+from ridethrough.placer.epochs.recent_history import append_entry
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.epochs.verification import verify_epoch
@@ -151,9 +153,13 @@ class Proposal:
         self._allocator.rebase(preparation)
 
     def build_state(
-        self, placement: IntArray | planner.Solution, number: int, wall_time: float
+        self,
+        placement: IntArray | planner.Solution,
+        number: int,
+        wall_time: float,
+        changes: tuple[AdminChange, ...] = (),
     ) -> tuple[State, StoredHistoryEntry]:
-        """Return the verified epoch that runs `placement`."""
+        """Return the verified epoch that runs `placement`, and its history entry, which lists `changes`."""
         solution = placement if isinstance(placement, planner.Solution) else None
         clusters = placement.clusters if isinstance(placement, planner.Solution) else placement
         fleet, specification, base = self._fleet, self._specification, self._base
@@ -194,12 +200,14 @@ class Proposal:
             fallback_slots=self._inherit_fallback(clusters),
         )
         draft = EpochRecord(epoch, b"", b"", self._allocator.layouts, specification.blobs)
-        if (fallback_slots := self._plan_fallback(State(draft, specification))) is not None:
+        draft_state = State(draft, specification)
+        if (fallback_slots := self._plan_fallback(draft_state)) is not None:
             epoch = replace(epoch, fallback_slots=fallback_slots)
+        entry = replace(build_history_entry(base, draft_state), changes=changes)
+        epoch = replace(epoch, recent_history=append_entry(base.epoch.recent_history if base else (), entry))
         record = decode_record(RUN_LENGTH_ENCODER.encode(epoch), {}, draft)
         verify_epoch(record, specification)
-        state = State(record, specification)
-        return state, build_history_entry(base, state)
+        return State(record, specification), replace(entry, digest=record.digest.hex())
 
     def _plan_fallback(self, state: State) -> IndexArray | None:
         """Return `Epoch.fallback_slots`. A repair has no time for it."""
