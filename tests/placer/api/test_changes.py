@@ -224,6 +224,32 @@ async def test_a_recovery_restores_each_lost_history_entry(placer, store, tmp_pa
     ]
 
 
+@pytest.mark.parametrize("is_initially_empty", [False, True])
+async def test_a_store_that_is_being_refilled_causes_no_version_conflict(
+    placer, store, monkeypatch, is_initially_empty
+):
+    async def get_value(key):
+        nonlocal is_empty
+        if key.startswith("versions/pipelines/") and not is_initially_empty and not evidence.report.generation:
+            evidence.report, is_empty = replace(evidence.report, generation=2), True
+        if not is_empty:
+            return await get_stored_value(key)
+        is_empty = False  # the replica has been copied after this read
+        return None
+
+    version, evidence = await placer.read_version(), placer.controller.evidence
+    evidence.report = replace(evidence.report, saved_epoch=2**62)
+    get_stored_value, is_empty = store.get, is_initially_empty
+    monkeypatch.setattr(store, "get", get_value)
+    attempt = make_deploy(weight=2), version, "refilled"
+    try:
+        report = await placer.submit_request(*attempt)
+    except RidethroughError as error:
+        assert "try again" in str(error)
+        report = await placer.submit_request(*attempt)
+    assert report.committed and await placer.read_weight() == 2
+
+
 async def test_no_commit_precedes_the_copy_of_a_replica_into_an_empty_store(placer, tmp_path):
     running = Placer(empty_store := SqliteStore(tmp_path / "empty.sqlite"))
     running.controller.state, evidence = placer.controller.state, running.controller.evidence

@@ -76,9 +76,13 @@ class ChangeApplier:
 
     async def _read_versions(self, targets: Sequence[AdminObject]) -> tuple[list[ObjectVersion], State]:
         """The keys are read first, so an object is as in the returned state for as long as its key is unchanged."""
+        generation = self._controller.evidence.report.generation
+        await self._controller.load_current_state()  # a generation that is still being filled lacks the keys
         stored = {target: await self._store.get(format_version_key(target)) for target in targets}
         state = await self._controller.load_current_state()
         restore_number, draft = await self._controller.log.read_rollback_number(state), Draft(state)
+        if self._controller.evidence.report.generation != generation:
+            raise RidethroughError("the store restarted while the versions were being read; try again")
         return [
             ObjectVersion(target, value, compute_version(value, draft.get_content(target), restore_number))
             for target, value in stored.items()

@@ -52,8 +52,8 @@ class ObjectVersion:
             reason = f"{VersionConflictError.NOT_APPLIED}, because another one has changed {self.target.path} first"
         else:
             reason = (
-                f"version {expected_version} of {self.target.path} is unknown, or precedes a restore of the store or "
-                f"{RETAINED_REQUEST_COUNT} later requests, so an earlier attempt may have been applied"
+                f"version {expected_version} of {self.target.path} is unknown, or precedes a restore or recovery of "
+                f"the store or {RETAINED_REQUEST_COUNT} later requests, so an earlier attempt may have been applied"
             )
         return VersionConflictError(
             f"{reason}; check `ridethrough history`, and repeat the request if it is still needed"

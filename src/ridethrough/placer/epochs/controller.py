@@ -168,7 +168,10 @@ class Controller:
         await self.commit_repair(None, specification, MembershipChange(cause=CauseKind.START))
 
     async def apply_membership(self, change: MembershipChange) -> None:
-        base = self.get_state()
+        base, evidence = self.get_state(), self.evidence
+        is_saved = not evidence.is_overridden and evidence.highest_reachable_epoch >= base.epoch.number
+        if is_saved and not self.is_stored and change.cause is CauseKind.RESTORE:  # it would change every version
+            raise RidethroughError(f"the store is being filled from a replica of epoch {base.epoch.number}; try again")
         await self.commit_repair(base, base.specification, change)
 
     async def evacuate_workers(self, change: MembershipChange) -> bool:
