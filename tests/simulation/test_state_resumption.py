@@ -1,7 +1,7 @@
 """States whose every assigned replica is removed, while a worker that held one keeps running."""
 
-from contextlib import ExitStack, contextmanager
-from itertools import product
+from contextlib import ExitStack, contextmanager, nullcontext
+from itertools import pairwise, product
 from unittest import mock
 
 import pytest
@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.placer.api.requests import create_drain_request, create_undeploy_request
 from ridethrough.placer.planning.allocation import Allocator
+from ridethrough.placer.planning.handover import Handover
 from ridethrough.worker.operators import resumption
+from ridethrough.worker.operators.routes import StreamRoutes
 from tests.simulation import workload
 from tests.simulation.test_operator_state import (
     SLOW,
@@ -189,6 +191,123 @@ def test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_to
 
     [results] = collect_results(make_schedule(cluster_sizes=(1,) * 9, utilization=0.1), crash_successors)
     assert results[-1].payload[0] == results[1].payload[0]
+
+
+def check_extension(results):
+    """Like `check_resumption`, for results on both sides of an update that changes the sources."""
+    durable = [result for result in results if not result.provisional]
+    assert len({result.state.start_ms for result in durable}) == 1 and durable[-1] is results[-1]
+    assert all(later.payload[: len(item.payload) - 1] == item.payload[:-1] for item, later in pairwise(durable))
+
+
+@contextmanager
+def force_classifier_slot(get_slot):
+    """Make each repair, join and update put the classifier in the slot `get_slot(allocator)`."""
+
+    def wrap_method(method):
+        def replace_slot(allocator, *arguments):
+            slots = method(allocator, *arguments)
+            slots[-1] = get_slot(allocator)
+            return slots
+
+        return replace_slot
+
+    methods = {name: wrap_method(getattr(Allocator, name)) for name in ("repair_slots", "assign_slots")}
+    with mock.patch.multiple(Allocator, **methods):
+        yield
+
+
+@pytest.mark.parametrize("seconds", [8.5, 9.5, 10.5, 11.5])  # the log's length depends on it
+def test_the_newest_windows_of_a_shed_state_survive_an_update_of_the_sources(seconds):
+    def update_sources(cluster):
+        cluster.scheduler.run_for(seconds - cluster.scheduler.wall_time % 1)
+        primary, slot = list_holders(cluster)[0], cluster.monitor.head.operator_slots[-1]
+        with force_classifier_slot(lambda _: UNASSIGNED):
+            cluster.network.crash_process(primary, loses_power=False)
+            cluster.scheduler.run_for(2)
+            cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 3))
+            cluster.scheduler.run_for(4)
+            assert not cluster.administrator.pending_requests and cluster.monitor.head.operator_slots[-1] == UNASSIGNED
+        with force_classifier_slot(lambda _: slot):
+            cluster.network.start_process(primary)
+            cluster.scheduler.run_for(2)
+        wait_for_offers(cluster)
+
+    check_extension(*collect_results(make_schedule(**FLEET), update_sources))
+
+
+def test_the_newest_windows_of_an_offered_log_survive_an_update_of_the_sources():
+    def update_sources(cluster):
+        cluster.scheduler.run_for(8)
+        with isolate_hosts(cluster, list_holders(cluster)):
+            cluster.scheduler.run_for(2)
+            cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 3))
+            cluster.scheduler.run_for(8)
+            assert not cluster.administrator.pending_requests
+        wait_for_offers(cluster)
+
+    check_extension(*collect_results(make_schedule(**FLEET), update_sources))
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_a_promoted_learner_without_the_state_does_not_overwrite_the_standby(is_cut_off):
+    def crash_primary(cluster):
+        cluster.scheduler.run_for(8)
+        primary, standby = list_holders(cluster)
+        cluster.administrator.submit_request(create_drain_request(find_primary_cluster(cluster)))
+        while cluster.monitor.head.learner_slots is None:
+            cluster.scheduler.run_for(0.01)
+        learner_slot = cluster.monitor.head.learner_slots[-1]
+        with mock.patch.object(StreamRoutes, "send_records") if is_cut_off else nullcontext():
+            with force_classifier_slot(lambda _: learner_slot):
+                cluster.network.crash_process(primary, loses_power=False)
+                cluster.scheduler.run_for(0.1)
+            assert cluster.monitor.head.operator_slots[-1] == learner_slot and list_holders(cluster)[1] is standby
+            cluster.administrator.pending_requests.clear()
+            cluster.network.start_process(primary)
+            cluster.scheduler.run_for(10)
+        wait_for_offers(cluster)
+
+    [results] = collect_results(make_schedule(**FLEET), crash_primary, padding_bytes=1 << 20)
+    check_resumption(results)
+    assert is_cut_off or not any(result.state.restarted for result in results)
+
+
+def test_a_promoted_learner_does_not_overwrite_the_windows_of_a_term_that_it_has_missed():
+    def drop_learner_records(routes, address, records, now):
+        if address not in blocked_addresses:
+            send_records(routes, address, records, now)
+
+    def crash_holders(cluster):
+        cluster.scheduler.run_for(8)
+        primary, standby = list_holders(cluster)
+        with mock.patch.object(Handover, "find_pending", return_value=("grid", "classifier")):
+            learner_slot = (cluster.monitor.head.operator_slots[-1] + 3) % 6  # in its domain, so no repair's standby
+            with force_classifier_slot(lambda _: learner_slot):
+                cluster.administrator.submit_request(create_drain_request(find_primary_cluster(cluster)))
+                cluster.scheduler.run_for(0.5)
+                cluster.administrator.pending_requests.clear()
+                cluster.scheduler.run_for(5)
+            blocked_addresses.add(cluster.monitor.head.get_address(learner_slot))
+            cluster.network.crash_process(standby, loses_power=False)
+            cluster.scheduler.run_for(6)
+            assert cluster.monitor.head.learner_slots[-1] == learner_slot
+            blocked_addresses.clear()
+            with force_classifier_slot(lambda _: learner_slot):
+                cluster.network.crash_process(primary, loses_power=False)
+                cluster.scheduler.run_for(0.1)
+            assert cluster.monitor.head.operator_slots[-1] == learner_slot
+        for host in (primary, standby):
+            cluster.network.start_process(host)
+        wait_for_offers(cluster)
+
+    blocked_addresses, send_records = set(), StreamRoutes.send_records
+    with (
+        mock.patch.object(StreamRoutes, "send_records", drop_learner_records),
+        mock.patch("ridethrough.placer.epochs.planned.REQUEST_TIMEOUT", 1.0),  # the learner outlasts the request
+        mock.patch("ridethrough.placer.reconciler.STANDBY_CHECK_DELAY", 10.0),  # and the first repair
+    ):
+        check_resumption(*collect_results(make_schedule(**FLEET), crash_holders))
 
 
 def test_the_state_of_an_undeployed_pipeline_is_not_resumed():

@@ -28,6 +28,7 @@ class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only
     resumable_term: int = 0  # of the sender's log
     offered_start_window: int | None = None  # of the log that a `StartRecord` offers on behalf of a former replica
     resumable_replicas: tuple[tuple[int, int], ...] = ()  # of the sender's log, in a `SynchronizedRecord`
+    definitions: tuple[bytes, ...] = ()  # in a `SynchronizedRecord`: those of the log that the receiver may lack
 
 
 class Record(_Sequenced, frozen=True):

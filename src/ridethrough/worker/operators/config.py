@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Deployment, Epoch, EpochRecord, Replica
 from ridethrough.model.layout import Layout
@@ -29,6 +30,7 @@ class ReplicaConfig:
     term: int
     previous_term: int
     previous_replicas: tuple[tuple[int, int], ...]  # the incarnation and start of that term's primary and standby
+    was_in_previous_term: bool  # as its primary or standby
     receives_offers: bool  # of former replicas' logs
     absent_share: float  # of the workers that have ever joined
     is_repair: bool  # a failure caused the epoch
@@ -40,6 +42,11 @@ class ReplicaConfig:
     @property
     def drain_seconds(self) -> float:
         return (self.layout.window_ms + self.layout.deadline_ms) / 1000
+
+
+class OfferTarget(NamedTuple):
+    slot: int  # UNASSIGNED while the operator has no replica
+    definition_digest: bytes
 
 
 def _compute_limits(record: EpochRecord, deployment: Deployment, index: int, slot: int) -> Limits:
@@ -71,7 +78,7 @@ def _find_peers(epoch: Epoch, operator: int, replica: Replica) -> tuple[int, dic
     if OperatorRole.PRIMARY not in peers:
         return 0, {}
     primary, standby = peers.pop(OperatorRole.PRIMARY)[0], peers.get(OperatorRole.STANDBY)
-    donor = standby[0].incarnation if standby and standby[0].start < primary.start == primary.term else 0
+    donor = standby[0].incarnation if standby and standby[0].start < primary.term else 0
     if replica.role == OperatorRole.PRIMARY:
         return donor, dict(peers.values())
     return primary.incarnation, {primary: True} if donor and replica.role == OperatorRole.STANDBY else {}
@@ -82,15 +89,16 @@ def _find_offer_slot(epoch: Epoch, operator: int) -> int:
     return epoch.get_standby_slot(operator) if slot == UNASSIGNED else slot
 
 
-def find_offer_slots(record: EpochRecord, names: Collection[tuple[str, str]]) -> dict[tuple[str, str], int]:
-    """Return the slot that receives each operator's offers, or UNASSIGNED. Omit those without an earlier term."""
-    epoch, slots = record.epoch, {}
+def find_offer_targets(record: EpochRecord, names: Collection[tuple[str, str]]) -> dict[tuple[str, str], OfferTarget]:
+    """Return the receiver of each operator's offers. Omit the operators without an earlier term."""
+    epoch, targets = record.epoch, {}
     for deployment in epoch.deployments if names else ():
-        for index, spec in record.layouts[deployment.layout_digest].specs.items():
+        layout = record.layouts[deployment.layout_digest]
+        for index, spec in layout.specs.items():
             name, operator = (deployment.name, spec.name), deployment.operator_offset + index
             if name in names and epoch.previous_terms is not None and epoch.previous_terms[operator]:
-                slots[name] = _find_offer_slot(epoch, operator)
-    return slots
+                targets[name] = OfferTarget(_find_offer_slot(epoch, operator), build_definition(layout, spec).digest)
+    return targets
 
 
 def _compute_absent_share(epoch: Epoch) -> float:
@@ -113,6 +121,7 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
             if staged_layout and (staged_spec := staged_specs.get(spec.name)) and staged_spec.kind == spec.kind:
                 staged = build_definition(staged_layout, staged_spec)
             sender_incarnation, followers = _find_peers(epoch, operator, replica)
+            previous_replicas = epoch.list_previous_replicas(operator)
             config = ReplicaConfig(
                 layout=layout,
                 definition=definition,
@@ -122,7 +131,8 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 start=replica.start,
                 term=replica.term,
                 previous_term=replica.previous_term,
-                previous_replicas=epoch.list_previous_replicas(operator),
+                previous_replicas=previous_replicas,
+                was_in_previous_term=(epoch.incarnations.item(slot), replica.start) in previous_replicas,
                 receives_offers=slot == _find_offer_slot(epoch, operator),
                 absent_share=absent_share,
                 is_repair=epoch.cause_kind is CauseKind.FAILURE,

@@ -11,8 +11,9 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorRole
 from ridethrough.transport.messages import OperatorReports, StateAcknowledgements, StateRecords
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.worker.operators.config import ReplicaConfig, find_offer_slots, list_configs
+from ridethrough.worker.operators.config import ReplicaConfig, find_offer_targets, list_configs
 from ridethrough.worker.operators.instance import ProcessLauncher
+from ridethrough.worker.operators.log import StateLog
 from ridethrough.worker.operators.replica import OperatorReplica
 from ridethrough.worker.operators.replication import StreamReceiver, StreamScheduler, StreamSender
 from ridethrough.worker.operators.reports import create_report, describe_phase
@@ -33,6 +34,7 @@ class OperatorHost:
         self.retained_states: dict[_Name, RetainedState] = {}
         self._incarnation, self._launcher = incarnation, launcher
         self._epoch = 0
+        self._record: EpochRecord | None = None
         self.routes = StreamRoutes(incarnation, network, self._restart_streams)
         self._streams = StreamScheduler()
         self._senders: dict[int, tuple[_Holder, StreamSender]] = {}  # by stream
@@ -51,7 +53,8 @@ class OperatorHost:
         """`slot` is None if the worker runs nothing in this epoch."""
         self._epoch, self._is_report_stale = record.epoch.number, True
         configs = {} if slot is None else dict(list_configs(record, slot))
-        self._retain_states(record, configs)
+        self._record = record
+        self._retain_states(configs)
         for name, replica in list(self.replicas.items()):
             config = replica.config
             if name in configs and configs[name].definition.kind == config.definition.kind:
@@ -95,7 +98,7 @@ class OperatorHost:
 
     def accept_records(self, link: Link, message: StateRecords, now: Instant) -> None:
         unacknowledged: dict[StreamReceiver, None] = {}
-        acknowledgements = []
+        acknowledgements, has_new_offers = [], False
         for record in message.records:
             if isinstance(record, StartRecord) and (replica := self.replicas.get((record.pipeline, record.operator))):
                 if record.offered_start_window is None:
@@ -113,8 +116,14 @@ class OperatorHost:
             if replica is not None and receiver is not None and replica.has_receiver(receiver):
                 self._is_report_stale |= not receiver.is_synchronized
                 replica.apply_record(receiver, record, now)
+                if replica.displaced_log is not None:
+                    self._retain_log(replica, replica.displaced_log)
+                    replica.displaced_log, has_new_offers = None, True
                 if not isinstance(record, InputRecord):
                     unacknowledged[receiver] = self._due[replica] = None
+        if has_new_offers:
+            self._address_offers()
+            self._update_routes(now.monotonic)
         if needs_answer(message):
             acknowledgements += (receiver.create_acknowledgement() for receiver in unacknowledged)
             link.send(StateAcknowledgements(acknowledgements))
@@ -193,22 +202,30 @@ class OperatorHost:
     def _update_routes(self, now: float) -> None:
         self.routes.set_addresses({sender.follower.address for _, sender in self._list_senders()}, now)
 
-    def _retain_states(self, record: EpochRecord, configs: dict[_Name, ReplicaConfig]) -> None:
+    def _retain_states(self, configs: dict[_Name, ReplicaConfig]) -> None:
         """Keep the log of each primary and standby whose assignment has ended, and address every offer."""
         for name, replica in self.replicas.items():
             config, log = replica.config, replica.log
             is_continued = name in configs and configs[name].start == config.start
-            if log is None or is_continued or config.role not in (OperatorRole.PRIMARY, OperatorRole.STANDBY):
-                continue
+            if log is not None and not is_continued:
+                self._retain_log(replica, log)
+        self._address_offers()
+
+    def _retain_log(self, replica: OperatorReplica, log: StateLog) -> None:
+        name, config = replica.name, replica.config
+        if config.role in (OperatorRole.PRIMARY, OperatorRole.STANDBY):
             if name in self.retained_states and not log.resumable_term:
                 self._remove_holder(self.retained_states.pop(name))
             self.retained_states.setdefault(name, RetainedState(name, config.term, log, self._streams))
-        epoch, slots = record.epoch, find_offer_slots(record, self.retained_states)
+
+    def _address_offers(self) -> None:
+        assert self._record is not None
+        epoch, targets = self._record.epoch, find_offer_targets(self._record, self.retained_states)
         for name, state in list(self.retained_states.items()):
-            if (slot := slots.get(name)) is None:
+            if (target := targets.get(name)) is None:
                 self._remove_holder(self.retained_states.pop(name))
             else:
-                state.set_receiver(epoch, slot)
+                state.set_receiver(epoch, target)
                 self._due[state] = None
 
     def _restart_streams(self, address: str) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from ridethrough.model.data.operator_state import Position
 from ridethrough.model.encoding import compute_digest
+from ridethrough.operators.execution import Definition
 
 
 @dataclass(slots=True, eq=False)
@@ -28,6 +29,9 @@ class StateLog:
         self.snapshot = snapshot
         self.resumable_term = resumable_term  # of a substitute state: the first term whose log may replace it; else 0
         self.resumable_replicas: tuple[tuple[int, int], ...] = ()  # the incarnation and start of that term's replicas
+        self.definitions: dict[
+            bytes, Definition
+        ] = {}  # by digest: the versions that its entries and open windows may need
         self.entries: list[WindowInput] = []
         self.positions = [position]  # of the snapshot, and after each entry
         self.entry_bytes = 0

@@ -7,7 +7,9 @@
 4. A result is provisional unless its epoch is in the current term and the followers have acknowledged its state.
 5. A warm standby evaluates when its primary falls silent. An epoch reuses an evaluation only if it has itself produced
    an input with the same key, on the same state.
-6. A primary on a worker that held no replica first receives the log of an older standby, which by then is in its term.
+6. A primary without a log first receives that of a standby from an earlier term, which by then is in its term. If that
+   times out, the standby offers the log that the primary's substitute displaces.
+7. A learner's log counts only if it was synchronized in the term that ends with its promotion.
 """
 
 import logging
@@ -53,6 +55,7 @@ class OperatorReplica:
         self.name = (pipeline, config.definition.name)
         self.senders: dict[Follower, StreamSender] = {}
         self.receiver: StreamReceiver | None = None
+        self.displaced_log: StateLog | None = None  # by a substitute state; `OperatorHost` takes and offers it
         self.runner = Runner(pipeline, config.definition, launcher, self, lambda: wake(self))
         self.resumption = Resumption(self.runner)
         self._streams = streams
@@ -61,7 +64,7 @@ class OperatorReplica:
         self._now = Instant(-math.inf, -math.inf)
         self._replay_end_time = self._keepalive_time = -math.inf
         self._recovery_timeout = math.inf  # monotonic; finite while `runner.expects_log`
-        self._recovery_term = 0
+        self._recovery_term = self._synchronized_term = 0
         self._has_missed_window = True  # an operator that is still loading is expected to
         self._drain_end_times: dict[bytes, float] = {}  # by the digest of a definition that an update replaced
         self._evaluation_terms: dict[WindowInput, int | None] = {}  # of the running evaluations
@@ -85,6 +88,10 @@ class OperatorReplica:
         if config.start != previous.start:
             self.runner.log = None
             self._windows.clear()
+        elif (
+            previous.role == OperatorRole.LEARNER != config.role and config.role and not self._is_log_current(previous)
+        ):
+            self.runner.log = None
         if (config.start, config.term, config.role) != (previous.start, previous.term, previous.role):
             self.receiver = None
         for instance in self.runner.instances.values():
@@ -92,7 +99,7 @@ class OperatorReplica:
         self.runner.is_primary = config.role == OperatorRole.PRIMARY
         self.runner.set_definitions(config.definition, config.staged_definition, config.is_warm or self.is_draining)
         self.resumption.configure(config, now.monotonic)
-        if not (self.runner.is_primary and config.sender_incarnation):
+        if not (self.runner.is_primary and config.sender_incarnation and self.runner.log is None):
             self._set_recovery_timeout(math.inf)
         elif self._recovery_term != config.term:
             self._recovery_term = config.term
@@ -106,6 +113,7 @@ class OperatorReplica:
         }
         for follower, sender in self.senders.items():
             sender.is_warm = config.followers[follower]
+            sender.known_digests = {config.definition.digest, (config.staged_definition or config.definition).digest}
         self._replay_end_time = now.monotonic + ACTIVATION_PERIOD
 
     def submit_input(self, submission: Submission, now: Instant) -> None:
@@ -132,6 +140,8 @@ class OperatorReplica:
         config = self.config
         expected = (config.term, config.start, config.sender_incarnation)
         if config.role is None or (record.term, record.follower_start, incarnation) != expected:
+            return None
+        if self.runner.is_primary and self.runner.log is not None:  # its own stream ends the standby's
             return None
         if self.receiver is None or self.receiver.stream < record.stream:
             self.receiver = StreamReceiver(record.stream, None if self.runner.is_primary else self.runner.log)
@@ -161,7 +171,11 @@ class OperatorReplica:
         if self.runner.is_primary and not self.runner.expects_log:
             return
         if receiver.is_synchronized and not self.runner.is_stateless:
-            self.runner.log = receiver.log
+            self._synchronized_term = self.config.term
+            held, received = self.runner.log, receiver.log
+            if held and received and received.resumable_term and held.head.start_window < received.head.start_window:
+                self.displaced_log = held
+            self.runner.log = received
         if self.runner.is_primary:
             self._set_recovery_timeout(math.inf if receiver.is_synchronized else now.monotonic + RECOVERY_TIMEOUT)
 
@@ -176,7 +190,8 @@ class OperatorReplica:
             self._set_recovery_timeout(math.inf)
         self._discard_future_state()
         next_time = min(self._release_windows(), self._recovery_timeout)
-        next_time = min(next_time, self.resumption.expire_substitution(now.monotonic))
+        is_replicated = all(item.acknowledged or item.follower.is_learner for item in self.senders.values())
+        next_time = min(next_time, self.resumption.expire_substitution(is_replicated, now.monotonic))
         for item in list(self._evaluation_terms) if self.schedule.is_slow else ():
             if self._is_obsolete(item) and runner.cancel_evaluation(item):
                 del self._evaluation_terms[item]
@@ -212,6 +227,11 @@ class OperatorReplica:
     def handle_snapshot(self, log: StateLog, is_handover: bool) -> None:
         for sender in self.senders.values():
             sender.offer_snapshot(log, is_required=is_handover)
+
+    def _is_log_current(self, learner_config: ReplicaConfig) -> bool:
+        """Whether every durable result needed this former learner's acknowledgement. 0.2.0 has no `previous_term`."""
+        is_next_term = self.config.previous_term in (0, learner_config.term) or self.config.was_in_previous_term
+        return is_next_term and self._synchronized_term == learner_config.term
 
     def _set_recovery_timeout(self, timeout: float) -> None:
         self._recovery_timeout, self.runner.expects_log = timeout, timeout < math.inf

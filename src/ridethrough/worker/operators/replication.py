@@ -12,10 +12,13 @@ from collections import deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from ridethrough.model.data import operator_state as records
 from ridethrough.model.data.operator_state import OperatorOutput, Position, StateAcknowledgement, StateRecord
+from ridethrough.operators.execution import Definition
+from ridethrough.transport.framing import MAX_FRAME_BYTES
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.operators.log import StateLog, WindowInput
 
@@ -28,6 +31,7 @@ MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL = 0.02, 1.0
 STREAM_TIMEOUT = 10.0  # seconds without an acknowledgement, after which a new stream replaces the queue
 MAX_QUEUED_WINDOWS = 1200  # the same, for a follower that acknowledges but keeps falling behind
 MAX_LOG_WINDOWS = 600
+MAX_DEFINITION_BYTES = MAX_FRAME_BYTES - (2 << 20)  # the frame's other records have under 2 * FRAGMENT_BYTES
 
 
 class Follower(NamedTuple):
@@ -75,6 +79,7 @@ class StreamSender:
         self.follower = follower
         self.is_warm = False  # a warm follower takes its own snapshots
         self.is_offer = False  # of a former replica's log; `follower.term` is that replica's last term
+        self.known_digests: set[bytes] = set()  # of the definitions that the follower has from its epoch
         self.acknowledged: Position | None = None
         # A learner may be promoted once it holds the state, so from then on a result needs its acknowledgement too.
         self.is_required = not follower.is_learner
@@ -217,10 +222,18 @@ class StreamSender:
                 self.acknowledged = position
             for entry in log.entries[index:]:
                 self.forward_commit(entry, now)
-        replicas = log.resumable_replicas if log is not None else ()
-        self._queue.append(records.SynchronizedRecord(self.stream, resumable_replicas=replicas))
+        replicas, definitions = (log.resumable_replicas, self._encode_definitions(log)) if log else ((), ())
+        self._queue.append(
+            records.SynchronizedRecord(self.stream, resumable_replicas=replicas, definitions=definitions)
+        )
         self._timeout = now + STREAM_TIMEOUT
         return self._timeout
+
+    def _encode_definitions(self, log: StateLog) -> tuple[bytes, ...]:
+        encoded = tuple(
+            msgpack.encode(item) for digest, item in log.definitions.items() if digest not in self.known_digests
+        )
+        return encoded if sum(map(len, encoded)) <= MAX_DEFINITION_BYTES else ()
 
     def _queue_fragments(self, record: records.InputRecord | records.SnapshotRecord) -> None:
         data = record.data
@@ -241,6 +254,7 @@ class StreamReceiver:
         self._bulk_bytes = self._sequence = 0
         self._has_gap = False
         self._inputs: dict[int, WindowInput] = {}
+        self._definitions: dict[bytes, Definition] = {}
 
     def create_acknowledgement(self) -> StateAcknowledgement:
         position = None if self.log is None else self.log.head
@@ -266,6 +280,8 @@ class StreamReceiver:
                 item = WindowInput(record.window, record.definition_digest, record.key, record.source_count, data)
                 if self.log is not None:
                     self._inputs[record.window] = item
+                    if record.definition_digest in self._definitions:  # the runner drops those that nothing needs
+                        self.log.definitions = self.log.definitions | self._definitions
                 return item
             case records.CommitRecord():
                 entry = self._inputs.pop(record.window, None)
@@ -280,6 +296,9 @@ class StreamReceiver:
                 self.is_synchronized = True
                 if self.log is not None:
                     self.log.resumable_replicas = record.resumable_replicas
+                    definitions = (msgpack.decode(data, type=Definition) for data in record.definitions)
+                    self._definitions = {item.digest: item for item in definitions}
+                    self.log.definitions = self.log.definitions | self._definitions
         return None
 
     def _append_fragment(self, data: memoryview) -> mmap.mmap:

@@ -14,7 +14,7 @@ from ridethrough.model.data.operator_state import StateRecord
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.transport.node import Instant
-from ridethrough.worker.operators.config import ReplicaConfig
+from ridethrough.worker.operators.config import OfferTarget, ReplicaConfig
 from ridethrough.worker.operators.log import StateLog
 from ridethrough.worker.operators.replication import Follower, StreamReceiver, StreamScheduler, StreamSender
 from ridethrough.worker.operators.runner import Runner
@@ -35,14 +35,13 @@ class RetainedState:
         self.senders: dict[Follower, StreamSender] = {}
         self._term, self._streams = term, streams
 
-    def set_receiver(self, epoch: Epoch, slot: int) -> None:
-        """`slot` is UNASSIGNED while the operator has no replica."""
-        if slot == UNASSIGNED:
+    def set_receiver(self, epoch: Epoch, target: OfferTarget) -> None:
+        if (slot := target.slot) == UNASSIGNED:
             self.senders = {}
             return
         follower = Follower(epoch.get_address(slot), epoch.incarnations.item(slot), 0, self._term, is_learner=False)
         sender = self.senders.get(follower) or StreamSender(self.name, follower, self._streams, None)
-        sender.is_offer = True
+        sender.is_offer, sender.known_digests = True, {target.definition_digest}
         self.senders = {follower: sender}
 
     def advance(self, now: Instant) -> float:
@@ -116,11 +115,16 @@ class Resumption:
             if self._runner.log is None or self._runner.log.resumable_term:
                 self._runner.resume_state(receiver.log)
 
-    def expire_substitution(self, now: float) -> float:
-        """Keep a substitute state for good once no offer is expected, and return the time of the next call."""
+    def expire_substitution(self, is_replicated: bool, now: float) -> float:
+        """Keep a substitute state for good once no offer is expected, and return the time of the next call.
+
+        `is_replicated` is False until the standby has received it, and has so had cause to offer its own log.
+        """
         log = self._runner.log
         if log is None or not log.resumable_term or not self._runner.is_primary:
             return math.inf
+        if not is_replicated:
+            self._substitution_timeout = max(self._substitution_timeout, now + OFFER_TIMEOUT)
         if now < self._substitution_timeout and log.head.window_count <= MAX_SUBSTITUTE_WINDOWS:
             return self._substitution_timeout
         log.resumable_term, self.receiver = 0, None

@@ -32,6 +32,7 @@ MAX_READY_LAG_SECONDS = 0.05  # of the commits that a ready instance lacks
 SHARED_MEMORY_BYTES_PER_SECOND = 5e8  # to allocate, write and free
 MAX_EXCESS_LOG_BYTES = 512 * MIB  # of an operator that takes no snapshot because it keeps failing
 SNAPSHOT_RETRY_DELAY = 30.0
+MAX_VERSION_RESTARTS = 3  # of the version before an update, if only that can read the log's entries
 
 
 class RunnerListener(Protocol):
@@ -108,9 +109,14 @@ class Runner:
     def collect_replies(self, input_digests: Iterable[bytes], first_window: int, now: float) -> None:
         """Start and stop processes, and handle their replies. A new state would begin with `first_window`."""
         required = {self._current.digest, self._staged.digest}
+        if self.log is not None and self.log.definitions is not self._definitions:  # it has come from another worker
+            kind = self._current.kind
+            self._definitions |= {key: item for key, item in self.log.definitions.items() if item.kind == kind}
         if len(self._definitions) > 1:
             required.update(input_digests, [entry.definition_digest for entry in self.log.entries] if self.log else ())
             self._definitions = {key: value for key, value in self._definitions.items() if key in required}
+        if self.log is not None:
+            self.log.definitions = self._definitions
         for digest in [key for key in self.instances if key not in required or not self._is_warm]:
             self.instances.pop(digest).stop()
         for digest, definition in self._definitions.items() if self._is_warm else ():
@@ -274,14 +280,12 @@ class Runner:
         ):
             self._replace_log(None, f"the log has grown to {log.entry_bytes // MIB} MiB without a snapshot")
         elif digest != self._current.digest and (instance is None or not instance.is_running):
-            usable = [entry for entry in log.entries if entry.definition_digest.startswith(self._current.schema_digest)]
-            position = log.positions[0]
-            if len(usable) < len(log.entries):  # results may have included the others, so the state counts as new
-                position = _create_position(usable[0].window if usable else log.head.last_window + 1, len(usable))
-            entries = [replace(entry, definition_digest=self._current.digest) for entry in usable]
-            self._replace_log(
-                _build_log(position, log.snapshot, entries), "the version before the update is unavailable"
-            )
+            reason = "the version before the update is unavailable"
+            if all(entry.definition_digest.startswith(self._current.schema_digest) for entry in log.entries):
+                entries = [replace(entry, definition_digest=self._current.digest) for entry in log.entries]
+                self._replace_log(_build_log(log.positions[0], log.snapshot, entries), reason)
+            elif instance is None or instance.restart_count > MAX_VERSION_RESTARTS:
+                self._replace_log(None, reason)  # results may have included the entries that no version can read
 
     def _replace_log(self, log: StateLog | None, reason: str) -> None:
         fields = {"pipeline": self._pipeline, "operator": self._current.name, "reason": reason}
