@@ -59,9 +59,13 @@ def _read_repair_context(problem: Problem, placement: Placement, clusters: IntAr
         named = np.array([indices.get(names.get(operator.name, ""), SHED) for operator in operators], np.int64)
         return np.where(named == SHED, default, named)
 
+    standbys, cold_names = index_clusters(placement.standbys), set(placement.cold_standbys)
+    is_aggregate = np.array([operator.kind == AGGREGATE_KIND for operator in operators])
+    is_cold = np.array([operator.name in cold_names for operator in operators])
     return RepairContext(
-        is_aggregate=np.array([operator.kind == AGGREGATE_KIND for operator in operators]),
-        standbys=index_clusters(placement.standbys),
+        is_aggregate=is_aggregate,
+        standbys=standbys,
+        warm_standbys=np.where(is_aggregate | is_cold, SHED, standbys),
         learners=index_clusters(state.learners),
         fallback_domain=np.array([indices[name] for name in state.fallback_domain if name in indices], np.int64),
         fallback=index_clusters(state.fallback),

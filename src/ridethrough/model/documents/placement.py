@@ -39,6 +39,7 @@ class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     solve_seconds: float | None = None
     expected_loss_is_estimate: bool = False
     standbys: dict[str, str] = {}  # operator name -> cluster name
+    cold_standbys: tuple[str, ...] = ()  # operator names
     repair_state: RepairState | None = None  # only in a placer's status
 
 

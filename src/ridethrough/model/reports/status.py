@@ -68,6 +68,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     lower_bound: float | None
     solve_seconds: float
     standbys: dict[str, str] = {}  # operator to cluster
+    cold_standbys: tuple[str, ...] = ()  # operators whose standby only stores the state, and has no demand
     repair_state: RepairState | None = None
 
 

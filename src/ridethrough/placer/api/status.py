@@ -25,6 +25,12 @@ def build_health(core: PlacerCore, now: float) -> Health:
     )
 
 
+def _list_cold_standbys(state: State, pipeline: str) -> tuple[str, ...]:
+    is_cold = state.repair_context.standbys != state.warm_standbys
+    keys = (key for operator, key in state.specification.operator_keys.items() if is_cold[operator])
+    return tuple(name for pipeline_name, name in keys if pipeline_name == pipeline)
+
+
 def _describe_repair_state(state: State, pipeline: str) -> RepairState:
     epoch, context, deployment = state.epoch, state.repair_context, state.epoch.find_deployment(pipeline)
     assert deployment is not None
@@ -57,6 +63,7 @@ def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
             lower_bound=epoch.lower_bound if len(epoch.deployments) == 1 else None,
             solve_seconds=epoch.solve_seconds,
             standbys=list_standbys(state, name),
+            cold_standbys=_list_cold_standbys(state, name),
             repair_state=_describe_repair_state(state, name),
         )
         for name, clusters in list_assignments(state).items()

@@ -18,7 +18,7 @@ from ridethrough.placer.epochs.specification import PipelineBlobs, decode_pipeli
 from ridethrough.placer.epochs.state import State
 from ridethrough.process.sidecars import SidecarClient
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
-from ridethrough.solver.problem import SHED, Problem
+from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.context import RepairContext
 from ridethrough.solver.what_if import (
     PlacerHosts,
@@ -70,11 +70,8 @@ class WhatIfClient:
         return await self._get_response("/shortfall")
 
     def _get_startup_times(self, state: State) -> StartupTimes:
-        epoch, warm_clusters = state.epoch, np.full_like(state.clusters, SHED)
-        if epoch.standby_slots is not None and epoch.warm_standbys is not None:
-            warm_clusters = np.where(epoch.warm_standbys, epoch.find_clusters(epoch.standby_slots), SHED)
         seconds = self._controller.reports.get_measurements().compute_start_seconds(state.specification)
-        return StartupTimes(seconds, warm_clusters)
+        return StartupTimes(seconds, state.warm_standbys)
 
     async def _get_response(self, path: str) -> bytes:
         """The response is for an epoch that was current at or after the call."""

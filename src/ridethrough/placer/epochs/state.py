@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, sum_by_index
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
 from ridethrough.model.layout import Layout
@@ -81,7 +81,18 @@ class State:
 
     @cached_property
     def cluster_loads(self) -> IntArray:
-        return self.record.compute_cluster_loads()
+        """The `units` of the primaries and of all standbys that run."""
+        loads = self.record.compute_cluster_loads()
+        return loads + sum_by_index(self.warm_standbys, self.specification.units, len(loads))
+
+    @cached_property
+    def warm_standbys(self) -> IntArray:
+        """The cluster of each warm standby, or UNASSIGNED. An aggregate has none."""
+        epoch = self.epoch
+        if epoch.standby_slots is None or epoch.warm_standbys is None:
+            return np.full_like(self.clusters, UNASSIGNED)
+        is_warm = epoch.warm_standbys & ~self.specification.is_aggregate
+        return np.where(is_warm, epoch.find_clusters(epoch.standby_slots), UNASSIGNED)
 
     @cached_property
     def expected_losses(self) -> dict[str, float]:
@@ -132,7 +143,9 @@ class State:
             for table in (epoch.planned_clusters, epoch.complete_clusters)
         )
         domain = np.array(self.main_domain, np.int64)
-        return RepairContext(self.specification.is_aggregate, standbys, learners, domain, fallback, planned, complete)
+        return RepairContext(
+            self.specification.is_aggregate, standbys, self.warm_standbys, learners, domain, fallback, planned, complete
+        )
 
     def shares_domain_with_main_output(self, cluster_name: str | None) -> bool:
         operator, clusters = self.specification.main_output, self.specification.inventory.clusters

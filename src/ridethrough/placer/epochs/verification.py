@@ -50,7 +50,11 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
         for slot, column in np.argwhere(record.compute_machine_loads() > shares.repeat(sizes, axis=0)).tolist():
             require(False, f"a worker of {clusters[epoch.find_cluster(slot)].name} exceeds its {names[column]}")
     live_counts = np.add.reduceat(epoch.schedulable.astype(np.int64), epoch.slot_offsets[:-1]).tolist()
-    rows = zip(clusters, record.compute_cluster_loads().tolist(), epoch.capacities.tolist(), strict=True)
+    loads = record.compute_cluster_loads()
+    if epoch.standby_slots is not None and epoch.warm_standbys is not None:
+        is_warm = epoch.warm_standbys & ~record.is_aggregate & (epoch.standby_slots != UNASSIGNED)
+        np.add.at(loads, epoch.find_clusters(epoch.standby_slots[is_warm]), record.get_demands()[is_warm])
+    rows = zip(clusters, loads.tolist(), epoch.capacities.tolist(), strict=True)
     for (cluster, load, capacity), live_count, size in zip(rows, live_counts, sizes, strict=True):
         if load > capacity or capacity * size > cluster.units * live_count:
             require(False, f"cluster {cluster.name} has load {load} with {live_count} of {size} workers")

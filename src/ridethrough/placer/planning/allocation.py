@@ -25,7 +25,7 @@ from ridethrough.solver.objective import compute_expected_loss
 from ridethrough.solver.packing.headroom import reserve_headroom
 from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
 from ridethrough.solver.problem import Problem
-from ridethrough.solver.repair.context import repair_pinned, select_repair
+from ridethrough.solver.repair.context import repair_pinned, select_repair, subtract_standbys
 from ridethrough.solver.repair.failover import repair_machines
 from ridethrough.solver.repair.standbys import remove_exposed_standbys
 
@@ -163,10 +163,13 @@ class Allocator:
             clusters = self.find_clusters(slots := self.repair_slots())
             restored = planner.Solution(clusters, compute_expected_loss(self.problem, clusters), None, 0.0)
             return None if np.array_equal(clusters, previous) else (restored, slots)
+        capacities = subtract_standbys(self.problem, previous, self._capacities, self._warm_standbys)
+        if (previous == UNASSIGNED).any() or (self.problem.compute_loads(previous) > capacities).any():
+            capacities = self._capacities
         solution = planner.rebalance(
             self._configure_search(self._fixed_clusters),
             previous,
-            self._capacities,
+            capacities,
             time_limit=self._compute_time_limit(),
             seed=seed,
             thread_count=self._settings.solver_thread_count,
@@ -214,7 +217,8 @@ class Allocator:
         if learners is None:
             is_request = not isinstance(change.cause, CauseKind)  # another one may be waiting for these learners
             learners = np.where(keeps_replicas or is_request, self.replicas.slots[LEARNER], UNASSIGNED)
-        free_capacity = StandbyPlanner(self.problem, self._fleet, demands, slots, is_aggregate, bool(change.failed))
+        units, is_urgent = self._specification.units, bool(change.failed)
+        free_capacity = StandbyPlanner(self.problem, self._fleet, demands, slots, units, is_aggregate, is_urgent)
         standbys = preferred = self._select_kept_standbys(slots, keeps_replicas, excluded_slots=slots)
         if handover is not None:
             standbys = np.where(
@@ -240,11 +244,16 @@ class Allocator:
             priorities *= self._measurements.compute_start_seconds(self._specification)
             chosen = self._choose_standbys(free_capacity, slots, standbys, priorities)
             standbys = free_capacity.replace_standbys(standbys, chosen)
-        is_warm = free_capacity.warm_standbys(np.where(priorities > 0, standbys, UNASSIGNED), priorities)
+        has_memory = free_capacity.warm_standbys(np.where(priorities > 0, standbys, UNASSIGNED), priorities)
+        is_warm = free_capacity.reserve_units(np.where(has_memory, standbys, UNASSIGNED), priorities)
+        if handover is not None:  # a standby whose cluster has room only after the change loads as the learner
+            is_learner = handover.is_promoted & has_memory & ~is_warm
+            learners, standbys = np.where(is_learner, standbys, learners), np.where(is_learner, UNASSIGNED, standbys)
         if change.cause is not CauseKind.FAILURE:  # the former holder of a shed state is running, and offers it
             standbys = free_capacity.add_state_holders(standbys, self.replicas.starts.max(axis=0) > 0)
         if self._settings.standby_budget:
-            budgeted = free_capacity.reserve_slots(self._choose_aggregate_standbys(slots), demands.primary)
+            chosen = self._choose_aggregate_standbys(slots, free_capacity.free_units)
+            budgeted = free_capacity.reserve_slots(chosen, demands.primary)
             standbys = np.where(is_aggregate, budgeted, standbys)
         return np.array([slots, standbys, np.where(learners == standbys, UNASSIGNED, learners)]), is_warm
 
@@ -313,12 +322,12 @@ class Allocator:
         is_movable = np.zeros(len(slots), np.bool_)
         if not (self._change.failed or self._change.joined):
             is_movable = (~needs_learner | (self._count_shared_risks(slots, kept) > 0)) & ~self._was_shed
-        return free_capacity.choose_standbys(kept, self._specification.units, start_seconds, is_movable)
+        return free_capacity.choose_standbys(kept, start_seconds, is_movable)
 
     def _count_shared_risks(self, slots: IntArray, other_slots: IntArray) -> IntArray:
         return count_shared_risks(self.problem, self.find_clusters(slots), self.find_clusters(other_slots))
 
-    def _choose_aggregate_standbys(self, slots: IntArray) -> IntArray:
+    def _choose_aggregate_standbys(self, slots: IntArray, free_units: IntArray) -> IntArray:
         """Return the slots of the standbys within `standby_budget`, each of which counts a whole demand."""
         fleet, units, kept = self._fleet, self._specification.units, self.replicas.slots[STANDBY]
         standbys = self.find_clusters(np.where(self._find_runnable(kept) & (kept != slots), kept, UNASSIGNED))
@@ -328,8 +337,7 @@ class Allocator:
             budget = self._settings.standby_budget
             standbys = planner.choose_standbys(self.problem, self.find_clusters(slots), self._capacities, budget)
         loads = sum_by_index(slots, units, len(fleet.schedulable))
-        free = fleet.capacities - np.add.reduceat(loads, fleet.slot_offsets[:-1])
-        standbys = _limit_loads(np.where(self._specification.is_aggregate, standbys, UNASSIGNED), units, free)
+        standbys = _limit_loads(np.where(self._specification.is_aggregate, standbys, UNASSIGNED), units, free_units)
         chosen = np.full_like(slots, UNASSIGNED)
         for operator in np.flatnonzero(standbys != UNASSIGNED).tolist():
             cluster, slot = standbys[operator], kept[operator]
@@ -344,6 +352,13 @@ class Allocator:
         indices = {name: index for index, name in enumerate(self._fleet.cluster_names)}
         mapping = np.array([indices.get(name, UNASSIGNED) for name in previous.cluster_names])
         return translate_indices(translate_indices(self._mapping, clusters), mapping)
+
+    @cached_property
+    def _warm_standbys(self) -> IntArray:
+        """The clusters whose `units` a repair or rebalance leaves to each standby. Machine resources have headroom."""
+        slots = self.replicas.slots[STANDBY]
+        is_kept = self.replicas.is_warm & self._find_runnable(slots) & ~self._specification.is_aggregate
+        return self.find_clusters(np.where(is_kept & (self.problem.resources is None), slots, UNASSIGNED))
 
     @cached_property
     def _required(self) -> BoolArray:
@@ -363,7 +378,7 @@ class Allocator:
             return self._find_machine_slots(
                 repair_machines(self.problem, start, self._capacities, machines, is_pinned).machines
             )
-        return self.assign_slots(repair_pinned(self.problem, start, self._capacities, is_pinned))
+        return self.assign_slots(repair_pinned(self.problem, start, self._capacities, is_pinned, self._warm_standbys))
 
     def _find_preferred_slots(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
         """Return the slot that each operator should keep in its cluster, and whether a replica pins it there."""

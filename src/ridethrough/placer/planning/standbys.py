@@ -41,15 +41,17 @@ class StandbyPlanner:
         fleet: Fleet,
         demands: ReplicaDemands,
         slots: IntArray,
+        units: IntArray,
         is_aggregate: BoolArray,
         is_urgent: bool,
     ) -> None:
         self._problem, self._fleet, self._demands = problem, fleet, demands
-        self._slots, self._is_aggregate = slots, is_aggregate
+        self._slots, self._units, self._is_aggregate = slots, units, is_aggregate
         self._capacities = problem.machine_capacities[fleet.slot_clusters]
         self._free = self._capacities - sum_by_index(slots, demands.primary, len(self._capacities))
-        # How much the objective would fall if each operator survived the failure of its cluster.
         clusters = translate_indices(slots, fleet.slot_clusters)
+        self.free_units = fleet.capacities - sum_by_index(clusters, units, len(fleet.capacities))  # by cluster
+        # How much the objective would fall if each operator survived the failure of its cluster.
         self._exposures = problem.flows.importances * problem.cluster_hazards[clusters]
         if not (is_urgent or is_aggregate.all()):  # the shortfall's share takes milliseconds
             self._exposures = compute_failure_costs(problem, clusters)
@@ -61,11 +63,10 @@ class StandbyPlanner:
         priorities = self._exposures if priorities is None else priorities
         return reserve_capacity(np.where(is_usable, slots, UNASSIGNED), demands, self._free, priorities)
 
-    def choose_standbys(
-        self, standby_slots: IntArray, units: IntArray, start_seconds: FloatArray, is_movable: BoolArray
-    ) -> IntArray:
+    def choose_standbys(self, standby_slots: IntArray, start_seconds: FloatArray, is_movable: BoolArray) -> IntArray:
         """Return the reserved `standby_slots` after `choose_standby_machines`. Takes no capacity."""
         fleet, demands, slots, slot_count = self._fleet, self._demands, self._slots, len(self._free)
+        units = self._units
         held_slots, standby_slots = standby_slots, np.where(slots == UNASSIGNED, UNASSIGNED, standby_slots)
         # For a promotion, `units` counts like a machine resource, because a worker checks its even share of them.
         shares = (fleet.capacities // np.maximum(fleet.live_counts, 1))[fleet.slot_clusters]
@@ -78,6 +79,7 @@ class StandbyPlanner:
             loads=sum_by_index(slots, promoted, slot_count),
             process_counts=np.bincount(slots[~self._is_aggregate] + 1, minlength=slot_count + 1)[1:],
             free=_prepend_column(0 * shares, self._free + sum_by_index(standby_slots, demands.cold, slot_count)),
+            free_units=self.free_units,
         )
         cold, warm = (_prepend_column(0 * units, table) for table in (demands.cold, demands.warm))
         order = np.argsort(-self._rank_warming(slots, start_seconds), kind="stable")
@@ -117,6 +119,15 @@ class StandbyPlanner:
         slots = self.reserve_slots(standby_slots, increments, self._rank_warming(standby_slots, start_seconds))
         is_warm: BoolArray = slots != UNASSIGNED
         return is_warm
+
+    def reserve_units(self, standby_slots: IntArray, start_seconds: FloatArray) -> BoolArray:
+        """Return which of `standby_slots` fit their cluster's `units` with their whole demand."""
+        clusters = translate_indices(standby_slots, self._fleet.slot_clusters)
+        ranks = self._rank_warming(standby_slots, start_seconds)
+        fits: BoolArray = (
+            reserve_capacity(clusters, self._units[:, None], self.free_units[:, None], ranks) != UNASSIGNED
+        )
+        return fits
 
     def _rank_warming(self, slots: IntArray, start_seconds: FloatArray) -> FloatArray:
         """Return the expected LCS that each warm standby avoids, per share of its worker in `slots`."""

@@ -27,6 +27,7 @@ class StandbyMachines(NamedTuple):
     loads: IntArray  # of all primaries
     process_counts: IntArray  # of the primaries
     free: IntArray  # beside the primaries and the learners
+    free_units: IntArray  # by cluster instead: what its primaries leave for warm standbys
 
 
 class StandbyDemands(NamedTuple):
@@ -83,7 +84,8 @@ def _compute_cost(
     machines: StandbyMachines, demands: StandbyDemands, state: _Allocation, operator: int, machine: int, limit: float
 ) -> float:
     """Return the cost of a standby on `machine`, apart from shared risks, or infinity if it is at least `limit`."""
-    is_cold = is_unpromotable = is_evicting = False
+    is_cold: bool = demands.promoted[operator, 0] > machines.free_units[machines.clusters[machine]]
+    is_unpromotable = is_evicting = False
     claimed_share = promoted_share = 0.0
     for resource in range(machines.limits.shape[1]):
         free = machines.free[machine, resource] - demands.cold[operator, resource]
@@ -122,10 +124,12 @@ def _add_loads(
 
 @compile_inline
 def _warm_standby(machines: StandbyMachines, demands: StandbyDemands, state: _Allocation, operator: int) -> None:
-    machine, fits = state.standbys[operator], True
+    machine, units = state.standbys[operator], demands.promoted[operator, 0]
+    fits = units <= machines.free_units[machines.clusters[machine]]
     for resource in range(machines.limits.shape[1]):
         free = machines.free[machine, resource] - state.warm_loads[machine, resource]
         fits &= demands.warming[operator, resource] <= max(free, 0)
+    machines.free_units[machines.clusters[machine]] -= units * fits
     for resource in range(machines.limits.shape[1] if fits else 0):
         state.warm_loads[machine, resource] += demands.warming[operator, resource]
 
@@ -228,7 +232,9 @@ def choose_standby_machines(
         padding_risk=problem.padding_risk,
         process_cost=min(np.count_nonzero(machines.is_live) / max(len(order), 1), 1.0),
     )
-    machines = machines._replace(process_counts=machines.process_counts.copy(), free=machines.free.copy())
+    machines = machines._replace(
+        process_counts=machines.process_counts.copy(), free=machines.free.copy(), free_units=machines.free_units.copy()
+    )
     restrictions = (problem.allowed_classes, problem.allowed_masks)
     _choose_machines(machines, demands, state, order, is_movable, *restrictions, problem.cluster_hazards)
     return state.standbys
@@ -237,5 +243,5 @@ def choose_standby_machines(
 def warm_up_standbys(problem: Problem) -> None:
     """Compile or load the kernel."""
     indices, matrix, flags = np.zeros(0, np.int64), np.zeros((0, 1), np.int64), np.zeros(0, np.bool_)
-    machines = StandbyMachines(indices, flags, matrix, matrix, matrix, indices, matrix)
+    machines = StandbyMachines(indices, flags, matrix, matrix, matrix, indices, matrix, indices)
     choose_standby_machines(problem, machines, StandbyDemands(matrix, matrix, matrix), indices, indices, indices, flags)

@@ -16,6 +16,7 @@ class RepairContext(msgspec.Struct, frozen=True):
 
     is_aggregate: BoolArray
     standbys: IntArray
+    warm_standbys: IntArray  # the `standbys` that are warm; none of an aggregate
     learners: IntArray
     fallback_domain: IntArray  # the clusters whose loss `fallback` is for
     fallback: IntArray  # the moves whose links are open
@@ -23,9 +24,23 @@ class RepairContext(msgspec.Struct, frozen=True):
     complete: IntArray  # a placement of every operator, kept while any is shed
 
 
-def repair_pinned(problem: Problem, start: IntArray, capacities: IntArray, is_pinned: BoolArray) -> IntArray:
-    """Return a `repair` of `start` that moves an operator of `is_pinned` only to avoid shedding."""
+def subtract_standbys(problem: Problem, clusters: IntArray, capacities: IntArray, standbys: IntArray) -> IntArray:
+    """Return what `capacities` leave for the primaries if the `standbys` that `clusters` does not promote stay."""
+    is_kept = problem.find_runnable(standbys, capacities) & (standbys != clusters) & (clusters != SHED)
+    remaining: IntArray = np.maximum(capacities - problem.compute_loads(np.where(is_kept, standbys, SHED)), 0)
+    return remaining
+
+
+def repair_pinned(
+    problem: Problem, start: IntArray, capacities: IntArray, is_pinned: BoolArray, warm_standbys: IntArray
+) -> IntArray:
+    """Return a `repair` of `start`. Only to avoid shedding, it moves `is_pinned` or displaces `warm_standbys`."""
     pinned_problem = problem.pin_operators(np.where(is_pinned, start, SHED))
+    remaining = subtract_standbys(problem, start, capacities, warm_standbys)
+    if problem.total_demand <= remaining.sum() < capacities.sum():
+        clusters = repair(pinned_problem, start, remaining)
+        if (clusters != SHED).all():
+            return clusters
     clusters = repair(pinned_problem, start, capacities)
     if pinned_problem is not problem and (clusters == SHED).any():
         clusters = repair(problem, clusters, capacities)
@@ -57,7 +72,8 @@ class FailureRepair:
     ) -> None:
         self._problem, self._capacities = problem, capacities
         self._start = self._complete = previous.astype(np.int64)
-        self._pinned_replicas = np.full((1, len(previous)), SHED)
+        self._warm_standbys = np.full(len(previous), SHED)
+        self._pinned_replicas = self._warm_standbys[None]
         if context is None or problem.resources is not None:  # those are pinned by machine, which `context` lacks
             return
         replicas = np.array([previous, context.standbys, context.learners])
@@ -70,10 +86,11 @@ class FailureRepair:
             start = np.where(context.fallback == SHED, previous, context.fallback)
         self._start = np.where(is_pinned, holders, np.where(start == SHED, context.planned, start))
         self._pinned_replicas, self._complete = np.where(is_pinned, replicas, SHED), context.complete
+        self._warm_standbys = context.warm_standbys
 
     def compute_clusters(self) -> IntArray:
         def repair_from(start: IntArray) -> IntArray:
-            return repair_pinned(self._problem, start, self._capacities, self._find_pinned(start))
+            return repair_pinned(self._problem, start, self._capacities, self._find_pinned(start), self._warm_standbys)
 
         return select_repair(self._problem, self._start, self._complete, self._capacities, repair_from)
 
