@@ -8,6 +8,7 @@ from ridethrough.placer.api.status import build_pipeline_statuses
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.proposal import Proposal
 from tests.epochs import apply_change, make_state, replace_epoch_fields
 from tests.placer.planning.test_proposal import make_workload
@@ -60,3 +61,14 @@ def test_a_full_fleet_only_stores_a_copy_of_the_state_and_the_commit_refuses_to_
     record = replace_epoch_fields(state.record, warm_standbys=~state.specification.is_aggregate)
     with pytest.raises(InvalidEpochError, match="has load"):
         verify_epoch(record, state.specification)
+
+
+def test_a_cold_standby_loads_as_the_learner_before_a_planned_promotion():
+    state = make_state(*make_workload(0, 0.99))
+    epoch, unassigned = state.epoch, np.full_like(state.clusters, -1)
+    is_cold = (epoch.standby_slots >= 0) & ~epoch.warm_standbys
+    proposal = Proposal(state, state.specification, MembershipChange(cause=CauseKind.PREPARATION), PlacerSettings())
+    assert is_cold.any() and not proposal.add_replicas(Handover(unassigned, unassigned, is_cold, frozenset(), [])).any()
+    prepared = proposal.build_state(proposal.previous_clusters, epoch.number + 1, 0)[0].epoch
+    assert (prepared.learner_slots == epoch.standby_slots)[is_cold].all()
+    assert (prepared.learner_starts == epoch.standby_starts)[is_cold].all()

@@ -378,7 +378,12 @@ class Allocator:
             return self._find_machine_slots(
                 repair_machines(self.problem, start, self._capacities, machines, is_pinned).machines
             )
-        return self.assign_slots(repair_pinned(self.problem, start, self._capacities, is_pinned, self._warm_standbys))
+        standbys = self._warm_standbys
+        if not (self._change.failed or self._change.joined):  # a planned move may make the former primary the standby
+            slots = np.where(is_pinned, preferred, translate_indices(start, self._fleet.slot_offsets[:-1]))
+            kept = self.find_clusters(self._select_kept_standbys(slots, False, excluded_slots=slots))
+            standbys = np.where((standbys != UNASSIGNED) & (slots != self._slots), kept, standbys)
+        return self.assign_slots(repair_pinned(self.problem, start, self._capacities, is_pinned, standbys))
 
     def _find_preferred_slots(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
         """Return the slot that each operator should keep in its cluster, and whether a replica pins it there."""

@@ -141,7 +141,9 @@ class Proposal:
         """Make `previous_clusters` a placement that only adds replicas. Return the learners that do not fit."""
         replicas = self._allocator.assign_replicas(self._slots, handover.learner_slots, handover)
         self._replica_slots[self.previous_clusters.tobytes()] = replicas
-        is_omitted: BoolArray = replicas[0][LEARNER] != handover.learner_slots
+        is_omitted: BoolArray = (replicas[0][LEARNER] != handover.learner_slots) & (
+            handover.learner_slots != UNASSIGNED
+        )
         return is_omitted
 
     def create_alternative(self, specification: Specification, change: MembershipChange) -> "Proposal":
