@@ -147,3 +147,23 @@ def test_written_document_reads_back_equal_here_and_in_pyyaml(tmp_path, name):
     write_document(inventory, tmp_path / name)
     assert load_inventory(tmp_path / name) == inventory
     assert msgspec.convert(yaml.safe_load(format_yaml(inventory)), Inventory) == inventory
+
+
+def test_a_blank_allowed_list_is_refused_instead_of_allowing_every_cluster(tmp_path):
+    text = """
+name: grid
+window_ms: 1000
+deadline_ms: 1000
+sources: [{name: s}]
+outputs: [{operator: leaf}]
+operators:
+  - name: leaf
+    kind: aggregate
+    demand: 1
+    sources: [s]
+    allowed: %s
+    #  - north
+"""
+    assert load_pipeline(write_file(tmp_path, "pipeline.yaml", text % "null")).operators[0].allowed is None
+    with pytest.raises(InvalidInputError, match='"leaf": allowed: the list is empty'):
+        load_pipeline(write_file(tmp_path, "pipeline.yaml", text % ""))

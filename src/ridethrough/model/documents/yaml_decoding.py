@@ -38,6 +38,7 @@ _KEYWORDS = {"": None, "~": None, "null": None, "true": True, "false": False} | 
 }
 _STRING_TAG = "tag:yaml.org,2002:str"
 _MERGE_KEY = "<<"
+_RESTRICTION_KEY = "allowed"  # null lifts the restriction, so a list whose items are all commented out is not null
 
 
 def decode_yaml(data: bytes, document_type: type) -> object:
@@ -85,6 +86,10 @@ def _resolve_scalar(event: Any, text_fields: _TextFields) -> object:
     if len(text) <= _MAX_NUMBER_LENGTH and (match := _NUMBER_PATTERN.fullmatch(text)):
         return int(text) if match.lastgroup else float(text)
     return _KEYWORDS.get(text.lower(), text)
+
+
+def _is_blank(event: Any) -> bool:
+    return type(event) is ScalarEvent and not event.value
 
 
 class _Anchor(NamedTuple):
@@ -160,7 +165,9 @@ class _Decoder:
             value_fields = text_fields
             if type(text_fields) is dict and event is not merge_event:
                 value_fields = text_fields.get(key, False)
-            mapping[key] = self._decode_node(self._get_event(), value_fields, depth)
+            mapping[key] = self._decode_node(value_event := self._get_event(), value_fields, depth)
+            if key == _RESTRICTION_KEY and value_fields is True and mapping[key] is None and _is_blank(value_event):
+                mapping[key] = []
         self._end_event = event
         if merge_event is not None:
             merged = mapping.pop(_MERGE_KEY)
