@@ -12,8 +12,6 @@ restores, classifier scores or a saturated gateway.
   The cause may be in the checker.
 - Without faults, up to five sources were `incomplete` in three windows, although one copy was complete.
 - 18 send reports were inconsistent. A non-finite reading of a removed source may count as `removed`.
-- With the standbys of operators other than aggregates counted, a cluster held 693 units of 645, in one of three runs with an
-  excess. Primaries and aggregates' standbys always fitted. The manual of 0.1.0 included all standbys in promise 4.
 - Differing redundant copies are united, where the manual of 0.1.0 said that one is used whole. Nothing counted twice.
 
 ## The gateway
