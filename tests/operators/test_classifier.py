@@ -296,3 +296,13 @@ def test_one_unscored_source_sets_warming_up_and_the_others_are_still_scored():
     classification = grid.run_window(50.0)
     assert (len(classification.anomalies), classification.warming_up) == (LEAF_COUNT, True)
     assert [grid.run_window().warming_up for _ in range(12)] == [True] * 10 + [False] * 2
+
+
+@pytest.mark.parametrize("source_count", [4, 30])
+def test_rounded_copies_of_one_signal_rarely_alert_and_their_steps_are_found(source_count):
+    generator = np.random.default_rng(22)
+    shared, own = generator.normal(0, 0.25, (600, 40, 1)), generator.normal(0, 0.08, (600, 40, source_count))
+    values = np.round(500 + generator.random((40, 1)) + shared + own)
+    assert measure_false_alerts(values) <= 10
+    values[150::50] += 3
+    assert find_alerts(values)[0][150::50].mean() >= 0.95

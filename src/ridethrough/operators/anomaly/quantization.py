@@ -13,6 +13,7 @@ RESOLUTION_GROWTH = 2.0  # per larger change, because a value with fixed signifi
 MAX_RESOLUTION_DROP = 10.0  # a change that is this much smaller shows that the earlier ones were events
 COARSE_VARIANCE_RATIO = 8.0  # of the squared resolution to the variance of a change
 QUANTIZATION_STEP_SCORE = 3.0
+ROUNDED_CORRELATION_GAIN = 5.0  # on the excess of a correlation factor over 1
 # The least deviations, relative to the value and to the trend, which has single precision.
 MIN_VALUE_DEVIATION, MIN_TREND_DEVIATION = 1e-9, 1e-5
 _ROUNDING_ERROR = 1e-12  # relative, of a mean
@@ -27,10 +28,10 @@ def learn_resolutions(series: Series, changes: Array, is_sample: BoolArray) -> N
 
 
 def compute_min_deviations(
-    series: Series, changes: Array, residuals: Array, selection: Selection, shape: tuple[int, ...]
+    series: Series, changes: Array, residuals: Array, selection: Selection, correlation_factors: FloatArray
 ) -> FloatArray:
-    """Return the deviation that rounding explains, in the `shape` residual by metric by input."""
-    rows = selection.rows
+    """Return the deviation that rounding explains, by residual, metric and input."""
+    rows, shape = selection.rows, correlation_factors.shape
     values, trends, sizes = (np.abs(item[rows], dtype=np.float64) for item in (series.value, series.trend, changes))
     change_counts = series.change_count[rows]
     min_changes = np.where(change_counts > 0, series.min_change[rows], np.inf)
@@ -43,10 +44,13 @@ def compute_min_deviations(
     # Series whose variation is below their resolution may take one step together.
     is_coarse = resolutions**2 > COARSE_VARIANCE_RATIO * series.variances[STEP][rows]
     steps = np.minimum(resolutions, np.abs(residuals[:, *rows]))
-    inputs = np.ravel_multi_index(selection.inputs, shape[1:])
+    inputs = np.ravel_multi_index(selection.inputs, shape)
 
     def sum_series(terms: Array) -> FloatArray:
-        return np.reshape([np.bincount(inputs, row, shape[1] * shape[2]) for row in terms], (-1, *shape[1:]))
+        return np.reshape([np.bincount(inputs, row, shape[0] * shape[1]) for row in terms], (-1, *shape))
 
-    quantization = np.maximum(np.sqrt(sum_series(steps**2)), sum_series(steps * is_coarse)) / QUANTIZATION_STEP_SCORE
+    # So may correlated ones. Rounding hides part of their correlation.
+    factors = 1 + ROUNDED_CORRELATION_GAIN * np.maximum(correlation_factors - 1, 0)
+    correlated = np.minimum(np.sqrt(factors * sum_series(steps**2)), sum_series(steps))
+    quantization = np.maximum(correlated, sum_series(steps * is_coarse)) / QUANTIZATION_STEP_SCORE
     return np.maximum(quantization, sum_series((MIN_VALUE_DEVIATION * values + MIN_TREND_DEVIATION * trends)[None]))

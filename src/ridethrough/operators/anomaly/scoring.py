@@ -116,7 +116,8 @@ class ScoredWindow:
         if not (is_large := (np.abs(self._sums) > SAMPLE_LIMITS * deviations).max(axis=0)).any():
             return np.zeros_like(deviations)
         selection = self._groups.select_series(self._groups.expand_inputs(is_large) & self.is_scored)
-        return compute_min_deviations(self._series, self._changes, self._residuals, selection, deviations.shape)
+        factors = self._variation.correlation_factors
+        return compute_min_deviations(self._series, self._changes, self._residuals, selection, factors)
 
     def _compute_scores(self) -> FloatArray:
         sums, discarded = self._sums.copy(), self._history.discarded_changes

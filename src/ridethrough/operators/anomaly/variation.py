@@ -28,6 +28,7 @@ class Variation(NamedTuple):
 
     deviations: FloatArray
     fit_factors: FloatArray  # by which the fitted line's error increases each variance
+    correlation_factors: FloatArray  # of the step residual, significant or not
     jump_deviations: FloatArray  # of the level residual, without the widening for few samples
     is_white: BoolArray  # no sign of wander, so a reported step does not fade
     trend_weights: FloatArray  # about 0 without a significant trend, and otherwise about 1
@@ -50,6 +51,7 @@ def estimate_variation(series: Series, groups: InputGroups, mask: Array, fit_cou
     # The *correlation factor* is 1 for independent series, and their number for identical ones. The covariances include
     # the absent series, so for positive correlations this is an upper bound.
     factors = (groups.sum_rows(mask * series.covariances) / variances).clip(1e-4, counts)
+    step_factors = factors[STEP]
     correlation = _weigh_evidence(factors - 1, (1 + groups.row_counts / counts) / sample_counts).max(axis=0)
     # Series that cancel each other may no longer do so once one is absent.
     cancelled = np.minimum(factors * np.exp(CANCELLATION_UNCERTAINTY / np.sqrt(sample_counts)), 1)
@@ -80,6 +82,7 @@ def estimate_variation(series: Series, groups: InputGroups, mask: Array, fit_cou
         jump_deviations=np.maximum(np.sqrt(predicted[LEVEL]) * jump_widening, min_deviations),
         is_white=jump_widening == 1,
         fit_factors=fit_factors,
+        correlation_factors=step_factors,
         trend_weights=trend_weights,
         level_offsets=(1 - trend_weights) * rises,
         gap_ratios=np.maximum(times[LEVEL] * widening[STEP] / WHITE_CORRELATION_TIME, 1) ** 2,
