@@ -146,7 +146,8 @@ def _check_machine_loads(epoch: Epoch, pipelines: list[Pipeline], clusters: dict
 def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epoch) -> Iterator[Violation]:
     """A new epoch must not move an operator to a worker that has been down for `COMMIT_TIMEOUT`."""
     time = history.get_commit_time(epoch.number)
-    if not outages.are_commits_observed(time - COMMIT_TIMEOUT, time):
+    interval = time - COMMIT_TIMEOUT, time
+    if not (outages.are_commits_observed(*interval) and outages.is_majority_answering(*interval)):
         time = _find_min_commit_time(history, outages, epoch.number)
     start = time - COMMIT_TIMEOUT
     down_workers, previous = outages.find_down_workers(start, time), history.find_predecessor(epoch)

@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from itertools import pairwise
 from typing import NamedTuple
@@ -26,7 +26,14 @@ class Membership(NamedTuple):
     positions: set[int]
 
 
-_Event = FaultApplied | HealthPolled | Membership
+class _Silence(NamedTuple):
+    """From `time` on, `placers` do not answer the subscriber's polls."""
+
+    time: float
+    placers: set[int]
+
+
+_Event = FaultApplied | HealthPolled | Membership | _Silence
 
 
 class _State(NamedTuple):
@@ -36,6 +43,7 @@ class _State(NamedTuple):
     is_observed: bool = True  # the subscriber is up and on the majority side
     has_shifted_clock: bool = False
     are_commits_observed: bool = True  # `is_observed`, and a placer that could lead has a path to the subscriber
+    is_majority_answering: bool = True  # the subscriber's polls, which also show faults from outside the testbed
 
 
 class _EvidenceTracker:
@@ -78,7 +86,7 @@ class OutageTimeline:
     def __init__(
         self,
         records: Iterable[FaultApplied],
-        polls: Iterable[HealthPolled],
+        polls: Sequence[HealthPolled],
         placer_count: int,
         worker_count: float,
         cluster_count: float = math.inf,
@@ -95,7 +103,8 @@ class OutageTimeline:
         latest: dict[str, FaultApplied] = {}  # by host
         shifted_targets: set[str] = set()
         members = set(range(placer_count))
-        events: list[_Event] = [*records, *_select_ready_polls(polls), *memberships]
+        silent_placers: set[int] = set()
+        events: list[_Event] = [*records, *_select_ready_polls(polls), *_list_silences(polls), *memberships]
         for record in sorted(events, key=lambda record: record.time):
             down_workers = self._states[-1].down_workers
             if isinstance(record, FaultApplied):
@@ -105,6 +114,8 @@ class OutageTimeline:
                 self._update_workers(record, down_workers)
             elif isinstance(record, Membership):
                 members = record.positions
+            elif isinstance(record, _Silence):
+                silent_placers = record.placers
             down_placers = {placer for item in latest.values() for placer in item.down_placers}
             voters = members - self._update_placers(record, down_placers)
             cut_links = {frozenset(link) for item in latest.values() for link in item.cut_placer_links}
@@ -114,7 +125,8 @@ class OutageTimeline:
             are_commits_observed = is_observed and not (leaders and leaders <= unobserved_placers)
             has_evidence = self._evidence.update_state(record, members, down_placers, down_workers)
             flags = bool(leaders) and has_evidence, is_observed, bool(shifted_targets), are_commits_observed
-            self._states.append(_State(record.time, down_workers, *flags))
+            is_majority_answering = 2 * len(members & silent_placers) <= len(members)
+            self._states.append(_State(record.time, down_workers, *flags, is_majority_answering))
 
     def _update_clocks(self, record: FaultApplied, shifted_targets: set[str]) -> None:
         if record.action == Action.SHIFT_CLOCK:
@@ -172,6 +184,9 @@ class OutageTimeline:
     def are_commits_observed(self, start: float, end: float) -> bool:
         return all(state.are_commits_observed for state in self._find_states(start, end))
 
+    def is_majority_answering(self, start: float, end: float) -> bool:
+        return all(state.is_majority_answering for state in self._find_states(start, end))
+
     def is_repairable(self, start: float, end: float) -> bool:
         return all(map(self._allows_repair, self._find_states(start, end)))
 
@@ -185,12 +200,17 @@ class OutageTimeline:
     def measure_repairable_time(self, start: float, end: float, min_commit_time: float) -> float:
         """Return the seconds of the interval in which a placer majority and a worker were up.
 
-        After `min_commit_time`, time in which no commit could reach the subscriber is omitted.
+        After `min_commit_time`, time in which no commit could reach the subscriber is omitted. Silent placers may also
+        have hung, so their time is omitted only for an epoch that is known to have been created.
         """
+
+        def hides_commits(state: _State) -> bool:
+            return not state.are_commits_observed or not (state.is_majority_answering or min_commit_time == -math.inf)
+
         states = self._find_states(start, end)
         bounds = pairwise([start, *(state.start_time for state in states[1:]), max(start, end)])
         return math.fsum(
-            max((state_end if state.are_commits_observed else min(state_end, min_commit_time)) - state_start, 0.0)
+            max((min(state_end, min_commit_time) if hides_commits(state) else state_end) - state_start, 0.0)
             for state, (state_start, state_end) in zip(states, bounds, strict=True)
             if self._allows_repair(state)
         )
@@ -215,3 +235,11 @@ def _select_ready_polls(polls: Iterable[HealthPolled]) -> Iterator[HealthPolled]
         elif key not in ready_placers:
             ready_placers.add(key)
             yield poll
+
+
+def _list_silences(polls: Iterable[HealthPolled]) -> Iterator[_Silence]:
+    placers: set[int] = set()
+    for poll in sorted(polls, key=lambda poll: poll.time):
+        if (poll.health is None) != (poll.placer in placers):
+            placers = placers ^ {poll.placer}
+            yield _Silence(poll.time, placers)
