@@ -49,10 +49,11 @@ Sample = dict[tuple[str, str, int], float]  # by kind of process, quantity, and 
 
 
 def read_peak_memory_mb(process_id: int) -> float:
-    """Return the process's highest resident memory since its start."""
+    """Return the process's highest resident memory since the previous call, so that no early peak hides a later one."""
     match = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{process_id}/status").read_text())
     if match is None:
         raise psutil.ZombieProcess(process_id)
+    Path(f"/proc/{process_id}/clear_refs").write_text("5")  # resets VmHWM; see proc(5)
     return int(match[1]) * 1024 / 1e6
 
 

@@ -110,3 +110,9 @@ def test_required_links_fail_if_they_grow_on_any_worker(growing_count, has_failu
         for growth in (0, 0, 30)
     ]
     assert bool(summarize_resources(samples)[1]) == has_failures
+
+
+def test_an_earlier_peak_of_memory_hides_no_later_one():
+    np.ones(200_000_000, np.uint8)
+    first_peak = read_peak_memory_mb(os.getpid())
+    assert read_peak_memory_mb(os.getpid()) < first_peak - 100

@@ -4,9 +4,12 @@ from functools import partial
 
 from ridethrough.model.config import PlacerEndpoint, Role
 from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.placers import StoreReport
 from ridethrough.placer.api.changes import ChangeApplier
 from ridethrough.placer.config import PlacerConfig, PlacerSettings
 from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.storage import initialize_empty_store
+from ridethrough.store.backup import encode_backup
 from ridethrough.store.etcd.config import EtcdConfig, EtcdMember
 from ridethrough.transport.messages import Register
 from ridethrough.worker.core import WorkerCore
@@ -25,6 +28,8 @@ UNUSED_ETCD_CONFIG = EtcdConfig([EtcdMember("unused", "", "http://127.0.0.1:1")]
 
 
 class VirtualCluster:
+    backup = None  # the contents of `restore_file`
+
     def __init__(self, schedule, scheduler, monitor):
         self.schedule, self.scheduler, self.monitor = schedule, scheduler, monitor
         self.inventory = workload.build_inventory(schedule)
@@ -112,7 +117,17 @@ class VirtualCluster:
         return StoreClient(self.store, process.host)
 
     async def initialize_store(self, controller):
-        await controller.create_first_epoch(self.inventory)
+        if self.backup is None:
+            await controller.create_first_epoch(self.inventory)
+        else:
+            await initialize_empty_store(controller, self.inventory, self.backup)
+
+    def restore_from_file(self, values):
+        """Follow the documented procedure: start bootstrapped placers on an empty store, with a `restore_file`."""
+        self.store.values, self.backup = {}, encode_backup(values)
+        report = StoreReport("external", has_quorum=True, is_bootstrapped=True, is_restoring=True)
+        for host in self.placers:
+            host.process.node.evidence.set_report(report)
 
     def _create_worker(self, cluster_name, index, process, network):
         host, generator = process.host, self.scheduler.random

@@ -276,13 +276,15 @@ class FaultInjector:
         cluster, monitor = self._cluster, self._monitor
         if stops_placers := target == "placers" or self._random.random() < 0.7:
             yield from self.kill_hosts(duration, "placers")
-            if all(host.process.node.feed.number < monitor.published_number for host in cluster.workers):
-                self.counts.update(restore_backup=-1, faults=-1, skipped_restores=1)
-                return  # the placers learn the latest epoch number only from a worker
-            monitor.discard_unpublished_epochs()
         backup = dict(self._random.choice(monitor.backups[1:]))  # the first epoch names no worker to ask
         monitor.trace_event(f"restored the backup of epoch {int(backup['head'][:20])}")
-        cluster.store.values, monitor.is_restored = backup, True
+        monitor.is_restored = True
+        # Replacing the store's contents shows only to a process with a later epoch. The procedure needs none.
+        if stops_placers and all(host.process.node.feed.number < monitor.head.number for host in cluster.workers):
+            self.counts["restores_from_file"] += 1
+            cluster.restore_from_file(backup)
+        else:
+            cluster.store.values = backup
         if stops_placers and self._random.random() < 0.25:
             self.counts["restores_without_workers"] += 1
             routes = [*product(cluster.placers, cluster.workers), *product(cluster.workers, cluster.placers)]

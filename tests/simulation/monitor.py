@@ -37,7 +37,6 @@ class Monitor(logging.Handler):
         self.epochs = {}  # every committed epoch, by digest
         self.backups = []  # the store's contents after each commit
         self.is_restored = False
-        self.published_number = 0  # of the latest epoch that was acknowledged or sent to any node
         self.on_time_coverages = defaultdict(dict)  # by the subscriber's host name, then window
         self._scheduler = scheduler
         self._sent_coverage = defaultdict(BitMap)  # by epoch number, pipeline, window and operator
@@ -81,24 +80,14 @@ class Monitor(logging.Handler):
         if not may_skip_epochs or self.epochs[epoch.previous_digest].number == epoch.number - 1:
             self.history.append(records.EpochObserved("store", self._scheduler.wall_time, data))
 
-    def discard_unpublished_epochs(self):
-        """A restore erases an epoch that only the store holds, so its number may be reused."""
-        while self.head.number > self.published_number:
-            self.epochs.popitem()
-            self.backups.pop()
-            self.history.remove(next(item for item in reversed(self.history) if type(item) is records.EpochObserved))
-            self.head = next(reversed(self.epochs.values()))
-
     def observe_acknowledgement(self, cause, report, document):
         self.trace_event(f"{cause} was acknowledged as epoch {report.epoch}")
         self.history += observation.describe_change(self._scheduler.wall_time, cause, report, document)
-        self.published_number = max(self.published_number, report.epoch)
         if report.epoch > self.head.number:
             self.report_violation(Promise.EPOCH_DURABILITY, f"epoch {report.epoch} was acknowledged before its commit")
 
     def observe_message(self, process, message):
         if type(message) is EpochUpdate:
-            self.published_number = max(self.published_number, message.epoch)
             if message.digest not in self.epochs:
                 description = f"epoch {message.epoch} was distributed before its commit"
                 self.report_violation(Promise.EPOCH_DURABILITY, description)

@@ -48,7 +48,7 @@ def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_typ
     scheduler = Scheduler(schedule.seed)
     monitor = monitor_type(scheduler)
     simulation = Simulation(cluster_type(schedule, scheduler, monitor))
-    with _capture_logs(monitor), _replace_timed_search(scheduler.random):
+    with _capture_logs(monitor), _replace_timed_search(scheduler.random), _serialize_store_reads():
         try:
             simulation.run_phases(script)
         except RecoveryTimeoutError as error:
@@ -56,6 +56,15 @@ def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_typ
         except Exception:
             monitor.report_violation(CORE_ERROR, traceback.format_exc())
     return simulation.create_outcome()
+
+
+def _serialize_store_reads():
+    """A resumed restore calls `asyncio.gather`, which needs a real event loop."""
+
+    async def gather_results(*calls):
+        return [await call for call in calls]
+
+    return mock.patch("ridethrough.store.base.asyncio", gather=gather_results)
 
 
 @contextlib.contextmanager

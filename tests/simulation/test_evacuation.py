@@ -343,3 +343,21 @@ def test_the_return_of_a_domain_does_not_delay_the_next_detection(duration):
         assert detector.probe_timeout < 1.5 * timeout
 
     run_script(pause_domain, **FLEET)
+
+
+def test_a_worker_is_not_evacuated_1_5_seconds_after_it_has_recovered():
+    def slow_briefly(cluster):
+        observation, [host] = Observation(cluster), list_workers(cluster, "c0/1")
+        host.wake_delay = 0.15
+        cluster.scheduler.run_for(slow_seconds)
+        restore_speed(cluster)
+        cluster.scheduler.run_for(1.5)
+        counts.append(observation.list_causes().count(CauseKind.EVACUATION))
+        cluster.scheduler.run_for(12.0)
+        assert observation.list_causes().count(CauseKind.EVACUATION) == counts[-1]
+        assert is_member(cluster, host.process)
+
+    counts = []
+    for slow_seconds in (0.5, 1.0, 1.5, 2.0, 2.5, 3.0, 4.0):  # noqa: B007
+        run_script(slow_briefly, **FLEET)
+    assert set(counts) == {0, 1}  # the durations include the shortest one that causes an evacuation

@@ -20,7 +20,7 @@ from tests.simulation.test_lost_disks import list_violations
 
 
 class SinglePlacerCluster(VirtualCluster):
-    backup, is_bootstrapped = None, False
+    is_bootstrapped = False
 
     async def initialize_store(self, controller):
         await initialize_empty_store(controller, self.inventory, self.backup)
