@@ -27,3 +27,24 @@ def test_founders_without_a_quorum_start_again_with_a_placer_that_has_returned(s
     for now in (1.0, 30.0):
         timer.record_view(view, now)
     assert timer.viable_time == expected_time
+
+
+@pytest.mark.parametrize(("period", "is_accumulated"), [(4, True), (60, False)])
+def test_outages_of_3_seconds_add_up_unless_the_quorum_lasts_between_them(period, is_accumulated):
+    timer, peak = QuorumTimer(create_view(3, True), 0.0), 0.0
+    for now in range(1, 200):
+        timer.record_view(create_view(3, has_quorum=now % period not in (1, 2, 3)), now)
+        peak = max(peak, timer.outage_seconds)
+    assert (peak > 5) is is_accumulated
+    timer.record_view(create_view(2, False), 200.0)
+    assert timer.outage_seconds == 0
+
+
+@pytest.mark.parametrize(
+    ("state", "generation", "expected"),
+    [("starting", 3, True), ("voter", 2, True), ("stopped", 2, True), ("stopped", 0, False), ("waiting", 2, False)],
+)
+def test_founders_wait_for_a_member_that_is_leaving_their_last_generation(state, generation, expected):
+    waiting = StoreReport("waiting", generation=2, member_indices=(0, 1, 2))
+    view = ClusterView(0, {0: waiting, 1: waiting, 2: StoreReport(state, generation=generation)})
+    assert view.expects_more_founders() is expected

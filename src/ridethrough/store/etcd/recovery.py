@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from ridethrough.model.placers import Founder, StoreReport
 
 _STABLE_SECONDS = 2.0  # longer than a report lasts, and than a lost quorum takes to show
+_OUTAGE_DECAY = 0.1  # seconds without a quorum that one second with it cancels
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,13 @@ class ClusterView:
             if report.state == "waiting" and report.member_indices == self.local.member_indices
         ]
         return tuple(sorted(founders, key=lambda item: item.peer_url)) if self.is_majority(len(founders)) else ()
+
+    def expects_more_founders(self) -> bool:
+        """For a waiting member: whether a peer is about to wait too, because its attempt or generation is ending."""
+        return any(
+            report.state == "starting" or (report.state != "waiting" and 0 < report.generation == self.local.generation)
+            for report in self.reports.values()
+        )
 
     def is_restore_pending(self, last_reports: Mapping[int, StoreReport]) -> bool:
         """Return whether a majority may still restore a backup. `last_reports` includes placers that are absent now.
@@ -94,7 +102,8 @@ class QuorumTimer:
     def __init__(self, view: ClusterView, now: float) -> None:
         self.quorum_time = now  # when it last had one, or heard too few placers for one
         self.viable_time = now  # when its generation last could have one
-        self._view, self._change_time = view, -math.inf
+        self.outage_seconds = 0.0  # with `suspects_disks`; a quorum that lasts only briefly does not reset them
+        self._view, self._change_time, self._time = view, -math.inf, now
 
     @property
     def suspects_disks(self) -> bool:
@@ -103,13 +112,15 @@ class QuorumTimer:
 
     def record_view(self, view: ClusterView, now: float) -> None:
         if view.reports.keys() != self._view.reports.keys():
-            self._change_time = now
+            self._change_time, self.outage_seconds = now, 0.0
         if view.local.has_quorum or not view.is_majority(len(view.reports)):
             self.quorum_time = now
         is_stuck = now - self.quorum_time > _STABLE_SECONDS and view.has_omitted_founder()
         if view.local.has_quorum or not (is_stuck or view.is_generation_lost()):
             self.viable_time = now
-        self._view = view
+        elapsed, self._view, self._time = now - self._time, view, now
+        is_outage = self.quorum_time < now and self.suspects_disks
+        self.outage_seconds = max(self.outage_seconds + (elapsed if is_outage else -_OUTAGE_DECAY * elapsed), 0.0)
 
 
 def _is_founder(candidate: StoreReport, proposer: StoreReport) -> bool:

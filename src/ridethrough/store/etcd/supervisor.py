@@ -174,8 +174,8 @@ class EtcdSupervisor:
                 return await self._found_generation(invitation, invitation.generation, invitation.founders)
             live_peers, founders = view.list_live_peers(), view.select_founders()
             turn = (time.monotonic() - idle_time) / _RETRY_DELAY
-            # The founders of a failed attempt stop at slightly different times, and the next should include them all.
-            is_attempt_ending = any(report.state == "starting" for report in view.reports.values())
+            # The members of a failed generation stop at slightly different times, and the next should include them all.
+            is_attempt_ending = view.expects_more_founders()
             if live_peers:
                 self.update_report(generation=live_peers[0].generation)
                 if turn >= _CALL_TIMEOUT * (earlier_count := view.count_earlier_joiners()):
@@ -232,14 +232,16 @@ class EtcdSupervisor:
             timer.record_view(view, now)
             if now - timer.viable_time > _LOSS_CONFIRMATION_PERIOD:
                 return "its generation has lost the quorum"
-            if now - timer.quorum_time > (1 + self._quorum_timeout_count) * _QUORUM_TIMEOUT * timeout_ms / 1000:
-                # etcd sends no heartbeat while it syncs its log, so no leader lasts if the disks are too slow.
-                if timer.suspects_disks and timeout_ms * _ELECTION_TIMEOUT_FACTOR <= _MAX_ELECTION_TIMEOUT_MS:
+            max_seconds = (1 + self._quorum_timeout_count) * _QUORUM_TIMEOUT * timeout_ms / 1000
+            # etcd sends no heartbeat while it syncs its log, so no leader lasts if the disks are too slow.
+            can_raise = timer.suspects_disks and timeout_ms * _ELECTION_TIMEOUT_FACTOR <= _MAX_ELECTION_TIMEOUT_MS
+            if (seconds := max(now - timer.quorum_time, can_raise * timer.outage_seconds)) > max_seconds:
+                if can_raise:
                     self.update_report(election_timeout_ms=timeout_ms * _ELECTION_TIMEOUT_FACTOR)
                     _logger.warning("raising etcd's election_timeout_ms to %d", self.report.election_timeout_ms)
                 else:
                     self._quorum_timeout_count += 1
-                return f"etcd had no quorum for {now - timer.quorum_time:.0f} s"
+                return f"etcd had no quorum for {seconds:.0f} s"
         return "this placer is not a member"
 
     async def _maintain_member(self, promote: Callable[[], Awaitable[None]] | None) -> str:
