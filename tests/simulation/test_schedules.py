@@ -47,7 +47,7 @@ def test_one_fault_loses_no_coverage(action):
         assert counts["epochs"] >= 5 and not counts["incomplete_windows"]
 
 
-def test_a_restore_may_reuse_the_number_of_an_epoch_that_only_the_store_held():
+def test_a_restore_reuses_no_number_of_an_epoch_that_only_the_store_held():
     def restore_during_commit(cluster):
         injector = FaultInjector(cluster)
         restore = Fault("restore_backup", 0.0, 0.5, "placers")
@@ -57,7 +57,7 @@ def test_a_restore_may_reuse_the_number_of_an_epoch_that_only_the_store_held():
 
     trace = check_schedule(Schedule(0, ()), restore_during_commit).trace
     numbers = [line.split()[2] for line in trace if " has slots " in line]
-    assert len(numbers) == len(set(numbers)) + 1
+    assert len(numbers) == len(set(numbers))
 
 
 def test_last_epoch_keeps_producing_without_placers():
