@@ -15,6 +15,7 @@ def load_kernels() -> None:
     schema, data = Schema(), np.frombuffer(b"\n" * BLOCK_SIZE, np.uint8)
     if lines := split_lines(data):
         parse_lines(data, lines, mark_skipped_lines(data, lines, schema, 1), schema)
+        mark_skipped_lines(data, lines, Schema(is_shed=np.ones(1, np.bool_)), 0)
     select_used_rows(np.zeros(0, np.int32), schema.is_shed, np.zeros(0, np.int64))
     StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), np.zeros(0, np.int32), 0)
     receiver.load_kernels()

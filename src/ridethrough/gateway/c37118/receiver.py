@@ -261,5 +261,6 @@ def load_kernels() -> None:
     decoder = FrameDecoder(1)
     decoder.interrupt_device(0)
     poller = SocketPoller(0, decoder)
+    poller.find_frames(0, 0, 0)
     frames = poller.poll_sockets(NO_INDICES.copy())[1]
     decoder.decode_frames(poller.buffer, frames, np.zeros((0, 0), np.bool_), 1, (0, 0, 0))
