@@ -1,4 +1,4 @@
-"""The problems that `/healthz` reports for inputs that do not run."""
+"""What a gateway reports about configured inputs and outputs that do not run."""
 
 import asyncio
 import contextlib
@@ -8,9 +8,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from ridethrough.gateway.config import GatewayConfig, PmuConfig
+from ridethrough.gateway.config import ArchiveConfig, GatewayConfig, KafkaConfig, KafkaInput, KafkaOutput, PmuConfig
 from ridethrough.gateway.inputs import InputRegistry
 from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.output_process import list_absent_names
 from ridethrough.model.config import PlacerEndpoint
 from ridethrough.model.errors import RidethroughError
 from tests.polling import wait_until
@@ -63,3 +64,14 @@ async def test_a_configured_input_is_a_problem_until_it_runs(monkeypatch, fault,
         await wait_until(lambda: registry.list_pipelines() and not registry.list_problems())
     finally:
         await asyncio.wait(registry.update_pipelines(set()))
+
+
+def test_each_configured_name_that_is_not_deployed_is_listed():
+    inputs = tuple(KafkaInput(topic="readings", pipeline=name) for name in ("grid", "Grid"))
+    outputs = tuple(KafkaOutput(topic="results", pipeline="grid", output=name) for name in ("root", "rot"))
+    config = SimpleNamespace(
+        pmus=[PmuConfig(address="unused:1", id_code=1, pipeline="grid.", channels={})],
+        archive=ArchiveConfig(data_directory="unused", outputs=("grid/root", "grd/root")),
+        kafka=KafkaConfig(brokers=("unused:1",), inputs=inputs, outputs=outputs),
+    )
+    assert list_absent_names(config, {("grid", "root")}) == ["Grid", "grd/root", "grid.", "grid/rot"]

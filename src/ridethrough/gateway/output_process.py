@@ -50,6 +50,15 @@ def create_output_application(config: GatewayConfig, shutdown: asyncio.Event) ->
         return application
 
 
+def list_absent_names(config: GatewayConfig, deployed_outputs: set[OutputKey]) -> list[str]:
+    """Return each PIPELINE and PIPELINE/OUTPUT of `config` that is not deployed, and so may be misspelled."""
+    names = {pmu.pipeline for pmu in config.pmus}.union((config.archive and config.archive.outputs) or ())
+    if config.kafka is not None:
+        names.update(entry.pipeline for entry in config.kafka.inputs)
+        names.update(f"{entry.pipeline}/{entry.output}" for entry in config.kafka.outputs)
+    return sorted(names.difference(map("/".join, deployed_outputs), (pipeline for pipeline, _ in deployed_outputs)))
+
+
 async def _raise_error(error: RidethroughError, request: web.Request) -> web.Response:
     raise error
 
@@ -102,9 +111,13 @@ class _OutputServer:
         return self._client.read_time() if self._client.clock.is_synchronized else None
 
     async def _follow_epochs(self) -> None:
+        absent_names: list[str] = []
         async for record in self._client.watch_epochs(probes_relays=True):
             layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
             self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
+            previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
+            if absent_names and absent_names != previous_names:
+                logger.warning("configured pipelines or outputs are not deployed", extra={"names": absent_names[:20]})
             for name in self._followers.keys() - layouts.keys():
                 self._followers.pop(name).cancel()
             for name in layouts.keys() - self._followers.keys():
