@@ -8,6 +8,10 @@
 
 **Fix:** `auto.offset.reset` is `error`, and a consumer error declares a gap.
 
+**Check:** The original script recreates the topic, which the gateway now detects before any offset is out of range, so it no longer
+reaches this cause. A port pauses the gateway while the broker deletes records, and requires the offset error in the log. 0.1.0
+covered a window with 4 of 10 readings; now two windows are uncovered and the others whole.
+
 **Tests:**
 
 - `tests/gateway/kafka/test_brokers.py::test_a_window_with_deleted_messages_is_not_covered`

@@ -62,6 +62,8 @@ class KafkaCluster(contextlib.ExitStack):
 
     def create_topic(self, topic, replicas=((0,),), config=None):
         """`replicas` has the brokers of each partition."""
+        statuses = [process.poll() for process in self.processes.values()]
+        assert set(statuses) == {None}, f"broker exit statuses: {statuses}\n{(self.directory / 'log').read_text()}"
         request = NewTopic(topic, len(replicas), replica_assignment=list(map(list, replicas)), config=config or {})
         self.admin.create_topics([request])[topic].result(TIMEOUT_S)
 

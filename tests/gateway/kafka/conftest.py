@@ -5,9 +5,19 @@ import pytest
 from tests.gateway.kafka.brokers import KafkaCluster, find_missing_requirement
 
 
-@pytest.fixture(scope="module")
-def kafka():
+def run_brokers():
     if reason := find_missing_requirement():
         (pytest.fail if os.environ.get("CI") == "true" else pytest.skip)(reason)
     with KafkaCluster(2) as running:
         yield running
+
+
+@pytest.fixture(scope="module")
+def kafka():
+    yield from run_brokers()
+
+
+@pytest.fixture
+def private_kafka():
+    """For a test that pauses a broker, so that no other test depends on its recovery."""
+    yield from run_brokers()

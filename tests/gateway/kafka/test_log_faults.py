@@ -252,7 +252,8 @@ async def test_a_restarted_reader_holds_no_thread_local_key_until_a_garbage_coll
     assert free_counts[0] - free_counts[-1] <= 3, free_counts
 
 
-async def test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark(kafka):
+async def test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark(private_kafka):
+    kafka = private_kafka
     kafka.create_topic("unreplicated", [[0, 1]])
     now_ms, path = time.time_ns() // 10**6, get_segment_path(kafka, "unreplicated")
     first, second = (
