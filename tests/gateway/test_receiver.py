@@ -85,3 +85,25 @@ def test_stations_that_share_only_their_name_are_not_mixed(order, second_names, 
         receiver._configure_device(device, decode_configuration(frame))
     assert [len(receiver.decoder.list_sources(device)) for device in (0, 1)] == [1, is_used]
     assert gap_sources == ([0] if order == (1, 0) and not is_used else [])
+
+
+@pytest.mark.parametrize(
+    ("old_names", "new_names", "expected_sources"),
+    [(["a"], ["b"], [0]), (["a", "b"], ["b", "a"], [0, 1]), (["a"], ["a", "b"], [])],
+    ids=["later_device_takes_over", "stations_exchange_names", "same_station"],
+)
+def test_a_source_that_moves_to_another_station_has_a_gap(old_names, new_names, expected_sources):
+    schema, streams, gap_ends = Schema(), StreamTable(lambda *_: None, int), np.zeros(2, np.int64)
+    schema.update_names(["a", "b"], ["value"])
+    streams.extend_sources(2)
+    pipeline = SimpleNamespace(
+        streams=streams, get_schema=lambda: schema, declare_gap=lambda end, rows: np.maximum.at(gap_ends, rows, end)
+    )
+    channels = {"value": PmuChannel(quantity="frequency")}
+    config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels=channels)
+    receiver = FrameReceiver(pipeline, [config] * 2, GatewayMetrics())
+    for device, names in enumerate([old_names, ["x", "y", "a"]]):
+        receiver._configure_device(device, decode_configuration(encode_frame(make_configuration(names))))
+    receiver.decoder.devices["previous_ns"] = 500, 400
+    receiver._configure_device(0, decode_configuration(encode_frame(make_configuration(new_names))))
+    assert gap_ends.tolist() == [501 if source in expected_sources else 0 for source in range(2)]

@@ -13,6 +13,15 @@ class StationClaims:
         id_codes = self._by_series.get(series, {})
         return (first := min(id_codes, default=device)) < device and id_codes[first] != id_code
 
+    def list_moved_series(self, device: int, claims: dict[Series, int]) -> list[Series]:
+        """Return the series that `device` supplies, and that `claims` gives to another of its stations."""
+        previous = self._by_device.get(device, {})
+        return [
+            series
+            for series, id_code in claims.items()
+            if previous.get(series, id_code) != id_code and not self.has_conflict(device, series, previous[series])
+        ]
+
     def replace_claims(self, device: int, claims: dict[Series, int]) -> set[int]:
         """Record the IDCODE of `device`'s station for each series. Return the later devices that this affects."""
         previous, self._by_device[device] = self._by_device.get(device, {}), claims

@@ -117,6 +117,11 @@ class FrameDecoder:
         ]
         return sources[sources >= 0]
 
+    def list_series(self, index: int) -> set[tuple[int, int]]:
+        """Return the source and metric of each mapped field."""
+        rows = self.fields[self.devices[index]["field_start"] : self.devices[index]["field_end"]]
+        return set(rows[rows["source"] >= 0][["source", "metric"]].tolist())
+
     def list_exclusive_sources(self, index: int) -> IndexArray:
         """Return the sources that no other device carries."""
         starts, ends = self.devices["field_start"], self.devices["field_end"]

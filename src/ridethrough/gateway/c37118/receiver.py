@@ -5,7 +5,7 @@ import logging
 import math
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 
@@ -223,12 +223,17 @@ class FrameReceiver:
             self._metrics.errors.labels(PROTOCOL).inc()
             fields = {"address": config.address, "count": len(problems), "problems": problems[:10]}
             logger.warning("PMU channels are not mapped", extra=fields)
+        self._declare_station_change(self._claims.list_moved_series(device, claims), [device])
         for other in self._claims.replace_claims(device, claims):
-            sources = self.decoder.list_sources(other)
+            previous_series = self.decoder.list_series(other)
             self._configure_device(other, self._configurations[other])
-            if len(removed := np.setdiff1d(sources, self.decoder.list_sources(other))):  # their open windows would mix
-                until_ns = int(self.decoder.devices["previous_ns"][other]) + 1
-                self._pipeline.declare_gap(until_ns, removed.astype(np.int64))
+            self._declare_station_change(previous_series ^ self.decoder.list_series(other), [device, other])
+
+    def _declare_station_change(self, changed_series: Collection[Series], devices: list[int]) -> None:
+        """The windows for which `devices` have sent frames would mix the readings of two stations."""
+        if changed_series:
+            until_ns = int(self.decoder.devices["previous_ns"][devices].max()) + 1
+            self._pipeline.declare_gap(until_ns, np.unique([source for source, _ in changed_series]))
 
     def _decode_frames(self, data: ByteArray, frames: IntArray) -> DecodedFrames:
         pipeline, now_ns = self._pipeline, self._pipeline.read_time_ns()
