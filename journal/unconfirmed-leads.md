@@ -14,16 +14,6 @@ restores, classifier scores or a saturated gateway.
 - 18 send reports were inconsistent. A non-finite reading of a removed source may count as `removed`.
 - Differing redundant copies are united, where the manual of 0.1.0 said that one is used whole. Nothing counted twice.
 
-## The gateway
-
-- A C37.118 device reconnected at 1 frame/s after 50, and none of 10 windows had a result. `_record_reading` keeps the
-  smallest period for good. The mock device raised an exception in that run.
-- `EarlyReadingRecord.read_timestamps` catches no `OSError`, so a full or read-only state directory may block every input.
-- The Kafka output recovers from the topic's last message. On a shared topic, it may skip older archived results.
-- One sender that leads by 4 s may uncover 4 s more of every added or readmitted source.
-- An archive report may list windows that are not yet due as a gap.
-- `/healthz` may stay 200 while a configured input cannot open.
-
 ## Operations
 
 - Three placers installed from a wheel of 2e1f414 loaded no epoch in three attempts, perhaps because of the harness. So the
