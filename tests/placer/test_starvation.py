@@ -24,6 +24,15 @@ def test_a_placer_with_late_ticks_is_slow_only_if_a_peer_is_punctual(heartbeats_
     assert clock.is_slow == is_slow
 
 
+@pytest.mark.parametrize(("gap", "expected_seconds"), [(0.0125, 0.0), (0.2, 0.18), (60.0, 0.48)])
+def test_a_pause_counts_for_at_most_half_a_second_of_a_wait_for_workers(gap, expected_seconds):
+    clock = ObserverClock()
+    clock.start_tick(Instant(0, 0))
+    assert clock.stall_seconds == 0
+    clock.start_tick(Instant(gap, 0))
+    assert clock.stall_seconds == pytest.approx(expected_seconds)
+
+
 @pytest.mark.parametrize(("elapsed_seconds", "expected_backoff"), [(1 / 64, 1 / 32), (1, MAX_PREPARATION_BACKOFF)])
 async def test_preparing_repairs_backs_off_while_it_waits_for_the_cpu(elapsed_seconds, expected_backoff):
     times = itertools.count(0, elapsed_seconds)

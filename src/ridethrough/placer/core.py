@@ -258,6 +258,8 @@ class PlacerCore:
         self._next_tick_time = min(self._next_tick_time, self._last_tick_time + URGENT_TICK_INTERVAL)
 
     def _run_tick(self, now: Instant) -> None:
+        self.detector.shorten_grace_period(self._clock.stall_seconds, now.monotonic)
+        self.reconciler.membership.record_stall(self._clock.stall_seconds)
         self.detector.advance(now)
         state, record = self.controller.state, self.feed.record
         number = state.epoch.number if state else 0

@@ -8,6 +8,8 @@ from ridethrough.transport.node import Instant
 TICK_INTERVAL = 0.0125
 MAX_OBSERVED_STEP = 0.02
 MAX_OBSERVED_TICK = 0.05  # a busy placer has unread reports, which must not expire
+# Waits for workers to reconnect also count this much of each stall. A pause ends none, and a series of stalls ends all.
+MAX_COUNTED_STALL = 0.5
 # A placer is slow once this many consecutive ticks were each this far apart, and took this long in all.
 MIN_LATE_TICK_COUNT, LATE_TICK_GAP, MIN_LATE_SECONDS = 3, 0.075, 1.0
 MIN_PEER_HEARTBEAT_RATE = 30  # per second, of a nominal 40; if no peer reached it meanwhile, all are short of CPU time
@@ -17,7 +19,8 @@ class ObserverClock:
     """A monotonic clock from 0 that omits the time during which this process did not run or did not tick."""
 
     def __init__(self) -> None:
-        self._time = 0.0
+        self.stall_seconds = 0.0  # omitted between the last two ticks, of at most `MAX_COUNTED_STALL` between them
+        self._time = self._tick_time = 0.0
         self._last_reading = self._limit = self._tick_reading = math.inf
         self._late_tick_count = 0
         self._late_seconds = 0.0
@@ -44,5 +47,6 @@ class ObserverClock:
         if not self._late_tick_count:
             self._heartbeat_counts.clear()
         converted = self.convert_time(now)
-        self._limit = self._time + MAX_OBSERVED_TICK
+        self.stall_seconds = max(min(gap, MAX_COUNTED_STALL) - (self._time - self._tick_time), 0.0)
+        self._tick_time, self._limit = self._time, self._time + MAX_OBSERVED_TICK
         return converted

@@ -91,6 +91,7 @@ class FailureDetector:
         self._cluster_members: dict[int, frozenset[int]] = {}  # by the incarnation of one of them; filled on demand
         self._probe_count = 0
         self._grace_end_time = STARTUP_GRACE_PERIOD
+        self._is_grace_shortened = False
         self._registration_time = 0.0  # when the latest worker first connected to this process
         self._sample_queue: list[int] = []
         self._next_sample_time = 0.0
@@ -188,10 +189,13 @@ class FailureDetector:
 
     def end_grace_period(self, now: float) -> None:
         """For a placer that keeps stalling: on its clock the period takes minutes, and its vote may be needed."""
-        if now < self._grace_end_time:
-            self._grace_end_time = now
-            for incarnation in self._unreported:
-                self._schedule_check(self._workers[incarnation], now)
+        self.shorten_grace_period(math.inf, now)
+
+    def shorten_grace_period(self, seconds: float, now: float) -> None:
+        if seconds > 0 and now < self._grace_end_time:
+            self._registration_time -= seconds
+            self._grace_end_time = max(self._grace_end_time - seconds, now)
+            self._is_grace_shortened = True
 
     def record_leave(self, link: Link) -> None:
         if worker := self._workers_by_link.get(link):
@@ -236,6 +240,10 @@ class FailureDetector:
 
     def advance(self, now: Instant) -> None:
         self._time = now.monotonic
+        if self._is_grace_shortened and now.monotonic >= self._grace_end_time:  # before the scheduled checks
+            self._is_grace_shortened = False
+            for incarnation in self._unreported:
+                self._schedule_check(self._workers[incarnation], now.monotonic)
         while self.next_report_deadline <= now.monotonic:
             link = next(iter(self._report_deadlines))
             del self._report_deadlines[link]

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import CauseKind, Evacuation, RunningReplicas
@@ -51,10 +52,17 @@ class _FailureHistory:
     incarnation: int = 0
 
 
+class _Detection(NamedTuple):
+    time: Instant
+    stall_seconds: float  # until then
+    failed: frozenset[int]
+
+
 @dataclass
 class MembershipPolicy:
     _failed: frozenset[int] = frozenset()
-    _detections: list[tuple[Instant, frozenset[int]]] = field(default_factory=list)  # of `_failed`, oldest first
+    _detections: list[_Detection] = field(default_factory=list)  # of `_failed`, oldest first
+    _stall_seconds: float = 0.0  # the sum of `record_stall`
     _wall_time: float = -math.inf  # of the last `update_failures`
     _next_epoch_time: float = -math.inf
     _mass_failure_time: float | None = None  # since which most members look dead, until the first of them returns
@@ -77,6 +85,10 @@ class MembershipPolicy:
         interval = member_count * EPOCH_INTERVAL_PER_WORKER
         self._next_epoch_time = min(max(self._next_epoch_time, now - (EPOCH_BURST_SIZE - 1) * interval), now) + interval
 
+    def record_stall(self, seconds: float) -> None:
+        """Count `seconds`, which the observer clock has omitted, towards the waits after a mass failure."""
+        self._stall_seconds += seconds
+
     def is_rate_limited(self, now: float) -> bool:
         """Whether only the failure of many workers may start an epoch at present."""
         return now < self._next_epoch_time
@@ -91,9 +103,11 @@ class MembershipPolicy:
                 self._mass_failure_time = None
             elif len(self._failed) <= max(len(members) / 2, 1) < len(failed):
                 self._mass_failure_time = now.monotonic
-            self._detections = [(time, rest) for time, group in self._detections if (rest := group & failed)]
+            self._detections = [
+                item._replace(failed=rest) for item in self._detections if (rest := item.failed & failed)
+            ]
             if added := failed - self._failed:
-                self._detections.append((now, added))
+                self._detections.append(_Detection(now, self._stall_seconds, added))
             self._failed = failed
 
     def update_joins(
@@ -116,12 +130,13 @@ class MembershipPolicy:
         """
         if not self._detections:
             return "a majority of placers, or a relay, still hears the workers"
-        first, last = self._detections[0][0], self._detections[-1][0]
+        first, last = self._detections[0].time, self._detections[-1].time
         age = now - first.monotonic
+        waited_seconds = age + self._stall_seconds - self._detections[0].stall_seconds
         unreplaced_count = len(self._failed) - len(self._admission_times)  # restarted workers wait for their slots
-        if unreplaced_count > max(member_count / 2, 1) and age < MASS_FAILURE_DELAY:
+        if unreplaced_count > max(member_count / 2, 1) and waited_seconds < MASS_FAILURE_DELAY:
             return "most of the fleet looks dead, so the placers may be at fault"
-        if now < self._reconnection_time and age < MASS_FAILURE_DELAY + RECONNECTION_PERIOD:
+        if now < self._reconnection_time and waited_seconds < MASS_FAILURE_DELAY + RECONNECTION_PERIOD:
             return "the workers are reconnecting after most of them looked dead"
         is_group = len(self._failed) >= GROUP_FAILURE_SHARE * member_count
         if not is_group and self.is_rate_limited(now):
