@@ -281,6 +281,21 @@ def test_pauses_elsewhere_do_not_delay_a_failover(prefixes, duration):
     run_script(pause_then_fail, **FLEET | {"cluster_sizes": (1, 2, 3, 1, 2, 3)})
 
 
+@pytest.mark.parametrize("cluster_sizes", [(3, 2, 2, 2, 2, 2), (1,) * 6])
+@pytest.mark.parametrize("duration", [0.25, 0.5])
+def test_an_earlier_stall_of_one_worker_does_not_delay_the_failover_of_its_domain(cluster_sizes, duration):
+    def stall_then_fail(cluster):
+        Observation(cluster)
+        pause_hosts(cluster, list_workers(cluster, "c0/0"), duration)
+        cluster.scheduler.run_for(3)
+        hosts, number = list_workers(cluster, "c0", "c3"), cluster.monitor.head.number
+        assert all(is_member(cluster, host.process) for host in hosts)
+        pause_hosts(cluster, hosts, 0.25)
+        assert not any(is_member(cluster, host.process) for host in hosts) and cluster.monitor.head.number == number + 1
+
+    run_script(stall_then_fail, **FLEET | {"cluster_sizes": cluster_sizes, "quantum": 0.005, "rebalance_delay": 600.0})
+
+
 def test_workers_rejoin_if_the_only_member_has_a_broken_data_path():
     def restart_other_workers(cluster):
         Observation(cluster)

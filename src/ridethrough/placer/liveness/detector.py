@@ -12,6 +12,7 @@ from enum import Enum, auto
 
 from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.liveness.groups import list_failure_groups, select_failed_with_group
 from ridethrough.placer.liveness.latency import OUTAGE_ROUND_TRIP, STALL_FACTOR, FleetLatency, WorkerLatency
 from ridethrough.placer.liveness.loading import MAX_LOADING_SECONDS, LoadingPeriods
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Probe, ProbeReply, Register, RelayReport, Votes
@@ -83,6 +84,8 @@ class FailureDetector:
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
         self._failed: set[int] = set()
+        self._overdue: set[int] = set()  # the suspects that only their own earlier stalls keep from having failed
+        self._groups: list[frozenset[int]] = []  # filled on demand
         self._joined: set[int] = set()
         self._votes = Votes()
         self._are_votes_stale = False
@@ -156,7 +159,7 @@ class FailureDetector:
 
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, self.members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
-        self._epoch, self._relay_addresses, self._cluster_members = epoch, {}, {}
+        self._epoch, self._relay_addresses, self._cluster_members, self._groups = epoch, {}, {}, []
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
         self._epoch_time, self._next_vote_time = now.monotonic, 0.0
@@ -254,6 +257,8 @@ class FailureDetector:
             if worker is not None and worker.check_time == check_time:
                 worker.check_time = math.inf
                 self._check_worker(worker, now)
+        if self._overdue and self._failed:
+            self._fail_silent_groups(now)
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
         if now.monotonic >= self._next_lateness_time:
@@ -267,6 +272,13 @@ class FailureDetector:
             members = frozenset(epoch.incarnations[slots].tolist()) - {0}
             self._cluster_members |= dict.fromkeys(members, members)
         return self._cluster_members.get(incarnation, frozenset())
+
+    def _fail_silent_groups(self, now: Instant) -> None:
+        """A worker's own stalls do not explain the silence of its whole cluster or domain."""
+        assert self._epoch is not None
+        self._groups = self._groups or list_failure_groups(self._epoch)
+        for incarnation in sorted(select_failed_with_group(self._groups, self._failed, self._overdue)):
+            self._set_alive(self._workers[incarnation], False)
 
     def _record_round_trip(self, worker: _Worker, sent_time: float, timer_delay: float, now: float) -> None:
         self._record_stall(worker, now - sent_time, now)
@@ -355,6 +367,11 @@ class FailureDetector:
             worker.liveness = Liveness.SUSPECT
             if worker.incarnation in self.members:
                 self.suspects.add(worker.incarnation)
+                fleet_deadline = max(sent_time + self._compute_fleet_timeout(sent_time), loading_end_time)
+                if now.monotonic < fleet_deadline:
+                    deadline = min(deadline, fleet_deadline)
+                elif worker.latency.score <= 1:
+                    self._overdue.add(worker.incarnation)
             self._schedule_check(worker, deadline)
         else:
             worker.has_timed_out |= worker.is_alive
@@ -364,11 +381,14 @@ class FailureDetector:
     def _is_activating(self, time: float) -> bool:
         return 0 <= time - self._epoch_time < ACTIVATION_PERIOD
 
+    def _compute_fleet_timeout(self, sent_time: float) -> float:
+        return self.latency.max_timeout if self._is_activating(sent_time) else self.probe_timeout
+
     def _compute_timeout(self, worker: _Worker, sent_time: float) -> float:
         if worker.latency.score > 1:  # an evacuation removes its whole group, whereas timeouts would take many epochs
             return 2 * self.latency.max_timeout
-        is_urgent = worker.incarnation in self.members and not (worker.latency.score or self._is_activating(sent_time))
-        timeout = self.probe_timeout if is_urgent else self.latency.max_timeout
+        is_urgent = worker.incarnation in self.members and not worker.latency.score
+        timeout = self._compute_fleet_timeout(sent_time) if is_urgent else self.latency.max_timeout
         return max(timeout, worker.latency.min_timeout.get_value(self._time))
 
     def _send_probe(self, worker: _Worker, now: Instant) -> None:
@@ -395,6 +415,7 @@ class FailureDetector:
         if not is_alive and self.suspects == {incarnation}:  # no further vote is expected, so none is worth a delay
             self._next_vote_time = 0.0
         self.suspects.discard(incarnation)
+        self._overdue.discard(incarnation)
         for votes, is_voted in ((self._failed, is_member and not is_alive), (self._joined, is_alive and not is_member)):
             if (incarnation in votes) != is_voted:
                 votes.symmetric_difference_update((incarnation,))
