@@ -1,10 +1,10 @@
-"""Repairs while every placer keeps stalling. The README lists the expected failures."""
+"""Repairs after stalls of the placers or of a worker. The README lists the expected failures."""
 
 import pytest
 
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Schedule
-from tests.simulation.test_evacuation import pause_hosts
+from tests.simulation.test_evacuation import FLEET, Observation, pause_hosts
 from tests.simulation.test_regressions import is_member, run_script
 
 
@@ -73,3 +73,28 @@ def test_placers_that_start_and_keep_stalling_remove_only_the_dead_worker_within
         restart_hosts(cluster)
 
     run_script(restart_placers)
+
+
+OPEN_H17 = pytest.mark.xfail(reason="H17: a stall extends the worker's timeout", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("stall_seconds", [0.0, pytest.param(0.4, marks=OPEN_H17)])
+def test_the_silent_failure_of_one_worker_loses_no_window_with_a_deadline_of_500_ms(stall_seconds):
+    losses = []
+
+    def stall_then_fail(cluster):
+        cluster.scheduler.run_for(7)
+        for host in cluster.workers:  # because a stall moves the operators
+            pause_hosts(cluster, [host], stall_seconds)
+            cluster.scheduler.run_for(4)
+        observation = Observation(cluster)
+        cluster.scheduler.run_for((0.95 - cluster.scheduler.wall_time) % 1)
+        epoch = cluster.monitor.head
+        pause_hosts(cluster, [cluster.network.hosts[epoch.format_worker_name(epoch.operator_slots[0])]], 3)
+        losses.append(observation.compute_loss())
+
+    fields = {"cluster_sizes": (1,) * 6, "deadline_ms": 500, "quantum": 0.005, "utilization": 0.6}
+    outcome = run_schedule(Schedule(0, **FLEET | fields), stall_then_fail)
+    if outcome.violations:
+        pytest.fail("\n".join(outcome.trace))
+    assert losses == [0]
