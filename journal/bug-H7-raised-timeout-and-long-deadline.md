@@ -14,5 +14,5 @@
 - `tests/transport/delivery/test_pacing.py`
 
 **Reruns:** `failover_after_unrelated_stalls` failed once on d46e064, with five clusters on six cores: the repair took 0.8 s and
-lost 0.88 coverage-seconds. Three later runs on 16 shared cores took 0.1 s and lost nothing. The 0.8 s fits the doubled timeout of a
-worker that has just answered late, but that was not shown.
+lost 0.88 coverage-seconds. Three later runs on 16 shared cores took 0.1 s and lost nothing. A brief stall of one worker in the root's domain reproduces that repair
+and loss. H17 has the fix.

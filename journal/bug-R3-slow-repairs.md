@@ -21,5 +21,24 @@ With stalls of 0.8 s in each iteration of five simulated placers, a majority agr
 commit came at 18.0 s. The leader waited 0.3 s for further failures on its observer clock, which advances 20 ms per stall.
 That wait now also ends after 2 s of fleet time.
 
-**Still open:** The waits after a mass failure and after a placer's start also run on the observer clock. A commit took two
-iterations in these runs, so stalls of 5 s cannot meet the limit. A bare majority that keeps restarting was not examined.
+The wait after a mass failure and the grace period after a start also ran on the observer clock. They now count up to 0.5 s of each
+stall too, so a single pause ends neither, and neither is ever shorter in real time. Simulated seconds to the commit, from the
+crash or the placers' start:
+
+| Each iteration stalls | Most workers crash, before | After | Placers start beside a dead worker, before | After |
+|---|---|---|---|---|
+| 0.1 s | 16.7 | 4.0 | 7.7 | 1.9 |
+| 0.2 s | 33.2 | 5.0 | 16.2 | 4.8 |
+| 0.8 s | Over 60 | 10.0 | 56.5 | 12.9 |
+| 2 s | Over 60 | 21.2 | Over 60 | 26.1 |
+
+Tests, in the same file: `test_most_workers_are_removed_within_10_seconds_while_every_placer_keeps_stalling` and
+`test_placers_that_start_and_keep_stalling_remove_only_the_dead_worker_within_10_seconds`.
+
+## Still open
+
+- **Longer stalls.** A probe, the votes and a commit each take iterations of the event loop, so some stall length exceeds any limit.
+  The first test above is expected to fail at 2 s.
+- **A majority that keeps restarting.** With one of three simulated placers down, the other two were restarted together or in turn.
+  At intervals of 1.5 s or more, the repair took 1.4 s. At 1 s or less it never came: a placer that has run for under 1.25 s
+  cannot tell a dead worker from one that is waiting to reconnect, so no failure is detected.

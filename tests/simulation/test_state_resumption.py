@@ -310,6 +310,31 @@ def test_a_promoted_learner_does_not_overwrite_the_windows_of_a_term_that_it_has
         check_resumption(*collect_results(make_schedule(**FLEET), crash_holders))
 
 
+@pytest.mark.parametrize("promotes_standby", [True, False])
+def test_the_former_replicas_keep_their_logs_until_the_new_standby_has_the_state(promotes_standby):
+    def move_replicas(cluster):
+        cluster.scheduler.run_for(8)
+        holders, deployments = list_holders(cluster), cluster.monitor.head.deployments
+        allowed = tuple(name for name in cluster.hosts_by_cluster if find_worker(cluster, name) not in holders)
+        pipeline = workload.build_main_pipeline(cluster.schedule, 0)
+        classifier = replace(pipeline.operators[-1], allowed=allowed)
+        cluster.administrator.deploy_pipeline(replace(pipeline, operators=(*pipeline.operators[:-1], classifier)))
+        while cluster.monitor.head.deployments == deployments:
+            cluster.scheduler.run_for(0.01)
+        cluster.scheduler.run_for(0.3)
+        epoch, (primary, standby) = cluster.monitor.head, list_holders(cluster)
+        assert standby.process.node.operators.replicas[workload.MAIN_PIPELINE, "classifier"].log is None
+        spare = next(host for host in cluster.workers if host not in (*holders, primary, standby))
+        slot = epoch.find_slot((standby if promotes_standby else spare).process.identity.incarnation)
+        with force_classifier_slot(lambda _: slot):
+            cluster.network.crash_process(primary, loses_power=False)
+            cluster.scheduler.run_for(1)
+        cluster.network.start_process(primary)
+        wait_for_offers(cluster)
+
+    check_resumption(*collect_results(make_schedule(**FLEET), move_replicas, padding_bytes=1 << 20))
+
+
 def test_the_state_of_an_undeployed_pipeline_is_not_resumed():
     def redeploy_pipeline(cluster):
         cluster.scheduler.run_for(8)

@@ -107,6 +107,8 @@ class OperatorHost:
                     continue
                 elif replica.resumption.is_offer_useful(message.incarnation, record.term, record.offered_start_window):
                     opened = replica.resumption.open_stream(message.incarnation, record.stream, now.monotonic)
+                elif not replica.may_decline_offer:
+                    continue
                 else:
                     acknowledgements.append(StateAcknowledgement(record.stream, 0, False, None, is_declined=True))
                     continue
@@ -137,8 +139,11 @@ class OperatorHost:
                 sender.record_acknowledgement(acknowledgement, now.monotonic)
                 if self._unsent or not sender.is_idle or replica.has_provisional_output:
                     self._due[replica] = None
-                if sender.is_offer and (acknowledgement.is_declined or sender.acknowledged is not None):
+                if sender.is_offer and acknowledgement.is_declined:
                     self._remove_holder(self.retained_states.pop(replica.name))
+                elif sender.is_offer and sender.acknowledged is not None:  # it is repeated until it is declined
+                    sender.acknowledged, self._due[replica] = None, None
+                    sender.restart_stream()
         if retained_count and not self.retained_states:
             self._update_routes(now.monotonic)
 

@@ -81,6 +81,16 @@ class OperatorReplica:
     def has_provisional_output(self) -> bool:
         return any(item.is_provisional for window in self._windows.values() for item in window.submissions.values())
 
+    @property
+    def is_replicated(self) -> bool:
+        """Whether the standby, if there is one, has acknowledged the log in this term."""
+        return all(sender.acknowledged or sender.follower.is_learner for sender in self.senders.values())
+
+    @property
+    def may_decline_offer(self) -> bool:
+        """A declined log is deleted, and it may be the only other copy until the standby has acknowledged this one."""
+        return not self.runner.expects_log if self.runner.log is None else self.is_replicated
+
     def configure(self, config: ReplicaConfig, now: Instant) -> None:
         previous, self.config = self.config, config
         if config.definition.digest != previous.definition.digest:
@@ -113,6 +123,8 @@ class OperatorReplica:
         }
         for follower, sender in self.senders.items():
             sender.is_warm = config.followers[follower]
+            if not self.runner.is_primary:
+                sender.fence_without_log = self.runner.resumable_term, self.runner.resumable_replicas
             sender.known_digests = {config.definition.digest, (config.staged_definition or config.definition).digest}
         self._replay_end_time = now.monotonic + ACTIVATION_PERIOD
 
@@ -177,6 +189,8 @@ class OperatorReplica:
                 self.displaced_log = held
             self.runner.log = received
         if self.runner.is_primary:
+            if receiver.is_synchronized and receiver.log is None:
+                self.resumption.adopt_fence(record.resumable_term, record.resumable_replicas)
             self._set_recovery_timeout(math.inf if receiver.is_synchronized else now.monotonic + RECOVERY_TIMEOUT)
 
     def advance(self, now: Instant) -> float:
@@ -190,8 +204,7 @@ class OperatorReplica:
             self._set_recovery_timeout(math.inf)
         self._discard_future_state()
         next_time = min(self._release_windows(), self._recovery_timeout)
-        is_replicated = all(item.acknowledged or item.follower.is_learner for item in self.senders.values())
-        next_time = min(next_time, self.resumption.expire_substitution(is_replicated, now.monotonic))
+        next_time = min(next_time, self.resumption.expire_substitution(self.is_replicated, now.monotonic))
         for item in list(self._evaluation_terms) if self.schedule.is_slow else ():
             if self._is_obsolete(item) and runner.cancel_evaluation(item):
                 del self._evaluation_terms[item]

@@ -80,6 +80,7 @@ class StreamSender:
         self.is_warm = False  # a warm follower takes its own snapshots
         self.is_offer = False  # of a former replica's log; `follower.term` is that replica's last term
         self.known_digests: set[bytes] = set()  # of the definitions that the follower has from its epoch
+        self.fence_without_log: tuple[int, tuple[tuple[int, int], ...]] = (0, ())  # resumable term and replicas
         self.acknowledged: Position | None = None
         # A learner may be promoted once it holds the state, so from then on a result needs its acknowledgement too.
         self.is_required = not follower.is_learner
@@ -173,7 +174,7 @@ class StreamSender:
 
     def advance(self, log: StateLog | None, now: float) -> float:
         """Open the stream and return the time of the next call. `log` is None for an operator without state."""
-        self._resumable_term = log.resumable_term if log else 0
+        self._resumable_term = log.resumable_term if log else self.fence_without_log[0]
         if now >= self._timeout or self._queued_windows > MAX_QUEUED_WINDOWS + (len(log.entries) if log else 0):
             self.restart_stream()
         if self._is_open:
@@ -222,7 +223,8 @@ class StreamSender:
                 self.acknowledged = position
             for entry in log.entries[index:]:
                 self.forward_commit(entry, now)
-        replicas, definitions = (log.resumable_replicas, self._encode_definitions(log)) if log else ((), ())
+        replicas = log.resumable_replicas if log else self.fence_without_log[1]
+        definitions = self._encode_definitions(log) if log else ()
         self._queue.append(
             records.SynchronizedRecord(self.stream, resumable_replicas=replicas, definitions=definitions)
         )

@@ -1,7 +1,8 @@
 """Resumes a state from a worker that has lost its assignment, if no assigned replica has it. Performs no I/O.
 
-Such a worker retains its log and offers it to the operator's primary, or to a shed operator's standby. A primary that
-has started without a log runs on a *substitute* state, whose results are provisional while an offer can replace it.
+Such a worker retains its log and offers it to the operator's primary, or to a shed operator's standby, until that
+declines it, which a primary does only once its standby has its log. A primary that has started without a log runs on a
+*substitute* state, whose results are provisional while an offer can replace it.
 
 An offer counts only from the last term with a primary before the receiver's assignment, or from a later one. Both
 replicas of that term have the state of every result that was not provisional, and an older log may not. A worker
@@ -76,6 +77,11 @@ class Resumption:
             self._max_output_delay = 0.0 if config.is_repair else MIN_OUTPUT_DELAY
             if config.absent_share >= 0.5:  # this worker and the placers may be the ones that are cut off
                 self._max_output_delay = MAX_OUTPUT_DELAY
+
+    def adopt_fence(self, term: int, replicas: tuple[tuple[int, int], ...]) -> None:
+        """The standby has had no log since `term` ended, so no later term has had a durable result."""
+        if 0 < term < self._runner.resumable_term:
+            self._runner.resumable_term, self._runner.resumable_replicas = term, replicas
 
     def record_input(self, now: float) -> None:
         if self._output_time == math.inf:
