@@ -20,7 +20,8 @@ restores, classifier scores or a saturated gateway.
   upgrade from that wheel has not run.
 - After a host returns, `roll_out` with `--max-down-*` may let `wait` pass while the restarted host is absent.
 
-## The case scripts
+## Ruled out
 
-`failover_after_unrelated_stalls` (H7) failed once on crowded cores, with a repair of 0.8 s and 0.88 LCS, and then passed three
-runs. That time fits the doubled timeout of a worker that has just stalled, but no log shows it.
+Monitors were said to redial refusing workers about 100 times a second after a site's power loss. In a repeat on real processes,
+a monitor's attempts backed off from 20 ms, doubling. While the refusals lasted 10 s, a process with several clients settled at 5
+attempts a second per worker; each link's limit is one.
