@@ -23,3 +23,24 @@ classifier is possible.
 
 **Test.** `test_ordinary_signals_alert_in_at_most_3_of_10000_windows` has the original inputs and limit. Three signal kinds
 pass, and the fourth is an expected failure.
+
+## Discounting gradual changes (failed, not in the code)
+
+The jump score of R20 is not the main cause on cross-correlated sources: without it, 84 of their 115 young alerts remain. The
+ramp and level scores raise them, on a variance that has not seen the wander and a correlation that is not yet significant.
+
+The attempt had three parts. It tracked the drift since each jump, and let only a steady level continue an alert. It divided
+the other gradual scores by up to 2.5 on a young baseline. It widened them by the insignificant correlation and by weaker signs of wander.
+
+| | 0.2.1 | Drift only | Drift and discount | All three |
+|---|---|---|---|---|
+| Young alerts per 10,000: autocorrelated | 52 | 38 | 25 | 21 |
+| Random walk | 23 | 13 | 9 | 9 |
+| Cross-correlated | 115 | 106 | 54 | 36 |
+| Three-window six-sigma steps every 40 windows, found with 1 source | 93% | 93% | 90% | 88% |
+| With 8 sources | 97% | 97% | 96% | 94% |
+| Ramps of 7 deviations found after 60 windows | 83% | 83% | 47% | 30% |
+
+All three together passed this bug's test, and 11 instead of 6 of 12 seeds met its limit. They were withdrawn because they take
+eight sources below the promised 95%, and miss most young ramps. The drift alone loses no step, but it needs a larger state and
+removes only 8% of the worst case's alerts. About 40 variants were tried; each that halved those alerts missed more steps.

@@ -5,8 +5,8 @@
 **Cause.** 0.1.0 counted every standby. It kept a classifier's baseline as a stored copy in another domain, which ran nothing.
 0.2.0 replaced that copy with a standby that learns every window, counted it as 0 units, and narrowed promise 4 to match.
 
-**Fix.** A standby that runs (is *warm*) counts its whole demand, in the planner, the check before the commit and
-`status`. It is placed where that fits, and repairs and rebalances leave it the room unless they would have to shed.
+**Fix.** A standby that runs (is *warm*) counts its whole demand, in the planner, the check before the commit, `status` and the
+testbed's checker. It is placed where that fits, and repairs and rebalances leave it the room unless they would have to shed.
 Without room it is *cold*: the stored copy of 0.1.0, with no process. `status` lists it in `cold_standbys`. Dropping such copies
 was rejected, because a full fleet and every shed operator would lose state that all releases have kept.
 

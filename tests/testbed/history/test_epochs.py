@@ -1,5 +1,6 @@
 """Each check on epochs accepts a correct history and reports one defect in it."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -96,6 +97,14 @@ def test_placers_that_disagree_on_an_assignment_are_reported():
 )
 def test_capacity_is_that_of_the_live_workers(slots, down_slots, expected):
     assert list_promises(make_epoch(FIRST_EPOCH, START + 5, slots, down_slots)) == expected
+
+
+@pytest.mark.parametrize(("is_warm", "expected"), [(True, ["capacity"]), (False, [])])
+def test_a_classifiers_standby_counts_if_it_runs(is_warm, expected):
+    observation = make_epoch(FIRST_EPOCH, START + 5, (4, 4, 5, 0))
+    fields = {"standby_slots": np.array([-1, -1, -1, 5]), "warm_standbys": np.array([False] * 3 + [is_warm])}
+    data = ENCODER.encode(replace(decode_epoch(observation.data), **fields))
+    assert list_promises(replace(observation, data=data)) == expected
 
 
 def test_an_unrecorded_inventory_is_not_a_pass():

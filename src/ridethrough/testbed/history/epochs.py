@@ -100,7 +100,8 @@ def check_capacity(history: History, epoch: Epoch) -> Iterator[Violation]:
     demands = np.array([operator.units for pipeline in pipelines for operator in pipeline.operators])
     slot_loads = np.zeros(len(epoch.incarnations), dtype=np.int64)
     is_aggregate = [operator.kind == AGGREGATE_KIND for pipeline in pipelines for operator in pipeline.operators]
-    for slots, units in ((epoch.operator_slots, demands), (epoch.standby_slots, demands * is_aggregate)):
+    is_running = np.logical_or(is_aggregate, False if epoch.warm_standbys is None else epoch.warm_standbys)
+    for slots, units in ((epoch.operator_slots, demands), (epoch.standby_slots, demands * is_running)):
         if slots is not None:
             np.add.at(slot_loads, slots[slots >= 0], units[slots >= 0])
     if dead_slots := np.flatnonzero((slot_loads > 0) & (epoch.incarnations == 0)).tolist():
