@@ -70,3 +70,4 @@ class StoreReport(msgspec.Struct, frozen=True, array_like=True):
     backup_digest: bytes = b""  # of the backup that the placer was told to restore, until it is first ready
     stop_reason: str = ""  # of etcd, while `state` is "stopped"
     awaits_restore: bool = False  # other placers may still restore a backup, so this placer's epochs are not used
+    etcd_minor_version: int = 0  # 0 until it is known, and from release 0.2.1

@@ -36,6 +36,24 @@ class ClusterView:
     def list_live_peers(self) -> list[StoreReport]:
         return [report for index, report in self.reports.items() if report.has_quorum and index != self.index]
 
+    def describe_version_conflict(self, report: StoreReport) -> str | None:
+        """Return why the etcd of `report` may not run. One that is two minor versions newer crashes the other members.
+
+        A live quorum decides. Without one, the two adjacent versions that most placers have may found a generation.
+        """
+        live_peers = self.list_live_peers()
+        versions = sorted(filter(None, (item.etcd_minor_version for item in live_peers or self.reports.values())))
+        if not live_peers:
+            groups = ([item for item in versions if 0 <= item - lowest <= 1] for lowest in versions)
+            versions = max(groups, key=len, default=[])
+        version = report.etcd_minor_version
+        if conflicts := [item for item in versions if version and abs(item - version) > 1]:
+            return (
+                f"etcd 3.{version} cannot run with another placer's etcd 3.{conflicts[0]}; install versions that "
+                "differ by at most one minor version, and restart the placer"
+            )
+        return None
+
     def count_earlier_joiners(self) -> int:
         """etcd admits one learner at a time."""
         return sum(
@@ -53,6 +71,7 @@ class ClusterView:
             Founder(index, report.nonce, report.peer_url)
             for index, report in self.reports.items()
             if report.state == "waiting" and report.member_indices == self.local.member_indices
+            if not self.describe_version_conflict(report)
         ]
         return tuple(sorted(founders, key=lambda item: item.peer_url)) if self.is_majority(len(founders)) else ()
 

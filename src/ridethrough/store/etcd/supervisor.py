@@ -101,6 +101,7 @@ class EtcdSupervisor:
         """Start and restart the member until cancelled."""
         try:
             await self.check_version()
+            self.update_report(etcd_minor_version=self._process.version[1])
             await race_coroutines(self._supervise_member(), self._maintain_replica())
         finally:
             await self._api.close()
@@ -164,11 +165,16 @@ class EtcdSupervisor:
                 raise StoreUnavailableError("this store of release 0.1 must first be opened with etcd 3.4 or 3.5")
             self._set_state("starting", "reading a store without replicas", generation=_FIRST_FORMAT_GENERATION)
             return await self._run_member({})
+        if reason := self._get_view().describe_version_conflict(self.report):
+            await asyncio.sleep(_POLL_INTERVAL)
+            return reason
         await asyncio.to_thread(self._process.clear_data)
         self._set_state("waiting", "for a live quorum or a majority of placers", nonce=1 + secrets.randbits(62))
         idle_time = time.monotonic()
         while self._index in self._placers.indices:
             view = self._get_view()
+            if reason := view.describe_version_conflict(self.report):
+                return reason
             if invitation := view.find_invitation():
                 await asyncio.sleep(_FOUNDER_DELAY)
                 return await self._found_generation(invitation, invitation.generation, invitation.founders)
