@@ -12,6 +12,10 @@ A client that reports a higher number makes a store skip once. At first its repo
 
 **Cost:** Numbers have 13 digits. Passing an epoch that no reachable placer or worker holds relies on the clock being later than at the previous skip.
 
+The reproduction starts the restored placer without `--bootstrap`, which the procedure of 0.1.0 already required and which is
+now enforced. Its port adds that step and nothing else. A model that wrote neither the fix nor the port reviewed it: it fails on
+2e1f414, passes there with its control, and passes on 0.2.2.
+
 **Tests:**
 
 - `tests/simulation/test_restores.py::test_a_clients_higher_number_does_not_shorten_the_time_to_load_the_workers_epoch`

@@ -148,6 +148,8 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     warm_demands: IntArray | None = None  # of its warm standby; its learner counts only the memory
     cold_demands: IntArray | None = None  # of its standby otherwise
     placers: PlacerSet = PlacerSet()  # empty in an epoch of release 0.1, where configuration files named them
+    # Unused. Release 0.1 requires a map, so its placers, which can still reach etcd, cannot load a later epoch.
+    checkpoint_slots: dict[int, int] | None = None
     recent_history: tuple[bytes, ...] = ()  # for the placers: the encoded entries of the last epochs, up to this one
 
     def get_standby_slot(self, operator: int) -> int:
