@@ -14,3 +14,4 @@ sources at 50 readings/s, a redundant producer's crash, restart and close lost n
 
 - `tests/worker/test_copies.py::test_every_source_of_a_large_split_is_united_in_bounded_steps`
 - `tests/worker/test_copies.py::test_a_restarted_producer_causes_raw_readings_for_one_window_only`
+- `tests/worker/test_copies.py::test_a_restarted_producer_causes_one_union_of_each_source_in_total`

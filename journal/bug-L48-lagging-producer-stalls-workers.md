@@ -11,4 +11,5 @@ raw readings, and results take about 460 ms instead of 140.
 
 **Tests:**
 
-- `tests/worker/test_copies.py::test_a_lagging_redundant_producer_costs_no_coverage`
+- `tests/worker/test_copies.py::test_a_lagging_redundant_producer_costs_no_coverage_and_one_union_for_each_window`, which also bounds
+  the total work. The first fix's 128 unions per window cannot return, since that limit was W4.

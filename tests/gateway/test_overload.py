@@ -100,9 +100,9 @@ def test_the_gap_of_a_readmitted_source_reaches_its_next_reading_although_its_cl
     stream, sources = table.open_stream("http", 10), np.arange(3, dtype=np.int32)
     table.record_rows(stream, sources, np.full(3, 90))
     table.is_interrupted[1:] = True
-    for _ in range(2):
-        table.record_rows(stream, sources, np.array([130, 130, 999]))
-    assert gaps == [[10, 10, 10], [130, 150]]
+    for timestamp in (999, 140, 145):  # the first exceeds max_lead_ns, and so says nothing about the sender's clock
+        table.record_rows(stream, sources, np.array([130, 130, timestamp]))
+    assert gaps == [[10, 10, 10], [130, 100], [140]]
 
 
 def select_half_of_the_load(input_format, stream_count):

@@ -54,6 +54,7 @@ def test_a_restart_after_fleet_time_steps_back_covers_no_earlier_window(monkeypa
 def test_a_source_that_is_split_between_gateways_is_judged_by_what_was_sent(monkeypatch, awaits_producers):
     if not awaits_producers:
         monkeypatch.setattr(SourceHistory, "find_awaited_sources", lambda *_: {})
+        monkeypatch.setattr(SourceHistory, "find_peers", lambda *_: {})
     schedules = (
         Schedule(seed, placer_count=1, deadline_ms=1000, producer_mode="balanced_gateways") for seed in range(6)
     )

@@ -35,18 +35,19 @@ def assert_conflicting(result):
     assert result.metrics["value"].count == 10
 
 
-@pytest.mark.parametrize(("rate", "latency_ms"), [(10, 10), (None, 60)])
-def test_equal_copies_count_once_without_raw_readings_and_wait_only_below_their_rate(rate, latency_ms):
+@pytest.mark.parametrize("rate", [10, None])
+def test_equal_copies_count_once_without_raw_readings_and_wait_only_for_each_other(rate):
     """The copies are sealed 0 and 50 ms after the window's end. The result follows in the next step of 10 ms."""
     pair = ProducerPair(make_pipeline(1, 2, rate))
     result = run_window(pair, 0, ALL, reversed(ALL))
     assert_whole(result)
-    assert result.latency_ms == pytest.approx(latency_ms, abs=0.1)
+    assert result.latency_ms == pytest.approx(60, abs=0.1)
     assert not any(batch.raw for batch in pair.list_delivered(Batch))
 
 
-def test_the_copy_of_a_single_producer_without_a_rate_does_not_wait():
-    assert run_window(ProducerPair(make_pipeline(1, 2)), 0, ALL).latency_ms == pytest.approx(10, abs=0.1)
+@pytest.mark.parametrize("rate", [10, None])
+def test_the_copy_of_a_single_producer_does_not_wait(rate):
+    assert run_window(ProducerPair(make_pipeline(1, 2, rate)), 0, ALL).latency_ms == pytest.approx(10, abs=0.1)
 
 
 @pytest.mark.parametrize("rate", [None, 10])
@@ -284,18 +285,38 @@ def run_partial_window(first_share):
     return pair.wait_for_result(0)
 
 
-@pytest.mark.parametrize("first_share", [ALL, (0, 1, 2, 3, 9)])
-def test_every_source_of_a_large_split_is_united_in_bounded_steps(monkeypatch, first_share):
+@pytest.fixture
+def union_sizes(monkeypatch):
+    """The number of readings that each call of `_unite_copies` gets."""
     sizes, unite_copies = [], copy_table.CopyTable._unite_copies
 
     def record_union(table, copies):
-        sizes.append(copies.reading_counts.sum())
+        sizes.append(int(copies.reading_counts.sum()))
         return unite_copies(table, copies)
 
-    monkeypatch.setattr(copy_table, "MAX_UNION_READINGS", 1000)
     monkeypatch.setattr(copy_table.CopyTable, "_unite_copies", record_union)
+    return sizes
+
+
+@pytest.mark.parametrize("first_share", [ALL, (0, 1, 2, 3, 9)])
+def test_every_source_of_a_large_split_is_united_in_bounded_steps(monkeypatch, union_sizes, first_share):
+    monkeypatch.setattr(copy_table, "MAX_UNION_READINGS", 1000)
     assert run_partial_window(first_share).metrics["value"].count == 3000
-    assert max(sizes) < 1016 and sum(sizes) == 300 * (len(first_share) + 6)
+    assert max(union_sizes) < 1016 and sum(union_sizes) == 300 * (len(first_share) + 6)
+
+
+def test_a_restarted_producer_causes_one_union_of_each_source_in_total(union_sizes):
+    pair = ProducerPair(make_pipeline(1, 300))
+    pair.run_until(0.4)
+    pair.producers[1].sealer.declare_gap(int(pair.now.wall * 1e9), np.arange(300), pair.now.wall)
+    for tick in range(4, 60):
+        pair.run_until(tick / 10 + 0.01)
+        for producer, ticks in zip(pair.producers, (range(5) if tick == 4 else [tick], [tick]), strict=True):
+            timestamps = np.repeat(WINDOW * 10**9 + np.array(ticks) * 10**8, 300)
+            sources = np.tile(np.arange(300), len(ticks))
+            producer.sealer.add_readings(sources, timestamps, np.ones(len(sources)), 0, pair.now.wall)
+    assert [result.metrics["value"].count for result in pair.results] == [3000] * 5
+    assert union_sizes == [300 * (10 + 6)]
 
 
 def test_a_source_that_is_not_united_by_the_deadline_is_not_covered(monkeypatch):
@@ -314,14 +335,16 @@ def test_a_restarted_producer_causes_raw_readings_for_one_window_only():
     assert sum(bool(conflict.sources) for conflict in pair.list_delivered(CopyConflict)) == 2
 
 
-def test_a_lagging_redundant_producer_costs_no_coverage():
+@pytest.mark.parametrize("lag_ticks", [5, 10, 15])
+def test_a_lagging_redundant_producer_costs_no_coverage_and_one_union_for_each_window(union_sizes, lag_ticks):
     pair = ProducerPair(make_pipeline(1, 1000))
     for tick in range(60):
         pair.run_until(tick / 10 + 0.01)
-        for producer, lag in zip(pair.producers, (0, 10), strict=True):
+        for producer, lag in zip(pair.producers, (0, lag_ticks), strict=True):
             timestamps = np.full(1000, WINDOW * 10**9 + (tick - lag) * 10**8)
             producer.sealer.add_readings(np.arange(1000), timestamps, np.ones(1000), 0, pair.now.wall)
     assert [result.metrics["value"].count for result in pair.results] == [10_000] * 5
+    assert len(union_sizes) <= 5 and sum(union_sizes) <= 5 * 1000 * (10 + max(14 - lag_ticks, 1))
 
 
 def test_a_successor_that_replays_a_window_and_closes_at_once_covers_it():
@@ -335,11 +358,49 @@ def test_a_successor_that_replays_a_window_and_closes_at_once_covers_it():
     assert pair.wait_for_result(0).metrics["value"].count == 10
 
 
-@pytest.mark.xfail(reason="W73: a copy at its declared rate waits for no other", raises=AssertionError, strict=True)
-def test_a_split_source_that_exceeds_its_declared_rate_is_whole_or_not_covered():
-    pair = ProducerPair(make_pipeline(1, 1, rate=5))
-    pair.run_until(0.95)
-    for index, share in enumerate((EVEN, ODD)):
-        pair.add_readings(index, 0, {100 * tick: 1 for tick in share})
-    pair.seal_window(0)
-    assert (result := pair.wait_for_result(0)) is None or result.metrics["value"].count == 10
+@pytest.mark.parametrize("shares", [(EVEN, ODD), (EVEN, (1, 3)), ((1, 3), EVEN)])
+@pytest.mark.parametrize("was_redundant", [False, True])
+def test_a_split_source_that_exceeds_its_declared_rate_is_whole(was_redundant, shares):
+    pair = ProducerPair(make_pipeline(1, 2, rate=5))
+    if was_redundant:
+        run_window(pair, 0, EVEN, EVEN)
+    for window in range(was_redundant, 3):
+        expected_sum = sum(2**tick for share in shares for tick in share)
+        assert run_window(pair, window, *shares).metrics["value"].sum == expected_sum
+
+
+@pytest.mark.parametrize("was_redundant", [False, True])
+def test_without_raw_readings_only_a_redundant_source_uses_its_copy_at_the_declared_rate(was_redundant):
+    pair = ProducerPair(make_pipeline(1, 2, rate=10))
+    for producer in pair.producers:
+        producer._router.record_conflict = lambda conflict, sender, now: np.zeros(0, int)
+    run_window(pair, 0, ALL, ALL if was_redundant else ())
+    (assert_whole if was_redundant else assert_conflicting)(run_window(pair, 1, ALL, range(8)))
+
+
+def test_a_source_whose_copies_have_differed_waits_for_a_paused_producer():
+    pair = ProducerPair(make_pipeline(1, 2))
+    run_window(pair, 0, range(9), range(1, 10))
+    pair.add_readings(1, 0, {1000 + 100 * tick: 2**tick for tick in range(1, 10)})
+    pair.add_readings(0, 0, {1000 + 100 * tick: 2**tick for tick in range(9)})
+    pair.add_readings(0, 1, {1000 + 100 * tick: 0 for tick in ALL})
+    pair.run_until(2)
+    paused = pair.producers.pop()
+    pair.set_watermark(2)
+    pair.run_until(2.6)
+    pair.producers.append(paused)
+    pair.set_watermark(2, producer_index=1)
+    assert_whole(pair.wait_for_result(1))
+
+
+def test_a_closing_producer_sends_every_open_window():
+    pair = ProducerPair(make_pipeline(1, 1, deadline_ms=10_000))
+    pair.add_readings(0, 0, {1000 * window + 100 * tick: 1 for window in range(4) for tick in range(1, 10)})
+    pair.producers[0].end_input(pair.now)
+    pair.run_until(0.01)
+    del pair.producers[0]
+    pair.run_until(4)
+    pair.add_readings(0, 0, dict.fromkeys(range(0, 4000, 1000), 1))
+    pair.set_watermark(4)
+    pair.run_until(13)
+    assert [result.metrics["value"].count for result in pair.results] == [10] * 4

@@ -99,6 +99,25 @@ def test_a_redundant_producer_that_crashes_again_after_its_restart_loses_no_wind
     assert run_sender(route_reading, 6) == dict.fromkeys(range(1, 6), 1023)
 
 
+@pytest.mark.parametrize("failed_index", [0, 1])
+def test_a_crash_in_the_second_split_window_does_not_cover_the_other_part(failed_index):
+    def route_reading(plane, tick):
+        if tick == 47:
+            del plane.producers[failed_index]
+        return [0 if tick < 33 else tick % 2 if tick < 47 else 1 - failed_index]
+
+    assert run_sender(route_reading, 7) == dict.fromkeys((1, 2, 3, 5, 6), 1023)
+
+
+def test_a_sender_that_returns_from_a_crashed_producer_in_the_next_window_does_not_cover_it():
+    def route_reading(plane, tick):
+        if tick == 47:
+            del plane.producers[1]
+        return [int(33 <= tick < 47)]
+
+    assert run_sender(route_reading, 7) == dict.fromkeys((1, 2, 5, 6), 1023)
+
+
 @pytest.mark.xfail(reason="W71: a crashed producer's readings are unknown", raises=AssertionError, strict=True)
 def test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window():
     def route_reading(plane, tick):

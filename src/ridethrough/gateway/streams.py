@@ -90,7 +90,10 @@ class StreamTable:
             rows, was_interrupted = np.divmod(first_rows[:count], 2)
             first_times, now_ns = timestamps if isinstance(timestamps, int) else timestamps[rows], self._read_time_ns()
             limits = np.where(was_interrupted, now_ns + self._max_lead_ns, 0)
-            until_ns = np.minimum(np.maximum(first_times, stream.shed_until_ns), limits)
+            # A timestamp that the producer refuses may be wrong, so the source's next call ends the gap.
+            is_refused = (was_interrupted > 0) & (first_times > limits)
+            self.is_interrupted[sources[rows[is_refused]]] = True
+            until_ns = np.minimum(np.maximum(np.where(is_refused, now_ns, first_times), stream.shed_until_ns), limits)
             self._declare_gap(np.maximum(until_ns, stream.complete_since_ns), sources[rows].astype(np.int64))
 
     def record_shed_sources(self, sources: IntArray) -> None:

@@ -24,6 +24,7 @@ MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incom
 DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 MAX_LEAD_MS = 120_000  # a window that starts later than this is refused, which bounds a worker's memory
 CONFLICT_PERIOD_MS = 10_000  # for which a source stays contested after its producers' copies have differed
+MAX_WAIT_SHARE = 0.8  # of the deadline, after which no window waits for readings that may not exist
 
 
 class OperatorSpec(msgspec.Struct, frozen=True):
@@ -167,6 +168,10 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
     def get_deadline(self, window: int) -> float:
         """Return the Unix time in seconds at which the result of `window` is due."""
         return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
+
+    def get_wait_limit(self, window: int) -> float:
+        """Return the Unix time at MAX_WAIT_SHARE of the deadline of `window`."""
+        return ((window + 1) * self.window_ms + MAX_WAIT_SHARE * self.deadline_ms) / 1000
 
     def get_release_time(self, window: int) -> float:
         """Return the Unix time at which subscribers stop waiting for a better result of `window`."""

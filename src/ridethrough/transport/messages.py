@@ -282,6 +282,9 @@ class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rate_counts: bytes  # int32 for each row of the batch: its required and its declared count
 
 
+PeerSources = tuple[tuple[int, BitMap], ...]  # other producers' incarnations, each with some sources
+
+
 class Batch(DataMessage, frozen=True):
     """Sealed source-windows from a producer. One without rows shows that the producer can reach the worker."""
 
@@ -294,6 +297,9 @@ class Batch(DataMessage, frozen=True):
     is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`
     released: BitMap | None = None  # sources that this producer has recently sent, and has no reading of in `window`
     claimed: BitMap | None = None  # sources that are new to this producer, with unsealed readings in `window`
+    peers: PeerSources = ()  # this and the following repeat a previous worker's `CopyConflict`, for the rows' sources
+    required_peers: PeerSources = ()
+    unverified: BitMap | None = None  # moved sources whose rows seem to lack readings that an unknown producer may have
 
 
 class CopyConflict(DataMessage, frozen=True):
@@ -306,6 +312,9 @@ class CopyConflict(DataMessage, frozen=True):
     transient_sources: BitMap | None = None  # whose raw readings are needed for `window` alone
     part_counts: tuple[tuple[int, BitMap], ...] = ()  # the `split_sources` by their number of producers
     shared_sources: BitMap | None = None  # no request: another producer has claimed them in `window`
+    awaited_sources: BitMap | None = None  # each needs a row, even an empty one, once it is not LAGGING in `window`
+    peers: PeerSources | None = None  # the recent producers of the receiver's sources; replaces the sender's last list
+    required_peers: PeerSources = ()  # with `peers`: those with readings of `window` that the receiver may lack
 
 
 class Stage(IntEnum):

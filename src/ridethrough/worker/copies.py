@@ -1,9 +1,10 @@
 """Chooses the row that stands for each source of one window, among the copies that producers sent. Performs no I/O.
 
 A copy of a source whose copies have recently differed waits until a fixed time after the window's end, so that it
-cannot win by arriving first. Until that time, a copy without exactly its declared rate also waits for the source's
-other recent producers. It is incomplete until they report if they probably have readings that it lacks: if it is
-RESUMED or REOPENED, or if a second producer has claimed a source that had only one.
+cannot win by arriving first. Until that time, every copy also waits for the source's other recent producers, because a
+declared rate is no upper limit. It is incomplete until they report if they probably have readings that it lacks: if it
+is RESUMED or REOPENED, if a second producer has claimed a source that had only one, or if the source was split in the
+previous window.
 """
 
 import math
@@ -16,13 +17,25 @@ from ridethrough.model.arrays import BoolArray, IndexArray, compute_offsets
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.layout import Layout
 from ridethrough.operators import moments
-from ridethrough.operators.moments import AT_RATE, CONTESTED, HAS_RAW, INCOMPLETE, RESUMED, SPLIT, UNSEALED, SourceRows
+from ridethrough.operators.moments import (
+    CONTESTED,
+    HAS_RAW,
+    INCOMPLETE,
+    LAGGING,
+    PARTIAL,
+    RESUMED,
+    SPLIT,
+    UNSEALED,
+    SourceRows,
+)
 from ridethrough.transport.batches import decode_raw_readings, unpack_rows
-from ridethrough.transport.messages import Batch, CopyConflict
+from ridethrough.transport.messages import Batch, CopyConflict, PeerSources
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.copy_table import Comparison, CopyTable, SourceBatch
+from ridethrough.worker.peers import PeerReporter
 from ridethrough.worker.source_history import SourceHistory
 
+CONTESTED_WAIT_FACTOR = 2  # times `Batch.merge_delay`, until which a contested copy waits for a silent producer
 LATE_WAIT_SHARE = 0.3  # of `Batch.merge_delay`, for which even a late copy waits for other producers
 
 
@@ -52,7 +65,6 @@ class _HeldBackBatch(NamedTuple):
 
     request_time: float  # at which those producers are asked for their unsealed readings
     timeout_time: float
-    merge_time: float
     sources: BitMap
     batch: SourceBatch
 
@@ -65,6 +77,10 @@ def _create_bitmap(sources: IndexArray) -> BitMap:
     return BitMap(convert_sources(sources))
 
 
+def _unite_sources(by_producer: dict[int, BitMap]) -> BitMap:
+    return BitMap.union(BitMap(), *by_producer.values())
+
+
 class CopySelector:
     def __init__(self, layout: Layout, window: int, history: SourceHistory) -> None:
         self.selected: list[SourceBatch] = []  # one row for each source; replaced by a new list unless it only grows
@@ -75,33 +91,58 @@ class CopySelector:
         self._window = window
         self._history = history
         self._table = CopyTable(layout)
-        self._waiting: list[tuple[float, SourceBatch]] = []  # with the Unix time at which each is merged
+        self._waiting: list[SourceBatch] = []
+        self._merge_time = 0.0  # the Unix time at which all of `_waiting` is merged, so that no copy is first
         self._waiting_sources = BitMap()  # that have had a row in `_waiting`
         self._held_back: list[_HeldBackBatch] = []
         self._reported: dict[int, BitMap] = {}  # by producer: the sources that it has sent or released
         self._conflicts: dict[int, BitMap] = {}  # by producer: the sources to list in its next `CopyConflict`
         self._shared: dict[int, BitMap] = {}  # the same for its `shared_sources`
-        self._merge_delay = 0.0
+        self._peer_reporter = PeerReporter(window, history)
+        self._peers: dict[int, BitMap] = {}  # by producer: the sources that it had at a previous worker
+        self._required_peers: dict[int, BitMap] = {}  # the same for those that are incomplete without its report
+        self._merge_delay = self._min_merge_time = 0.0
         self._merged = BitMap()
         self._selected_sources = BitMap()
         self._united = BitMap()
         self._uncompared = BitMap()  # the sources whose selected row may not reflect `_table`
         self._reply_timeouts: list[tuple[float, BitMap]] = []  # Unix times, for requests about redundant sources
         self._timed_out = BitMap()
+        self._lagging: dict[int, BitMap] = {}  # by producer: the sources that have had a LAGGING row, or are overdue
+        self._finished: dict[int, BitMap] = {}  # the same for other rows, which are valid in any order of arrival
+        self._awaited: dict[int, BitMap] = {}  # by producer: the `awaited_sources` of its next `CopyConflict`
+        self._overdue = BitMap()  # divided in the previous window, and without a producer's report in time
+        self._blocked = BitMap()  # by a LAGGING row, before `_lag_timeout_time`
+        self._lag_timeout_time = layout.get_wait_limit(window)
 
     @property
     def next_merge_time(self) -> float:
-        times = [time for time, _ in (*self._waiting, *self._reply_timeouts)]
+        times = [time for time, _ in self._reply_timeouts] + ([self._merge_time] if self._waiting else [])
         times += [min(item.request_time, item.timeout_time) for item in self._held_back]
+        times += [self._lag_timeout_time] if self._blocked else []
         return -math.inf if self._uncompared else min(times, default=math.inf)
 
     def add_claims(self, producer: int, sources: BitMap) -> None:
         self._history.record_claims(producer, self._window, sources)
+        self._peer_reporter.record_readings(producer, sources)
         for other, shared in self._history.find_awaited_sources(self._window, sources, {producer: sources}).items():
             self._shared.setdefault(other, BitMap()).update(shared)
             self._conflicts.setdefault(other, BitMap())
         if producer in self._reported:  # a lagging sender's readings can follow a release
             self._reported[producer] -= sources - self._history.get_sent_sources(producer, self._window)
+
+    def add_peers(self, producer: int, peers: PeerSources, required_peers: PeerSources) -> None:
+        """Call this before `add_batch` with the same batch."""
+        if peers:  # the producer drops its lists of moved sources, also if this worker still has them
+            self._history.forget_peers(producer)
+        for table, entries in ((self._peers, peers + required_peers), (self._required_peers, required_peers)):
+            for peer, sources in entries:
+                table.setdefault(peer, BitMap()).update(sources)
+
+    def delay_merge(self, sources: BitMap, merge_delay: float, wall_time: float) -> None:
+        """Let the rows of `sources` wait for producers that began to receive them while their leaf was down."""
+        self._waiting_sources |= sources
+        self._min_merge_time = self._min_merge_time or self._find_timeout(wall_time, merge_delay)
 
     def add_batch(self, batch: SourceBatch, merge_delay: float, released: BitMap | None, wall_time: float) -> BitMap:
         """Return the sources of `batch`. Call `merge_due` before reading `selected`."""
@@ -112,63 +153,83 @@ class CopySelector:
         is_sealed = rows["flags"] & UNSEALED == 0
         self.received |= sources if is_sealed.all() else _create_bitmap(rows["source"][is_sealed])
         self._history.record_rows(batch.producer, self._window, sources)
+        if (rows["flags"] & (UNSEALED | HAS_RAW) == UNSEALED | HAS_RAW).any():
+            self._history.record_close(batch.producer, self._window)
+        self._record_lag(batch, sources)
+        has_readings = rows["fingerprint"] != 0
+        held = sources if has_readings.all() else _create_bitmap(rows["source"][has_readings])
+        self._peer_reporter.record_readings(batch.producer, held)
         reported = sources | released if released else sources
         self._reported.setdefault(batch.producer, BitMap()).update(reported)
         self._merge_delay = max(self._merge_delay, merge_delay)
-        merge_time = (self._window + 1) * self._layout.window_ms / 1000 + merge_delay
+        end_time = (self._window + 1) * self._layout.window_ms / 1000
+        merge_time = self._merge_time = max(self._merge_time, end_time + merge_delay, self._min_merge_time)
         if awaited := self._find_awaited_sources(sources):
             taken_over = self._history.find_taken_over(batch.producer, self._window, awaited)
-            is_resumed = (rows["flags"] & RESUMED > 0) & _mark_rows(rows, taken_over)
+            taken_over |= self._find_recently_divided()
+            is_resumed = (rows["flags"] & RESUMED > 0) & _mark_rows(rows, taken_over & awaited)
             is_resumed |= rows["flags"] & moments.REOPENED > 0
             if diverted := self._history.find_diverted(batch.producer, self._window, awaited):
                 is_resumed |= _mark_rows(rows, diverted)
-            is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & (AT_RATE | INCOMPLETE) == 0)
-            timeout_time = max(merge_time, self._find_timeout(wall_time, LATE_WAIT_SHARE * merge_delay))
+            if required := _unite_sources(self._find_unreported(self._required_peers, awaited)):
+                is_resumed |= _mark_rows(rows, required)
+            is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & INCOMPLETE == 0)
+            # After a move, the other producers may get the epoch much later.
+            wait_share = 1 if self._find_unreported(self._peers, awaited) else LATE_WAIT_SHARE
+            timeout_time = max(merge_time, self._find_timeout(wall_time, wait_share * merge_delay))
             # Producers report their unsealed readings before `merge_time`, but a lagging sender's come later.
             request_time = (wall_time + timeout_time) / 2 if timeout_time > merge_time else math.inf
-            continued = batch.take_rows((is_awaited & ~is_resumed).nonzero()[0])
-            self._hold_back(continued, request_time, timeout_time, merge_time)
+            is_contested = (rows["flags"] & CONTESTED > 0) | _mark_rows(rows, self._history.contested & awaited)
+            contested_time = min(end_time + CONTESTED_WAIT_FACTOR * merge_delay, self._lag_timeout_time)
+            for is_included, time in ((~is_contested, timeout_time), (is_contested, max(timeout_time, contested_time))):
+                continued = batch.take_rows((is_awaited & ~is_resumed & is_included).nonzero()[0])
+                self._hold_back(continued, request_time, time)
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
-            self._hold_back(resumed, request_time, math.inf, merge_time)
+            self._hold_back(resumed, request_time, math.inf)
             partial_rows = resumed.rows.copy()
-            partial_rows["flags"] |= INCOMPLETE | moments.PARTIAL
+            partial_rows["flags"] |= INCOMPLETE | PARTIAL
             self._merge_batch(resumed._replace(rows=partial_rows))
-            self._schedule_merge(batch.take_rows((~is_awaited).nonzero()[0]), merge_time)
+            self._schedule_merge(batch.take_rows((~is_awaited).nonzero()[0]))
         else:
-            self._schedule_merge(batch, merge_time, sources)
+            self._schedule_merge(batch, sources)
         self._release_copies(reported)
         return sources
 
     def merge_due(self, wall_time: float) -> None:
-        waiting, self._waiting = self._waiting, [entry for entry in self._waiting if entry[0] > wall_time]
-        for time, batch in waiting:
-            if time <= wall_time:
-                self._merge_batch(batch)
         if expired := [item.sources for item in self._held_back if item.timeout_time <= wall_time]:
             self._expire_copies(BitMap.union(BitMap(), *expired))
+        if self._merge_time <= wall_time:
+            waiting, self._waiting = self._waiting, []
+            for batch in waiting:
+                self._merge_batch(batch)
         for index, item in enumerate(self._held_back):
             if item.request_time <= wall_time:
-                awaited = self._history.find_awaited_sources(self._window, item.sources, self._reported)
-                for producer, sources in awaited.items():
+                for producer, sources in self._find_awaited_producers(item.sources).items():
                     self._conflicts.setdefault(producer, BitMap()).update(sources)
                 self._held_back[index] = item._replace(request_time=math.inf)
         while self._reply_timeouts and self._reply_timeouts[0][0] <= wall_time:
             sources = self._reply_timeouts.pop(0)[1]
             self._timed_out |= sources
             self._uncompared |= sources
+        if self._blocked and wall_time >= self._lag_timeout_time:
+            self._uncompared, self._blocked = self._uncompared | self._blocked, BitMap()
         if self._uncompared:
             self._compare_copies(wall_time)
 
     def take_conflicts(self) -> list[tuple[int, CopyConflict]]:
         """Return the pending message for each producer."""
         conflicts = []
+        reports = {producer: (peers, required) for producer, peers, required in self._peer_reporter.take_reports()}
+        for producer in reports:
+            self._conflicts.setdefault(producer, BitMap())
         while self._conflicts:
             producer, sources = self._conflicts.popitem()
             splits = self._history.list_splits(range(self._window, self._window + 1))
             parts = tuple((count, split & sources & self._united) for count, split in splits)
             split, transient = BitMap.union(BitMap(), *(part for _, part in parts)), sources - self._history.contested
-            shared = self._shared.pop(producer, None)
-            message = CopyConflict(self._layout.schema_digest, self._window, sources, split, transient, parts, shared)
+            shared, awaited = self._shared.pop(producer, None), self._awaited.pop(producer, None)
+            digest, peers = self._layout.schema_digest, reports.get(producer, (None, ()))
+            message = CopyConflict(digest, self._window, sources, split, transient, parts, shared, awaited, *peers)
             conflicts.append((producer, message))
         return conflicts
 
@@ -179,14 +240,42 @@ class CopySelector:
         """Return the Unix time after `delay`, or after half of the time that remains for the result."""
         return wall_time + min(delay, (self._layout.get_release_time(self._window) - wall_time) / 2)
 
-    def _find_awaited_sources(self, sources: BitMap) -> BitMap:
-        awaited = self._history.find_awaited_sources(self._window, sources, self._reported)
-        return BitMap.union(BitMap(), *awaited.values())
+    def _find_recently_divided(self, requires_union: bool = False) -> BitMap:
+        return self._history.find_divided(
+            range(self._window - moments.RECENT_WINDOW_COUNT, self._window), requires_union
+        )
 
-    def _hold_back(self, batch: SourceBatch, request_time: float, timeout_time: float, merge_time: float) -> None:
+    def _find_unreported(self, table: dict[int, BitMap], sources: BitMap) -> dict[int, BitMap]:
+        shares = ((peer, (shared & sources) - self._reported.get(peer, BitMap())) for peer, shared in table.items())
+        return {peer: share for peer, share in shares if share}
+
+    def _find_awaited_producers(self, sources: BitMap) -> dict[int, BitMap]:
+        awaited = self._history.find_awaited_sources(self._window, sources, self._reported)
+        for peer, share in self._find_unreported(self._peers, sources).items():
+            awaited.setdefault(peer, BitMap()).update(share)
+        return awaited
+
+    def _find_awaited_sources(self, sources: BitMap) -> BitMap:
+        return _unite_sources(self._find_awaited_producers(sources))
+
+    def _record_lag(self, batch: SourceBatch, sources: BitMap) -> None:
+        flags, rows = batch.rows["flags"], batch.rows
+        if (flags & INCOMPLETE).any():
+            is_lagging = flags & (PARTIAL | LAGGING) == PARTIAL | LAGGING
+            self._lagging.setdefault(batch.producer, BitMap()).update(_create_bitmap(rows["source"][is_lagging]))
+            # A row without readings that only explains a missing source can precede further readings.
+            sources = _create_bitmap(rows["source"][~is_lagging & ((flags & PARTIAL > 0) | (rows["fingerprint"] != 0))])
+        self._finished.setdefault(batch.producer, BitMap()).update(sources)
+
+    def _request_last_rows(self, producer: int, sources: BitMap) -> None:
+        if sources:
+            self._awaited.setdefault(producer, BitMap()).update(sources)
+            self._conflicts.setdefault(producer, BitMap())
+
+    def _hold_back(self, batch: SourceBatch, request_time: float, timeout_time: float) -> None:
         if len(batch.rows):
             sources = _create_bitmap(batch.rows["source"])
-            self._held_back.append(_HeldBackBatch(request_time, timeout_time, merge_time, sources, batch))
+            self._held_back.append(_HeldBackBatch(request_time, timeout_time, sources, batch))
 
     def _release_copies(self, reported: BitMap) -> None:
         """Merge the held back copies of the `reported` sources, unless they await a further producer."""
@@ -196,37 +285,41 @@ class CopySelector:
                 self._held_back.append(entry)
                 continue
             is_awaited = _mark_rows(entry.batch.rows, self._find_awaited_sources(entry.sources))
-            self._hold_back(entry.batch.take_rows(is_awaited.nonzero()[0]), *entry[:3])
-            self._schedule_merge(entry.batch.take_rows((~is_awaited).nonzero()[0]), entry.merge_time)
+            self._hold_back(entry.batch.take_rows(is_awaited.nonzero()[0]), *entry[:2])
+            self._schedule_merge(entry.batch.take_rows((~is_awaited).nonzero()[0]))
 
     def _expire_copies(self, sources: BitMap) -> None:
         """Merge all held back copies of `sources` that have a timeout, so that the earliest does not win."""
         if self._history.departed_leaves:  # the awaited producers now report to another worker
-            candidates = convert_bitmap(sources - self._history.redundant)
+            candidates = convert_bitmap(sources)
             indices, leaves = self._layout.find_edges(candidates)
             departed = _create_bitmap(candidates[indices[np.isin(leaves, list(self._history.departed_leaves))]])
         else:
             departed = BitMap()
+        divided = sources & self._history.find_divided(range(self._window - 1, self._window))
+        for producer, awaited in self._history.find_awaited_sources(self._window, divided, self._reported).items():
+            self._lagging.setdefault(producer, BitMap()).update(awaited)
+            self._overdue |= awaited
         entries, self._held_back = self._held_back, []
         for entry in entries:
             if entry.timeout_time == math.inf or not entry.sources.intersect(sources):
                 self._held_back.append(entry)
                 continue
             is_expired = _mark_rows(entry.batch.rows, entry.sources & sources)
-            self._hold_back(entry.batch.take_rows((~is_expired).nonzero()[0]), *entry[:3])
+            self._hold_back(entry.batch.take_rows((~is_expired).nonzero()[0]), *entry[:2])
             is_departed = _mark_rows(entry.batch.rows, entry.sources & departed)
-            self._hold_back(entry.batch.take_rows(is_departed.nonzero()[0]), math.inf, math.inf, entry.merge_time)
-            self._merge_batch(entry.batch.take_rows((is_expired & ~is_departed).nonzero()[0]))
+            self._hold_back(entry.batch.take_rows(is_departed.nonzero()[0]), math.inf, math.inf)
+            self._schedule_merge(entry.batch.take_rows((is_expired & ~is_departed).nonzero()[0]))
 
-    def _schedule_merge(self, batch: SourceBatch, merge_time: float, sources: BitMap | None = None) -> None:
-        """Merge the rows of contested sources at `merge_time`, and the others now."""
+    def _schedule_merge(self, batch: SourceBatch, sources: BitMap | None = None) -> None:
+        """Merge the rows of contested sources at `_merge_time`, and the others now."""
         sources = _create_bitmap(batch.rows["source"]) if sources is None else sources
         is_waiting = batch.rows["flags"] & CONTESTED > 0
         for contested in (self._history.contested, self._waiting_sources):
             if sources.intersect(contested):
                 is_waiting |= _mark_rows(batch.rows, sources & contested)
         if is_waiting.any():
-            self._waiting.append((merge_time, batch.take_rows(is_waiting.nonzero()[0])))
+            self._waiting.append(batch.take_rows(is_waiting.nonzero()[0]))
             self._waiting_sources |= _create_bitmap(batch.rows["source"][is_waiting])
             self._merge_batch(batch.take_rows((~is_waiting).nonzero()[0]))
         else:
@@ -239,6 +332,7 @@ class CopySelector:
         is_only_copy = not (
             sources.intersect(self._merged)
             or sources.intersect(self._history.contested)
+            or sources.intersect(self._overdue)
             or (batch.rows["flags"] & (SPLIT | UNSEALED)).any()
         )
         self._table.add_batch(batch, is_selected=is_only_copy)
@@ -265,7 +359,19 @@ class CopySelector:
         recent_windows = range(self._window + 1 - self._layout.conflict_window_count, self._window)
         for count, split in self._history.list_splits(recent_windows):
             np.maximum.at(part_counts, sources.searchsorted(convert_bitmap(split & self._uncompared)), count)
-        comparison = self._table.compare_copies(self._uncompared, part_counts, self._timed_out)
+        lagging = {
+            producer: (flagged & self._uncompared) - self._finished.get(producer, BitMap())
+            for producer, flagged in self._lagging.items()
+            if not self._history.is_closed(producer)
+        }
+        all_lagging, has_time = _unite_sources(lagging), wall_time < self._lag_timeout_time
+        unverified = self._overdue | self._find_recently_divided(requires_union=True)
+        unverified |= all_lagging - self._history.redundant if has_time else BitMap()
+        comparison = self._table.compare_copies(self._uncompared, part_counts, self._timed_out, all_lagging, unverified)
+        blocked = _create_bitmap(sources[comparison.is_blocked])
+        for producer, producer_sources in lagging.items() if has_time else ():
+            self._request_last_rows(producer, (producer_sources & blocked) - self._blocked)
+        self._blocked = (self._blocked - self._uncompared) | blocked if has_time else BitMap()
         changed = BitMap.union(BitMap(), *(_create_bitmap(batch.rows["source"]) for batch in comparison.changes))
         self._select_rows(comparison.changes, changed)
         self._history.redundant |= _create_bitmap(sources[comparison.is_redundant])
@@ -278,6 +384,9 @@ class CopySelector:
         unresolved = _create_bitmap(sources[comparison.differs]) - united
         self._united = (self._united | united) - unresolved
         history.redundant -= _create_bitmap(sources[comparison.is_united & ~comparison.is_redundant])
+        history.record_divided(
+            _create_bitmap(sources[comparison.differs & ~comparison.is_redundant]), self._window, united
+        )
         transient = history.record_handover(_create_bitmap(sources[comparison.is_handover]), self._window)
         for count in np.unique(comparison.part_counts[comparison.differs]).tolist():
             differing = _create_bitmap(sources[comparison.differs & (comparison.part_counts == count)])
@@ -285,6 +394,8 @@ class CopySelector:
         for producer, differing_sources in comparison.differing_sources.items():
             if requested := _create_bitmap(differing_sources) - self._uncompared - (transient & united):
                 self._conflicts.setdefault(producer, BitMap()).update(requested)
+        for producer, lacking_sources in comparison.lacking_sources.items():
+            self._peer_reporter.record_lacking(producer, _create_bitmap(lacking_sources))
         for _, pending in self._reply_timeouts:
             pending.difference_update(united)
         # A redundant producer that fails between its PARTIAL copy and its reply must not block a sealed copy.

@@ -1,8 +1,8 @@
 """Compares the copies of one window's sources, with array operations only. Performs no I/O.
 
 Equal copies count once. Copies whose fingerprints differ are united from raw readings. Until then, or without raw
-readings, the source is incomplete unless one copy has exactly its declared rate. A PARTIAL copy only adds to a sealed
-copy of another producer.
+readings, the source is incomplete. A PARTIAL copy only adds to a sealed copy of another producer. While a producer's
+copy is LAGGING, the source is incomplete unless that producer's readings are redundant.
 """
 
 from collections.abc import Iterator
@@ -78,9 +78,11 @@ class Comparison(NamedTuple):
     is_handover: BoolArray  # only PARTIAL copies differ, which says nothing about later windows
     is_redundant: BoolArray  # several producers have mostly the same readings
     is_united: BoolArray
+    is_blocked: BoolArray  # by a LAGGING copy
     is_deferred: BoolArray  # by MAX_UNION_READINGS
     part_counts: IntArray  # the producers between which it may be split, or 0
     differing_sources: dict[int, IntArray]  # by producer
+    lacking_sources: dict[int, IntArray]  # by producer: those whose union exceeds its sealed copy
 
 
 def _mark_run_starts(*columns: IntArray) -> BoolArray:
@@ -119,8 +121,15 @@ class CopyTable:
     def add_batch(self, batch: SourceBatch, is_selected: bool) -> None:
         self._unindexed.append((batch, is_selected))
 
-    def compare_copies(self, sources: BitMap, min_part_counts: IntArray, timed_out: BitMap) -> Comparison:
-        """Choose the rows of `sources`. Those in `timed_out` ignore an unrequested PARTIAL copy."""
+    def compare_copies(
+        self, sources: BitMap, min_part_counts: IntArray, timed_out: BitMap, lagging: BitMap, unverified: BitMap
+    ) -> Comparison:
+        """Choose the rows of `sources`.
+
+        Those in `timed_out` are redundant and have had no union in time. They ignore an unrequested PARTIAL copy, and
+        use their largest copy if it has exactly the declared rate. Those in `lagging` wait for a producer if its
+        readings add to the sealed copies, or if they are also in `unverified` and none of its readings has come.
+        """
         source_array = convert_bitmap(sources)
         copies = self._find_copies(source_array)
         previous_positions = copies.positions
@@ -136,12 +145,14 @@ class CopyTable:
 
         is_partial = copies.flags & PARTIAL > 0
         uses_partial = count_copies(~is_partial & (copies.fingerprints != 0)) > 0
-        uses_partial &= count_copies(copies.flags & AT_RATE > 0) == 0
         is_used = (copies.fingerprints != 0) & (~is_partial | uses_partial[groups])
         holder_groups, holders = np.divmod(
             np.unique(groups[is_used] * len(self._producers) + copies.producers[is_used]), len(self._producers)
         )
         producer_counts = np.bincount(holder_groups, minlength=len(source_array))
+        is_whole = is_used & ~is_partial
+        whole_holders = np.unique(groups[is_whole] * len(self._producers) + copies.producers[is_whole])
+        whole_counts = np.bincount(whole_holders // len(self._producers), minlength=len(source_array))
         has_partial, min_part_counts = count_copies(is_used & is_partial) > 0, min_part_counts.copy()
         np.maximum.at(min_part_counts, groups, moments.decode_part_counts(copies.flags))
 
@@ -153,7 +164,8 @@ class CopyTable:
         is_distinct = _mark_run_starts(groups[order], fingerprints[order]) & is_used[order]
         order = order[is_distinct | _mark_run_starts(groups[order])]
         copies, groups = copies.take_copies(order), groups[order]
-        choices = _mark_run_starts(groups).nonzero()[0]
+        first_copies = _mark_run_starts(groups).nonzero()[0]
+        choices = first_copies.copy()
         distinct_counts = np.bincount(groups)
         differs, is_excessive = distinct_counts > 1, distinct_counts > MAX_COPY_COUNT
 
@@ -161,18 +173,27 @@ class CopyTable:
         sizes = np.add.reduceat(copies.reading_counts, choices)
         largest_sizes = np.maximum.reduceat(copies.reading_counts, choices)
         is_united = has_raw & (compute_offsets(sizes * has_raw)[:-1] < MAX_UNION_READINGS)
-        is_at_rate = copies.flags & AT_RATE > 0
-        has_full_copy = (count_copies(copies.flags & moments.BELOW_RATE == 0) == 1) & (count_copies(is_at_rate) == 1)
+        is_largest = copies.reading_counts == largest_sizes[groups]
+        is_at_rate = is_largest & (copies.flags & AT_RATE > 0)
+        has_full_copy = (count_copies(is_largest) == 1) & (count_copies(is_at_rate) == 1) & ~is_united
+        has_full_copy &= np.isin(source_array, convert_bitmap(timed_out))
         is_split, is_chosen = differs & ~has_full_copy, ~differs | has_full_copy
         choices[groups[is_at_rate]] = is_at_rate.nonzero()[0]
-        is_conflicting = ~(is_chosen | is_united) | (producer_counts < min_part_counts) | is_excessive
-        changes = []
+        is_conflicting = ~(is_chosen | is_united) | (whole_counts < min_part_counts) | is_excessive
+        is_blocked = np.isin(source_array, convert_bitmap(lagging & unverified)) & (producer_counts < 2)
+        union_sizes, changes = np.zeros_like(sizes), []
         if is_united.any():
             union = self._unite_copies(copies.take_copies(is_united[groups]))
             # Redundant copies share most of their readings. The parts of a split source share few.
-            added_counts = union.rows["counts"].sum(axis=1) - largest_sizes[is_united]
+            union_sizes[is_united] = union.rows["counts"].sum(axis=1)
+            added_counts = (union_sizes - largest_sizes)[is_united]
             is_split[is_united] = 2 * added_counts > (sizes - largest_sizes)[is_united]
-            changes.append(union.take_rows((~is_conflicting[is_united]).nonzero()[0]))
+            sealed_sizes = np.maximum.reduceat(copies.reading_counts * (copies.flags & PARTIAL == 0), first_copies)
+            is_extended = (union_sizes > sealed_sizes)[is_united]
+            is_blocked[is_united] = is_extended & np.isin(source_array[is_united], convert_bitmap(lagging))
+            changes.append(union.take_rows((~(is_conflicting | is_blocked)[is_united]).nonzero()[0]))
+        is_blocked &= uses_partial
+        is_conflicting |= is_blocked
         for batch in self._take_batches(copies.take_copies(choices[is_conflicting & is_reported])):
             batch.rows["flags"] = INCOMPLETE | moments.CONFLICTING
             changes.append(SourceBatch(0, batch.rows))
@@ -183,15 +204,18 @@ class CopyTable:
 
         incarnations, is_asked = list(self._producers), differs[holder_groups]
         asked_sources = source_array[holder_groups[is_asked]].astype(np.int64)
+        lacking = copies.take_copies((copies.reading_counts < union_sizes[groups]) & (copies.flags & PARTIAL == 0))
         return Comparison(
             [batch for batch in changes if len(batch.rows)],
             differs,
             differs & (count_copies(copies.flags & PARTIAL == 0) == 1),
             (producer_counts > 1) & ~is_split,
             is_united,
+            is_blocked,
             has_raw & ~is_united,
             producer_counts * (is_split & ~has_partial),
             {incarnations[index]: asked_sources[rows] for index, rows in _group_indices(holders[is_asked])},
+            {incarnations[index]: lacking.sources[rows] for index, rows in _group_indices(lacking.producers)},
         )
 
     def _find_copies(self, sources: IndexArray) -> _Copies:

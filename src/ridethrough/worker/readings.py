@@ -54,7 +54,11 @@ class WindowReadings:
     def add_batch(self, batch: Batch, layout: Layout, wall_time: float) -> None:
         if batch.claimed:
             self.copies.add_claims(batch.incarnation, batch.claimed)
-        sources = self.copies.add_batch(decode_batch(batch, layout), batch.merge_delay, batch.released, wall_time)
+        self.copies.add_peers(batch.incarnation, batch.peers, batch.required_peers)
+        decoded = decode_batch(batch, layout)
+        if batch.unverified:
+            self.copies.delay_merge(batch.unverified, batch.merge_delay, wall_time)
+        sources = self.copies.add_batch(decoded, batch.merge_delay, batch.released, wall_time)
         self._producers.add(batch.incarnation)
         self._history.record_sources(batch.incarnation, sources)
 

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator, Mapping
 from pyroaring import BitMap
 
 from ridethrough.operators.moments import RECENT_WINDOW_COUNT
+from ridethrough.transport.messages import PeerSources
 
 MAX_PRODUCER_COUNT = 1024  # above it, the one that was heard least recently is forgotten
 
@@ -17,6 +18,10 @@ class SourceHistory:
         # The contested sources, by window and by the number of producers between which they were split, or 0.
         self._differences: dict[int, dict[int, BitMap]] = {}
         self._handovers: dict[int, BitMap] = {}  # by window: the sources of which only PARTIAL copies differed
+        self._divided: dict[int, BitMap] = {}  # by window: the sources whose copies differed and were not redundant
+        self._united: dict[int, BitMap] = {}  # the same, if their union has shown that
+        self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
+        self._peers: dict[int, tuple[int, PeerSources]] = {}  # by producer: its last report, with the window
         self._carried: dict[int, BitMap] = {}  # by producer
         self._sent: dict[int, dict[int, BitMap]] = {}  # by window and producer: the sources that had a row
         self._claimed: dict[int, dict[int, BitMap]] = {}  # the same for `Batch.claimed`
@@ -32,6 +37,22 @@ class SourceHistory:
         """Return the `sources` that had none in the previous window."""
         self._handovers.setdefault(window, BitMap()).update(sources)
         return sources - self._handovers.get(window - 1, BitMap())
+
+    def record_divided(self, sources: BitMap, window: int, united: BitMap) -> None:
+        self._divided.setdefault(window, BitMap()).update(sources)
+        self._united.setdefault(window, BitMap()).update(sources & united)
+
+    def find_divided(self, windows: range, requires_union: bool = False) -> BitMap:
+        """Return the sources whose copies differed in one of `windows`, and are not redundant now."""
+        table = self._united if requires_union else self._divided
+        divided = (sources for window, sources in table.items() if window in windows)
+        return BitMap.union(BitMap(), *divided) - self.redundant
+
+    def record_close(self, producer: int, window: int) -> None:
+        self._closed.setdefault(window, set()).add(producer)
+
+    def is_closed(self, producer: int) -> bool:
+        return any(producer in producers for producers in self._closed.values())
 
     def list_splits(self, windows: range) -> Iterator[tuple[int, BitMap]]:
         """Yield a number of producers, and sources that were split between that many in one of `windows`."""
@@ -75,10 +96,34 @@ class SourceHistory:
                     awaited.setdefault(producer, BitMap()).update(missing)
         return awaited
 
+    def find_peers(self, producer: int, window: int) -> dict[int, BitMap]:
+        """Return the other producers that have recently sent or claimed sources of `producer`, with those sources."""
+        tables = [self._sent.get(other, {}) for other in range(window - RECENT_WINDOW_COUNT, window + 1)]
+        tables += [self._claimed.get(window - 1, {}), self._claimed.get(window, {})]
+        sources = BitMap.union(BitMap(), *(table[producer] for table in tables if producer in table))
+        peers: dict[int, BitMap] = {}
+        for table in tables:
+            for other, sent in table.items():
+                if other != producer and sent.intersect(sources):
+                    peers.setdefault(other, BitMap()).update(sent & sources)
+        return peers
+
+    def record_peers(self, producer: int, window: int, peers: PeerSources) -> bool:
+        """Return whether `peers` replaces a different list, which is not of a later window."""
+        last_window, previous = self._peers.get(producer, (window, ()))
+        if window < last_window or not (peers or previous):
+            return False
+        self._peers[producer] = window, peers
+        return peers != previous
+
+    def forget_peers(self, producer: int) -> None:
+        self._peers.pop(producer, None)
+
     def forget_differences(self, last_window: int) -> None:
-        for table in (self._sent, self._claimed, self._handovers):
+        for table in (self._sent, self._claimed, self._handovers, self._divided, self._united, self._closed):
             while table and (oldest := next(iter(table))) < last_window:
                 del table[oldest]
+        self._peers = {producer: item for producer, item in self._peers.items() if item[0] >= last_window}
         if any(window <= last_window for window in self._differences):
             self._differences = {window: item for window, item in self._differences.items() if window > last_window}
             remaining = (sources for item in self._differences.values() for sources in item.values())

@@ -359,9 +359,55 @@ def test_reordering_the_metrics_of_a_sealed_window_reorders_its_raw_readings():
     assert sealed.readings[:, 0].tolist() == [1, 2, 3, 0, 5, 4]
 
 
-@pytest.mark.xfail(reason="W3: such a timestamp looks like a skipped reading", raises=AssertionError, strict=True)
+def run_sender(arrivals, deadline_ms=1000):
+    """Send a reading for each (arrival, timestamp), in milliseconds. Return window 0's (count, time) if covered."""
+    sealer = Sealer(deadline_ms=deadline_ms)
+    for now_ms in range(0, 1000 + deadline_ms, 10):
+        wall_time = START + now_ms / 1000
+        for offset in (offset for arrival_ms, offset in arrivals if arrival_ms == now_ms):
+            sealer.send_readings([0], [offset], [1], wall_time=wall_time)
+        if wall_time >= sealer.clock_seal_time:
+            sealer.advance_clock(wall_time)
+        for sealed in sealer.collect_sealed(wall_time):
+            if sealed.window == START and list_covered_counts(sealed):
+                return list_covered_counts(sealed)[0], now_ms
+    return None
+
+
 def test_a_timestamp_that_leads_by_one_interval_truncates_no_window():
     sealer = Sealer(deadline_ms=10_000)
     for offset in (0, 400, 1200, 800):
         sealer.send_readings([0], [offset], [1], wall_time=START + 5)
     assert [list_covered_counts(sealed) for sealed in sealer.collect_sealed(START + 5)] in ([], [[3]])
+
+
+@pytest.mark.parametrize("offsets", [(0, 400, 800), (0, 10, 950), (0, 700, 750, 990), (0, 60, 900, 960)])
+@pytest.mark.parametrize("wrong_ms", [1110, 1200, 1450, 2300])
+@pytest.mark.parametrize(("lag_ms", "deadline_ms"), [(300, 1000), (690, 1000), (3500, 5000)])
+def test_a_leading_timestamp_at_any_position_truncates_no_window(offsets, wrong_ms, lag_ms, deadline_ms):
+    arrivals = [(offset + lag_ms, offset) for offset in (*offsets, 1100, 1130)]
+    for arrival_ms, _ in arrivals[: len(offsets) - 1]:
+        assert run_sender([*arrivals, (arrival_ms + 10, wrong_ms)], deadline_ms)[0] == len(offsets)
+
+
+@pytest.mark.parametrize(("delayed_ms", "expected_count"), [(900, 4), (1150, 3)])
+def test_a_reading_out_of_order_does_not_cancel_a_correct_jump(delayed_ms, expected_count):
+    arrivals = [(1190, 0), (1190, 100), (1190, 200), (1200, 1200), (1250, delayed_ms)]
+    count, seal_ms = run_sender(arrivals)
+    assert count == expected_count and seal_ms <= 1810
+
+
+def test_a_refuted_jump_seals_nothing_while_its_sender_continues_or_on_close():
+    sealer = Sealer()
+    for offsets in ([0, 100, 1200], [700]):
+        sealer.send_readings([0] * len(offsets), offsets, [1] * len(offsets), wall_time=START + 1.2)
+    sealer.end_input(START + 1.21)
+    sealer.send_readings([0], [800], [1], wall_time=START + 1.3)
+    sealer.advance_clock(START + 1.99)
+    assert sealer.take_sealed() == {}
+
+
+@pytest.mark.xfail(reason="W3: such a timestamp looks like the end of a pause", raises=AssertionError, strict=True)
+def test_a_leading_timestamp_that_arrives_as_late_as_it_leads_truncates_no_window():
+    arrivals = [(0, 0), (100, 100), (1200, 1200), *((1250, offset) for offset in range(300, 1200, 100))]
+    assert run_sender(arrivals)[0] == 9

@@ -29,6 +29,7 @@ MIN_ARRIVAL_SHARE, MAX_ARRIVAL_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
 MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays the merge no further
 CLAIM_LEAD = 0.02  # seconds before a window's end
 CLAIM_INTERVAL = 0.02  # sources that appear within this time share their claims
+REPLY_INTERVAL = 0.04  # between the checks of lagging sources that a leaf waits for
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
@@ -69,7 +70,7 @@ class ProducerCore:
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
         self._next_silence_time = self._next_claim_time = self._next_arrival_time = -math.inf
-        self._last_claim_time = -math.inf
+        self._last_claim_time = self._next_reply_time = -math.inf
         self._arrival_delay = 0.0  # after a window's end, until which its copies are expected
 
     def reset_source_indices(self, now: Instant) -> None:
@@ -106,6 +107,9 @@ class ProducerCore:
         elif isinstance(message, CopyConflict):
             sources = self._router.record_conflict(message, self._endpoint.get_sender(link), now)
             self.sealer.record_request(message.window, sources)
+            if message.awaited_sources:
+                awaited = self._router.find_awaited_sources(message, self._endpoint.get_sender(link), now)
+                self.sealer.record_awaited(message.window, awaited)
         else:
             had_error = self.follower.error is not None
             self.follower.handle_message(link, message, now)
@@ -144,9 +148,15 @@ class ProducerCore:
             self._next_arrival_time = now.find_next_multiple(window_seconds, self._arrival_delay)
             window = int((now.wall + SEAL_INTERVAL - self._arrival_delay) / window_seconds) - 1
             self._route_sealed(now)
-            for snapshot in self.sealer.describe_unsealed_readings(window):
+            for snapshot in self.sealer.describe_unsealed_readings(window, now.wall):
                 self._router.add_window(snapshot, now)
-        for snapshot in self.sealer.copy_requested_readings():
+        if self.sealer.has_awaited_sources and now.monotonic >= self._next_reply_time:
+            self._next_reply_time = now.monotonic + REPLY_INTERVAL
+            self._route_sealed(now)
+            for snapshot in self.sealer.copy_awaited_readings(now.wall):
+                self._router.add_window(snapshot, now)
+        next_time = min(next_time, self._next_reply_time if self.sealer.has_awaited_sources else math.inf)
+        for snapshot in self.sealer.copy_requested_readings(now.wall):
             self._router.add_window(snapshot, now)
         next_time = min(next_time, self._next_claim_time, self._next_arrival_time)
         if now.monotonic >= self._next_silence_time:

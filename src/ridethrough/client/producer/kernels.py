@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.fields import MAX_MAGNITUDE
+from ridethrough.model.layout import MAX_WAIT_SHARE
 from ridethrough.model.pipeline import REORDER_LIMIT_NS
 from ridethrough.operators.moments import IS_EXPECTED, MAXIMUM, MINIMUM, SQUARES, SUM, X_SUM, Y_SUM
 from ridethrough.solver.jit import compile_inline, compile_kernel
@@ -25,6 +26,7 @@ MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, so that differin
 MAX_INSERTION_DISTANCE = 64  # a reading that precedes more is DEFERRED to one merge, so no order takes quadratic time
 MIN_STRAY_LEAD_NS = 400_000_000  # a smaller lead is an ordinary clock error
 MIN_JUMP_NS = 50_000_000  # by which a timestamp must outpace the clock to need confirmation; less is delivery jitter
+INTERVAL_TOLERANCE_NS = 2_000_000  # within which a timestamp continues a regular series
 PREFETCH_DISTANCE = 16  # in loop iterations; segments are too far apart for the hardware's prefetcher
 
 ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, DEFERRED, FOLDED = range(10)
@@ -33,8 +35,10 @@ ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, D
 START, HEAD, END, LIMIT, EVENT_TIME, CALL_TIME, IS_AHEAD, FOLDED_COUNT = range(8)
 FOLDED_FINGERPRINT, FOLDED_WINDOW_END, LAST_TIME = range(3)
 # A jump is a single timestamp that follows an unusual interval sooner than that interval has elapsed. PENDING_JUMP is
-# that timestamp until CONFIRMATION_TIME, or 0. REFUTED_JUMP is the latest one that earlier timestamps have followed.
-ARRIVAL_TIME, PENDING_JUMP, CONFIRMATION_TIME, REFUTED_JUMP = range(4)
+# that timestamp until CONFIRMATION_TIME, or 0. REFUTED_JUMP is the latest one that earlier timestamps have followed;
+# IS_REFUTED marks a PENDING_JUMP that remains of it. At a nonzero EARLIER_SEAL_TIME, a jump seals the windows before
+# that of EVENT_TIME. The lags are the clock minus the newest and the first accepted timestamp of the latest call.
+NEWEST_LAG, FIRST_LAG, PENDING_JUMP, CONFIRMATION_TIME, EARLIER_SEAL_TIME, IS_REFUTED, REFUTED_JUMP = range(7)
 
 OutcomeArray = NDArray[np.uint8]
 
@@ -45,7 +49,7 @@ class LogArrays(NamedTuple):
     headers: IntArray  # by series; one cache line each
     history: IntArray  # by series: FOLDED_FINGERPRINT, FOLDED_WINDOW_END, and the LAST_TIME that left the segment
     folded: FloatArray  # by series
-    jumps: IntArray  # by series; ARRIVAL_TIME is the clock at the latest call with a new timestamp
+    jumps: IntArray  # by series
     is_expected: BoolArray  # by series: whether the pipeline has it
     is_angle: BoolArray  # by metric
     needs_raw: BoolArray  # this and the following are by source
@@ -239,6 +243,7 @@ def insert_readings(
             times[np.uint64(2 * position)], log.values[np.uint64(2 * position + 1)] = timestamp, value
         if not headers[series, CALL_TIME]:
             headers[series, CALL_TIME], headers[series, IS_AHEAD] = max(headers[series, EVENT_TIME], 1), 0
+            log.jumps[series, FIRST_LAG] = now - timestamp
             changed_series[changed_count] = series
             changed_count += 1
         log.oldest_times[source] = min(log.oldest_times[source], timestamp)
@@ -273,28 +278,63 @@ def _find_previous_time(log: LogArrays, series: int, timestamp: int) -> int:
 
 
 @compile_inline
+def _find_confirmation_time(log: LogArrays, window_end: int, lead: int, lag: int, now: int) -> int:
+    """Return when a jump may seal the window before `window_end`. `lag` is the sender's before the jump."""
+    remaining: int = window_end + log.deadline_ns - now
+    last_arrival_delay: int = min(log.lateness_ns + lag, int(MAX_WAIT_SHARE * log.deadline_ns))
+    return max(now + min(lead, remaining // 2), min(now + lead, window_end + last_arrival_delay))
+
+
+@compile_inline
+def _refute_jump(log: LogArrays, series: int, pending: int, newest: int, now: int) -> None:
+    """Handle a call whose `newest` timestamp precedes the jump to `pending`, so that one of the two is out of order.
+
+    If no further call follows, the jump still seals the window of `newest`, as late as the deadline permits.
+    """
+    jumps, window_end = log.jumps, (newest // log.window_ns + 1) * log.window_ns
+    seal_time, last_time = window_end + log.lateness_ns, window_end + int(MAX_WAIT_SHARE * log.deadline_ns)
+    jumps[series, REFUTED_JUMP] = pending
+    if seal_time <= pending and now + seal_time - newest <= last_time:
+        jumps[series, PENDING_JUMP], jumps[series, IS_REFUTED] = seal_time, 1
+        jumps[series, CONFIRMATION_TIME] = max(last_time, pending)
+
+
+@compile_inline
 def _defer_jump(log: LogArrays, series: int, newest: int, now: int) -> int:
     """Return `newest`, the greatest timestamp of a call, or if that is a jump, the timestamp before it."""
-    jumps, event_time = log.jumps, log.headers[series, EVENT_TIME]
-    pending, elapsed = jumps[series, PENDING_JUMP], now - jumps[series, ARRIVAL_TIME]
-    if newest < pending:
-        jumps[series, REFUTED_JUMP], pending = pending, 0
-    jumps[series, PENDING_JUMP], jumps[series, ARRIVAL_TIME] = 0, now
-    if newest < log.sealed_until[series // len(log.is_angle)] + log.window_ns + log.lateness_ns:
+    jumps, event_time, source = log.jumps, log.headers[series, EVENT_TIME], series // len(log.is_angle)
+    pending, lag = 0 if jumps[series, IS_REFUTED] else jumps[series, PENDING_JUMP], jumps[series, NEWEST_LAG]
+    jumps[series, NEWEST_LAG], jumps[series, IS_REFUTED] = now - newest, 0
+    if not newest < pending <= newest + log.lateness_ns:
+        jumps[series, PENDING_JUMP] = jumps[series, EARLIER_SEAL_TIME] = 0
+        if newest < pending:
+            _refute_jump(log, series, pending, newest, now)
+    if newest < log.sealed_until[source] + log.window_ns + log.lateness_ns:
         return newest
     stored = _find_previous_time(log, series, newest)
     if stored == jumps[series, REFUTED_JUMP] > event_time:  # one wrong timestamp does not confirm the next
         stored = _find_previous_time(log, series, event_time + 1)
-    previous: int = max(stored, event_time, pending if pending < newest else 0)
+    known = max(event_time, pending if pending < newest else 0)  # from earlier calls
+    previous: int = max(stored, known)
     interval, earlier = newest - previous, _find_previous_time(log, series, stored)
-    lead = interval - (elapsed if previous <= max(event_time, pending) else 0)
-    if not 0 < earlier < stored or interval <= 2 * (stored - earlier) or lead <= max(log.lateness_ns, MIN_JUMP_NS):
+    usual_interval = stored - earlier if 0 < earlier < stored else 0
+    is_long = 0 < 2 * usual_interval < interval
+    lag_decrease = min(interval, lag - (now - newest))
+    sealed_end = (newest - log.lateness_ns) // log.window_ns * log.window_ns
+    if previous > known and (is_long or (not known and 0 < usual_interval < sealed_end - previous)):
+        lead = interval
+    elif is_long or (0 < previous < sealed_end and abs(interval - usual_interval) > INTERVAL_TOLERANCE_NS):
+        lead = lag_decrease
+    else:
         return newest
-    remaining = ((previous - log.lateness_ns) // log.window_ns + 1) * log.window_ns + log.deadline_ns - now
-    if remaining <= 0:
-        remaining = (previous // log.window_ns + 1) * log.window_ns + log.deadline_ns - now
-    jumps[series, PENDING_JUMP] = newest
-    jumps[series, CONFIRMATION_TIME] = max(now + min(lead, remaining // 2), newest)
+    if lead <= max(log.lateness_ns, MIN_JUMP_NS):
+        return newest
+    own_end = min((previous // log.window_ns + 1) * log.window_ns, sealed_end)
+    oldest_end = ((previous - log.lateness_ns) // log.window_ns + 1) * log.window_ns
+    jumps[series, PENDING_JUMP], jumps[series, IS_REFUTED] = newest, 0
+    jumps[series, CONFIRMATION_TIME] = max(_find_confirmation_time(log, own_end, lead, lag, now), newest)
+    if oldest_end < own_end and oldest_end + log.deadline_ns > now:
+        jumps[series, EARLIER_SEAL_TIME] = max(_find_confirmation_time(log, oldest_end, lead, lag, now), newest)
     return previous
 
 
@@ -305,7 +345,7 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
     A timestamp that was ahead of the clock counts once the clock has passed it, and only if the series' latest call had
     such a timestamp, other than a single one that follows an unusual interval. So a source with a fast clock is sealed
     on time, and one wrong timestamp seals nothing. A lagging sender's wrong timestamp is a jump. It counts once a later
-    one follows, or if no earlier one has followed within its lead and half of the time until the deadline.
+    one follows, or if no earlier one has followed within its lead, or at the latest by MAX_WAIT_SHARE of the deadline.
     """
     headers, metric_count, has_sealed, clock_seal_time = log.headers, len(log.is_angle), False, NEVER
     for index in range(len(changed_series)):
@@ -319,9 +359,10 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
             if position > head:
                 event_time = max(event_time, log.times[2 * position - 2])
             headers[series, IS_AHEAD] = position < end
-            if headers[series, CALL_TIME] and head + 2 <= position == end - 1:
+            if headers[series, CALL_TIME] and head < position == end - 1:
                 ahead, previous = log.times[2 * position], log.times[2 * position - 2]
-                if ahead > now + MIN_STRAY_LEAD_NS and ahead - previous > 2 * (previous - log.times[2 * position - 4]):
+                is_long = position > head + 1 and ahead - previous > 2 * (previous - log.times[2 * position - 4])
+                if is_long and ahead > now + MIN_STRAY_LEAD_NS:
                     headers[series, IS_AHEAD] = 0
                 else:
                     headers[series, IS_AHEAD] = _defer_jump(log, series, ahead, now) == ahead
@@ -330,6 +371,11 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
                 event_time, log.jumps[series, PENDING_JUMP] = max(event_time, log.jumps[series, PENDING_JUMP]), 0
             else:
                 clock_seal_time = min(clock_seal_time, log.jumps[series, CONFIRMATION_TIME])
+                if now < log.jumps[series, EARLIER_SEAL_TIME]:
+                    clock_seal_time = min(clock_seal_time, log.jumps[series, EARLIER_SEAL_TIME])
+                elif log.jumps[series, EARLIER_SEAL_TIME]:
+                    event_time = max(event_time, event_time // log.window_ns * log.window_ns + log.lateness_ns)
+                    log.jumps[series, EARLIER_SEAL_TIME] = 0
         headers[series, EVENT_TIME], headers[series, CALL_TIME] = event_time, 0
         threshold, other = log.sealed_until[source] + log.window_ns + log.lateness_ns, (source + 1) * metric_count
         while event_time >= threshold and other > source * metric_count:

@@ -25,6 +25,7 @@ class OverdueSources:
         self.has_claims = False  # whether `take_claims` may return any
         self._requested_sources: dict[int, BitMap] = {}  # by window: those whose unsealed readings a leaf has asked for
         self._pending_requests: dict[int, BitMap] = {}  # the same, until `take_requests`
+        self.awaited_sources: dict[int, BitMap] = {}  # by window: those whose last row a leaf waits for
         self._continued_sources: dict[int, BitMap] = {}  # by window: those whose sender used this producer at its start
         self._invalid_sources: dict[int, BitMap] = {}  # by window: those that had a non-finite or out-of-range value
 
@@ -47,7 +48,7 @@ class OverdueSources:
         _add_sources(self._continued_sources, sources, windows)
 
     def discard_windows(self, first_open_window: int) -> None:
-        for table in (self._continued_sources, self._requested_sources):
+        for table in (self._continued_sources, self._requested_sources, self.awaited_sources):
             for window in [window for window in table if window < first_open_window]:
                 del table[window]
 
@@ -57,6 +58,16 @@ class OverdueSources:
         if added := BitMap(convert_sources(sources)) - requested:
             requested.update(added)
             self._pending_requests.setdefault(window, BitMap()).update(added)
+
+    def record_awaited(self, window: int, sources: IntArray) -> None:
+        if len(sources):
+            self.awaited_sources.setdefault(window, BitMap()).update(convert_sources(sources))
+
+    def take_awaited(self) -> dict[int, IntArray]:
+        """Return the awaited sources by window, without those whose latest sealed row is of that window."""
+        awaited, self.awaited_sources = self.awaited_sources, {}
+        arrays = {window: convert_bitmap(sources).astype(np.int64) for window, sources in awaited.items()}
+        return {window: sources[self._last_windows[sources] != window] for window, sources in arrays.items()}
 
     def take_requests(self) -> dict[int, IntArray]:
         pending, self._pending_requests = self._pending_requests, {}

@@ -1,5 +1,6 @@
 """The readings that a producer has accepted and not yet sent. Owns the arrays on which `kernels` works."""
 
+from collections.abc import Iterator
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -18,9 +19,10 @@ from ridethrough.model.arrays import (
     find_run_starts,
 )
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS
-from ridethrough.operators.moments import MOMENT_COUNT
+from ridethrough.operators.moments import MOMENT_COUNT, RECENT_WINDOW_COUNT
 
 MIN_FOLDING_CAPACITY = 1 << 24  # readings; a smaller arena keeps every identity until its window is sealed
+STALL_SHARE, MAX_STALL_NS = 0.7, 7 * 10**9  # the share is below MAX_WAIT_SHARE, so that a last row arrives in time
 MIN_FREE_READINGS = 1 << 20  # after a compaction, unless the arena is smaller than that
 
 
@@ -139,8 +141,10 @@ class ReadingLog:
         self._advance_event_times(is_pending.nonzero()[0], now_ns)
 
     def confirm_jumps(self, now_ns: int) -> None:
-        """Seal by the pending jumps that are not ahead of the clock."""
-        self.arrays.jumps[:, kernels.CONFIRMATION_TIME] = self.arrays.jumps[:, kernels.PENDING_JUMP]
+        """Seal by the pending jumps that are neither refuted nor ahead of the clock."""
+        jumps = self.arrays.jumps
+        is_confirmed = jumps[:, kernels.IS_REFUTED] == 0
+        jumps[is_confirmed, kernels.CONFIRMATION_TIME] = jumps[is_confirmed, kernels.PENDING_JUMP]
         self.advance_clock(now_ns)
 
     def seal_until(self, sources: IndexArray, timestamps: IntArray | int) -> None:
@@ -183,8 +187,37 @@ class ReadingLog:
         is_late = (interval_counts > 0) & (first_times - start_ns >= intervals)
         return np.asarray((is_late & (headers[..., kernels.FOLDED_COUNT] == 0)).any(axis=1))
 
+    def mark_lagging(self, sources: IntArray, end_ns: int, now_ns: int) -> BoolArray:
+        """Mark the active `sources` whose readings before `end_ns` would still arrive at their latest lag.
+
+        A sender that has stopped within the window may only be stalled, so it lags for STALL_SHARE of the deadline.
+        """
+        arrays, series = self.arrays, self._list_series(sources)
+        event_times, lags = arrays.headers[series, kernels.EVENT_TIME], arrays.jumps[series, kernels.FIRST_LAG]
+        is_lagging = now_ns - lags < end_ns + arrays.lateness_ns
+        is_lagging &= event_times >= end_ns - (RECENT_WINDOW_COUNT + 1) * arrays.window_ns - lags
+        if now_ns < end_ns + min(int(STALL_SHARE * arrays.deadline_ns), MAX_STALL_NS):
+            is_lagging |= (event_times >= end_ns - arrays.window_ns) & (event_times < end_ns)
+        return np.asarray(is_lagging.any(axis=1) & (arrays.sealed_until[sources] < end_ns))
+
     def peek_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """Like `remove_window`, but on a copy of the segments of `sources`, which may have older windows."""
+        copy = self.copy_sources(sources)
+        copy.remove_window((copy.arrays.oldest_times < start_ns).nonzero()[0], start_ns - self.arrays.window_ns)
+        return copy.remove_window(np.arange(len(sources)), start_ns)
+
+    def peek_windows(self, sources: IntArray, first_window: int) -> Iterator[tuple[int, IntArray, ReducedWindow]]:
+        """Yield each window from `first_window` on, those of `sources` that have readings of it, and its reduction."""
+        copy, window_ns = self.copy_sources(sources), self.arrays.window_ns
+        while (oldest_time := copy.arrays.oldest_times.min(initial=NEVER)) != NEVER:
+            window = int(oldest_time // window_ns)
+            indices = (copy.arrays.oldest_times < (window + 1) * window_ns).nonzero()[0]
+            reduced = copy.remove_window(indices, window * window_ns)
+            if window >= first_window:
+                yield window, sources[indices], reduced
+
+    def copy_sources(self, sources: IntArray) -> "ReadingLog":
+        """Return a log from which the windows of `sources` can be removed, by their position in that array."""
         arrays, series = self.arrays, self._list_series(sources).ravel()
         headers = arrays.headers[series]
         lengths = headers[:, END] - headers[:, HEAD]
@@ -202,8 +235,7 @@ class ReadingLog:
             is_expected=arrays.is_expected[series],
             oldest_times=arrays.oldest_times[sources],
         )
-        copy.remove_window((copy.arrays.oldest_times < start_ns).nonzero()[0], start_ns - arrays.window_ns)
-        return copy.remove_window(np.arange(len(sources)), start_ns)
+        return copy
 
     def remove_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """See `kernels.remove_window`."""

@@ -13,13 +13,14 @@ import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from ridethrough.client.producer.peers import PeerTable, convert_share, select_sources
 from ridethrough.client.producer.reading_log import extend_array
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
 from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.operators.moments import AT_RATE, CONTESTED, HAS_RAW, SPLIT_FLAGS, SourceRows, encode_part_counts
+from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT_FLAGS, SourceRows, encode_part_counts
 from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
@@ -47,6 +48,7 @@ class Router:
         self._conflict_ends = np.zeros((0, 2), dtype=np.int64)  # by source: the first window not CONTESTED, not SPLIT
         self._part_counts = NO_INDICES  # by source, while it is SPLIT
         self._shared_ends = NO_INDICES  # by source: the window after the last one that another producer has claimed
+        self._peers = PeerTable()
         self._route_digests = NO_INDICES
         self._last_conflict_end = 0
         self._retained: list[RetainedWindow] = []
@@ -79,6 +81,9 @@ class Router:
         self._route_digests = self._compute_route_digests()
         is_moved = (self._route_digests != previous_digests) | (not is_same_schema)
         moved = np.flatnonzero(is_moved)
+        if len(rerouted := moved[previous_digests[moved] != 0]):
+            current_window = int(now.wall * 1000 // view.layout.window_ms)
+            self._peers.record_move(rerouted, current_window, view.layout.find_first_open_window(now.wall))
         # A replayed copy could otherwise reach the new worker before the other producer's claim.
         np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
         self.replay_pacer = WindowPacer()
@@ -110,28 +115,24 @@ class Router:
     def add_raw_copies(self, last_windows: IntArray, now: Instant) -> None:
         """Send the raw readings that a leaf could ask for, up to each source's window in `last_windows`."""
         for sealed in [retained.sealed for retained in self._retained if not retained.sealed.is_snapshot]:
-            is_sent = sealed.rows["flags"] & (HAS_RAW | AT_RATE) == HAS_RAW
+            is_sent = sealed.rows["flags"] & HAS_RAW > 0
             if (is_sent := is_sent & (sealed.window <= last_windows[sealed.rows["source"]])).any():
                 rows, starts = sealed.rows[is_sent], sealed.reading_starts[is_sent]
                 self.add_window(sealed._replace(rows=rows, reading_starts=starts, is_snapshot=True), now)
 
     def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
         """Mark and return those of the sources that this epoch routes to `sender`, an address or an incarnation."""
-        layout, epoch = self._view.layout, self._view.record.epoch
-        if conflict.schema_digest != layout.schema_digest or not layout.is_window_open(conflict.window, now.wall):
+        if not self._is_current(conflict, now):
             return NO_INDICES
-        end = conflict.window + layout.conflict_window_count
+        end = conflict.window + self._view.layout.conflict_window_count
         self._last_conflict_end = max(self._last_conflict_end, end)
-        is_sender = (
-            epoch.get_address_table() == sender.encode() if isinstance(sender, str) else epoch.incarnations == sender
-        )
-
-        def find_own_indices(sources: BitMap) -> IntArray:
-            known = convert_bitmap(sources & BitMap(range(layout.source_count)))
-            indices, _, slots = self._find_receivers(known)
-            own_indices: IntArray = self._own_indices[known[indices[is_sender[slots]]]]
-            return own_indices
-
+        find_own_indices = partial(self._find_routed_sources, sender)
+        if conflict.peers is not None:
+            peers, required = (
+                {peer: BitMap(convert_sources(find_own_indices(sources))) for peer, sources in entries}
+                for entries in (conflict.peers, conflict.required_peers)
+            )
+            self._peers.record_peers(sender, conflict.window, peers, required)
         if conflict.shared_sources:
             np.maximum.at(self._shared_ends, find_own_indices(conflict.shared_sources), conflict.window + 1)
         if not conflict.sources:
@@ -152,6 +153,11 @@ class Router:
                 self._send_times.setdefault(retained, now.monotonic + RETRY_INTERVAL)
         return requested
 
+    def find_awaited_sources(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
+        if conflict.awaited_sources and self._is_current(conflict, now):
+            return self._find_routed_sources(sender, conflict.awaited_sources)
+        return NO_INDICES
+
     def discard_windows(self, first_open_window: float, now: Instant) -> int:
         """Return the number of discarded source-windows that their workers have not acknowledged."""
         expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
@@ -159,6 +165,7 @@ class Router:
             item.count_undelivered(is_required=True) for item in expired if not item.sealed.is_snapshot
         )
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
+        self._peers.discard_windows(first_open_window)
         self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
         self._send_times = {
             key: time for key, time in self._send_times.items() if key.sealed.window >= first_open_window
@@ -207,6 +214,21 @@ class Router:
         )
         self._endpoint.set_destinations(addresses, spare_addresses, now.monotonic)
         self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
+
+    def _is_current(self, conflict: CopyConflict, now: Instant) -> bool:
+        layout = self._view.layout
+        return conflict.schema_digest == layout.schema_digest and layout.is_window_open(conflict.window, now.wall)
+
+    def _find_routed_sources(self, sender: str | int | None, sources: BitMap) -> IntArray:
+        """Return the own indices of those pipeline `sources` that this epoch routes to `sender`."""
+        epoch = self._view.record.epoch
+        is_sender = (
+            epoch.get_address_table() == sender.encode() if isinstance(sender, str) else epoch.incarnations == sender
+        )
+        known = convert_bitmap(sources & BitMap(range(self._view.layout.source_count)))
+        indices, _, slots = self._find_receivers(known)
+        own_indices: IntArray = self._own_indices[known[indices[is_sender[slots]]]]
+        return own_indices
 
     def _compute_route_digests(self) -> IntArray:
         """Return, by source, a hash of its workers' incarnations and of whether each needs raw readings."""
@@ -299,6 +321,8 @@ class Router:
         byte_offsets = offsets[:-1] * BYTES_PER_READING + np.arange(len(rows)) * rows.itemsize
         # Both terms are non-decreasing, so a batch ends at a new destination or at the size target.
         bounds = [*find_run_starts(slots + byte_offsets // TARGET_BATCH_BYTES).tolist(), len(rows)]
+        peers, required_peers = self._peers.list_peers(sealed.window)
+        unverified = self._peers.find_unverified(sealed.window, sealed.rows)
         for start, stop in pairwise(bounds):
             raw = None
             if (first := offsets.item(start)) < (end := offsets.item(stop)):
@@ -309,6 +333,14 @@ class Router:
             batch = self._create_batch(
                 sealed.window, pack_rows(data, rows.itemsize) if is_packed else data, raw, is_packed
             )
+            if peers or required_peers or unverified:
+                sources = sealed.rows["source"][indices[start:stop]], rows["source"][start:stop]
+                batch = replace(
+                    batch,
+                    peers=select_sources(peers, *sources),
+                    required_peers=select_sources(required_peers, *sources),
+                    unverified=convert_share(unverified, *sources) or None,
+                )
             sent = SentBatch(retained, epoch.incarnations.item(slots.item(start)), keys[start:stop])
             retained.unacknowledged.add(sent)
             self._send_batch(epoch.get_address(slots.item(start)), batch, now, sent)

@@ -33,6 +33,7 @@ from ridethrough.operators.moments import (
     HAS_RAW,
     INCOMPLETE,
     IS_EXPECTED,
+    LAGGING,
     MOMENT_COUNT,
     PARTIAL,
     REOPENED,
@@ -43,6 +44,7 @@ from ridethrough.operators.moments import (
     create_rows,
 )
 
+_SAMPLING_PERIOD = 4  # in windows; each comparison costs the other producer's raw readings
 _OUTCOME_NAMES = {
     kernels.ACCEPTED: "accepted",
     kernels.LATE: "late",
@@ -142,6 +144,10 @@ class WindowSealer:
     @property
     def has_claims(self) -> bool:
         return self._overdue.has_claims
+
+    @property
+    def has_awaited_sources(self) -> bool:
+        return bool(self._overdue.awaited_sources)
 
     @property
     def has_sealed_windows(self) -> bool:
@@ -268,36 +274,68 @@ class WindowSealer:
         """A leaf has asked for the readings of `sources`, which `copy_requested_readings` returns if unsealed."""
         self._overdue.record_request(window, sources)
 
-    def copy_requested_readings(self) -> list[SealedWindow]:
-        requests = self._overdue.take_requests().items()
-        return [copy for window, sources in requests for copy in self._copy_window(window, sources, HAS_RAW)]
+    def record_awaited(self, window: int, sources: IntArray) -> None:
+        """A leaf waits for the last rows of `sources`, which `copy_awaited_readings` returns if unsealed."""
+        self._overdue.record_awaited(window, sources)
 
-    def describe_unsealed_readings(self, window: int) -> list[SealedWindow]:
+    def copy_requested_readings(self, wall_time: float) -> list[SealedWindow]:
+        requests = self._overdue.take_requests().items()
+        return [copy for window, sources in requests for copy in self._copy_window(window, sources, HAS_RAW, wall_time)]
+
+    def copy_awaited_readings(self, wall_time: float) -> list[SealedWindow]:
+        """Return a row for each awaited source that no longer lags. The others' first readings count as requested."""
+        copies = []
+        for window, sources in self._overdue.take_awaited().items():
+            is_lagging = self._log.mark_lagging(sources, (window + 1) * self._window_ns, int(wall_time * 1e9))
+            copies += self._copy_window(window, sources[~is_lagging], HAS_RAW, wall_time, has_empty_rows=True)
+            self._overdue.record_awaited(window, lagging := sources[is_lagging])
+            self.record_request(window, lagging[self._log.find_newest_times(lagging) >= window * self._window_ns])
+        return copies
+
+    def describe_unsealed_readings(self, window: int, wall_time: float) -> list[SealedWindow]:
         """Return UNSEALED rows, without raw readings, of the sources that have not sealed `window` and may never."""
-        return self._copy_window(window, np.arange(len(self._gap_ends)), UNSEALED)
+        sources, end_ns = np.arange(len(self._gap_ends)), (window + 1) * self._window_ns
+        # A source that will never seal in time shows only by its first readings whether it is redundant.
+        sampled = sources[window % _SAMPLING_PERIOD :: _SAMPLING_PERIOD]
+        never_sealed = sampled[self._log.mark_lagging(sampled, end_ns, end_ns + self._log.arrays.deadline_ns)]
+        self._overdue.record_awaited(
+            window, never_sealed[self._log.find_newest_times(never_sealed) < end_ns - self._window_ns]
+        )
+        return self._copy_window(window, sources, UNSEALED, wall_time)
 
     def copy_unsealed_readings(self, wall_time: float) -> list[SealedWindow]:
-        """Return UNSEALED rows, with raw readings, of each source's oldest and newest open window."""
-        sources = np.flatnonzero(self._log.arrays.oldest_times != NEVER)
-        windows = np.array([self._log.arrays.oldest_times[sources], self._log.find_newest_times(sources)])
-        windows //= self._window_ns
-        return [
-            copy
-            for window in np.unique(windows[windows >= self.layout.find_first_open_window(wall_time)]).tolist()
-            for copy in self._copy_window(window, sources[(windows == window).any(axis=0)], UNSEALED | HAS_RAW)
-        ]
+        """Return UNSEALED rows, with raw readings, of each open window."""
+        buffered, copies = np.flatnonzero(self._log.arrays.oldest_times != NEVER), []
+        for window, sources, reduced in self._log.peek_windows(buffered, self.layout.find_first_open_window(wall_time)):
+            rows = self._create_partial_rows(sources, reduced, UNSEALED | HAS_RAW)
+            starts = compute_offsets(reduced.raw_counts)[:-1]
+            copies.append(SealedWindow(window, rows, reduced.readings, starts, is_snapshot=True))
+        return copies
 
-    def _copy_window(self, window: int, sources: IntArray, flags: int) -> list[SealedWindow]:
-        """Return at most one snapshot, whose PARTIAL rows also have `flags`."""
-        if not len(sources := sources[self._log.arrays.oldest_times[sources] < (window + 1) * self._window_ns]):
+    def _create_partial_rows(self, sources: IntArray, reduced: ReducedWindow, flags: int) -> SourceRows:
+        rows = self._create_rows(sources, reduced, totals := reduced.counts.sum(axis=1))
+        rows["flags"] = INCOMPLETE | PARTIAL | np.where(totals, flags & (rows["flags"] | UNSEALED), UNSEALED)
+        return rows
+
+    def _copy_window(
+        self, window: int, sources: IntArray, flags: int, wall_time: float, has_empty_rows: bool = False
+    ) -> list[SealedWindow]:
+        """Return at most one snapshot, whose PARTIAL rows also have `flags`.
+
+        A source without readings gets an UNSEALED row if it is LAGGING at `wall_time`, or with `has_empty_rows`.
+        """
+        end_ns = (window + 1) * self._window_ns
+        is_lagging = self._log.mark_lagging(sources, end_ns, int(wall_time * 1e9))
+        is_copied = (self._log.arrays.oldest_times[sources] < end_ns) | is_lagging | has_empty_rows
+        if not len(sources := sources[is_copied]):
             return []
-        reduced = self._log.peek_window(sources, window * self._window_ns)
-        totals = reduced.counts.sum(axis=1)
-        rows = self._create_rows(sources, reduced, totals)[totals > 0]
-        rows["flags"] = INCOMPLETE | PARTIAL | flags & (rows["flags"] | UNSEALED)
+        reduced, is_lagging = self._log.peek_window(sources, window * self._window_ns), is_lagging[is_copied]
+        rows = self._create_partial_rows(sources, reduced, flags)
+        rows["flags"][is_lagging] |= LAGGING
+        is_sent = reduced.counts.any(axis=1) | is_lagging | has_empty_rows
         readings = reduced.readings if flags & HAS_RAW else np.zeros((0, 2))
-        starts = compute_offsets(reduced.raw_counts)[:-1][totals > 0]
-        return [SealedWindow(window, rows, readings, starts, is_snapshot=True)] if len(rows) else []
+        starts = compute_offsets(reduced.raw_counts)[:-1][is_sent]
+        return [SealedWindow(window, rows[is_sent], readings, starts, is_snapshot=True)] if is_sent.any() else []
 
     def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
         """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""

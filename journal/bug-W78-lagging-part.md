@@ -1,0 +1,26 @@
+# W78: A lagging part is omitted
+
+**Found by:** A model developer, from an independent model tester's script and from the lead of a start-up window whose sum
+matched no choice of copies.
+
+**Symptom:** One part of a split source arrived 0.45 s late, and the first window had 9 of 10 readings at coverage 1.0. On a virtual
+clock, a lag of 0.5 s truncated every window. In the lead's record, one producer of six split sources sealed after 0.85 s and the
+result came after 0.51 s. Its count is consistent with W73 for the three sources with a `rate`, and with this bug for the others.
+
+**Cause:** The leaf united the sealed copy with whatever the other producer had when it was asked, although that one got more.
+
+**Fix:** A producer marks an unsealed copy as LAGGING until its sender, at its latest lag, has passed the window's end. A sender
+that stops within the window lags for 70% of the deadline. The leaf covers no source while a LAGGING copy adds readings, and asks
+for that producer's last row. A producer that has no reading of the window yet sends an empty LAGGING row, and then its first
+readings, which show whether it is redundant. After a split into sealed parts, an unsealed copy does not count as a part.
+
+**Cost:** A window that a sender left unsealed in one producer takes 70% of the deadline instead of 35%. Senders that move at random
+among three producers had 231 of 342 windows covered, and 273 before; the last rule causes all but one of those losses. A
+redundant producer that lags beyond the deadline causes raw readings of a quarter of the sources in each window.
+
+**Still open:** The first windows of a part that lags by more than a window. Their results leave before any producer has a
+reading of that part, so nothing in the system differs from an unsplit source. Waiting until the deadline for every source would
+narrow this, but leave no time for a failover. It lasts until the leaf has compared one window, which takes up to four more if the source was redundant. Also open is a part that stalls
+for over 70% of the deadline, or from before the window's start, in a source that has not recently had two sealed parts.
+
+**Tests:** `tests/worker/test_lagging_parts.py`
