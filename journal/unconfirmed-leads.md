@@ -14,3 +14,12 @@ repeats gets a bug's ID.
 Monitors were said to redial refusing workers about 100 times a second after a site's power loss. In a repeat on real processes,
 a monitor's attempts backed off from 20 ms, doubling. While the refusals lasted 10 s, a process with several clients settled at 5
 attempts a second per worker; each link's limit is one.
+
+A partitioned placer's old status was suspected to lack `is_stale`. In that run's record, 3 of 143 statuses lacked an
+acknowledged epoch, and each had the flag.
+
+A first start once left a placer unready for 170 s. In 40 first starts of three placers on crowded cores, with the hosts in
+random order, `wait` took at most 8.8 s.
+
+A raised etcd election timeout does stay raised until all placers restart together, as the manual says. It reaches at most 1.6 s
+by default, which delays a commit after the Raft leader's loss. It was left alone, because lowering it needs a new generation.
