@@ -3,11 +3,13 @@ import contextlib
 import math
 
 import pytest
+from aiohttp import ClientSession, web
 from msgspec.structs import replace
 
 from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, ServerConfig, hash_token
 from ridethrough.model.encoding import ENCODER
 from ridethrough.transport import messages
+from ridethrough.transport.http import require_role, serve_http
 from ridethrough.transport.keychain import Keychain, derive_placer_key
 from ridethrough.transport.node import ProtocolError
 from ridethrough.transport.tcp import TcpNetwork
@@ -203,3 +205,29 @@ def test_a_worker_without_placer_keys_does_not_call_a_certificate_invalid():
     worker.address = "worker:1"
     with pytest.raises(ProtocolError, match="cannot be verified yet"):
         worker.verify_hello(make_client(Role.PRODUCER).create_hello("worker:1"))
+
+
+@pytest.mark.parametrize(("kind", "is_overruled"), [("placer", True), ("generated gateway", True), ("gateway", False)])
+async def test_http_follows_the_tokens_of_a_majority_of_the_placers(kind, is_overruled):
+    endpoints = tuple(PlacerEndpoint(f"127.0.0.1:{port}", "") for port in (1, 2, 3))
+    gateway_digests = {role: (*DIGESTS[role], hash_token("gateway")) for role in (Role.PRODUCER, Role.READER)}
+    stale_digests = DIGESTS | gateway_digests
+    current = make_placer(token_digests=stale_digests | {Role.ADMIN: (hash_token("new"),)})
+    fields = {} if kind == "placer" else {"token": "gateway", "follows_placer_tokens": is_overruled}
+    config = make_config(Role.PLACER, placers=endpoints, token_digests=stale_digests, **fields)
+    keychain, application = Keychain(config, Role.PLACER if kind == "placer" else None), web.Application()
+
+    async def answer_request(request):
+        return web.Response()
+
+    async def list_accepted_tokens():
+        headers = {token: {"Authorization": f"Bearer {token}"} for token in ("admin-secret", "new")}
+        return [token for token, item in headers.items() if (await session.get(url, headers=item)).ok]
+
+    application.router.add_get("/", require_role(config, Role.ADMIN, answer_request))
+    async with serve_http(application, config, config.listen, keychain.get_config) as port, ClientSession() as session:
+        url = f"http://127.0.0.1:{port}/"
+        for endpoint in endpoints[1:]:
+            assert await list_accepted_tokens() == ["admin-secret"]
+            keychain.accept_grant(endpoint.address, current.create_grant(keychain.create_hello(endpoint.address)), ())
+        assert await list_accepted_tokens() == ["new" if is_overruled else "admin-secret"]

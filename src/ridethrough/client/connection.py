@@ -21,6 +21,7 @@ from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS
 from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.clock import FleetClock
+from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.node import Node
 from ridethrough.transport.tcp import TcpNetwork, read_clock
 
@@ -34,6 +35,7 @@ class Client:
         self.config = config
         self.clock = FleetClock()
         self.admin = AdminClient(config)
+        self.keychain: Keychain | None = None  # of the latest `watch_epochs`
         self._probe: ReachabilityProbe | None = None
         self._placer_addresses = [placer.address for placer in config.placers]
         self._placers, self._placers_epoch = PlacerSet(), 0  # the latest that any follower has learned
@@ -101,7 +103,7 @@ class Client:
         """
         network = self._create_network(None)
         probe = ReachabilityProbe(self._placer_addresses, network)
-        follower = probe.follower
+        follower, self.keychain = probe.follower, network.keychain
         if probes_relays:
             self._probe = probe
         with self._create_driver(network, probe if probes_relays else follower, follower).run_node() as driver:

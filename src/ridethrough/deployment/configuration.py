@@ -67,7 +67,8 @@ class ConfigBuilder:
         )
 
     def create_gateway_config(self, process: Process, settings: dict[str, Any]) -> GatewayConfig:
-        config = build_gateway_config(f"gateway:{process.index}", settings, self._create_server_fields(process))
+        fields = self._create_server_fields(process) | {"follows_placer_tokens": True}
+        config = build_gateway_config(f"gateway:{process.index}", settings, fields)
         if config.archive is None:
             return config
         state_directory = get_state_directory(process)

@@ -20,7 +20,7 @@ from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.output_process import create_output_application
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.model.config import Role
+from ridethrough.model.config import Role, ServerConfig
 from ridethrough.process.setup import run_process
 from ridethrough.process.sidecars import fork_sidecars
 from ridethrough.transport.http import Handler, create_json_response, require_role, serve_http
@@ -44,7 +44,9 @@ class Gateway:
         controller = asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics))
         monitor = asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics))
         try:
-            async with serve_http(self._create_application(), self._config, self._config.listen) as port:
+            async with serve_http(
+                self._create_application(), self._config, self._config.listen, self._get_config
+            ) as port:
                 logger.info("listening", extra={"port": port})
                 await shutdown.wait()
         finally:
@@ -56,6 +58,9 @@ class Gateway:
         for pipeline in pipelines:
             if pipeline.close_error is not None:
                 raise pipeline.close_error
+
+    def _get_config(self) -> ServerConfig:
+        return self._client.keychain.get_config() if self._client.keychain else self._config
 
     async def _follow_epochs(self) -> None:
         async for record in self._client.watch_epochs(probes_relays=True):

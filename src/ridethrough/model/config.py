@@ -52,6 +52,7 @@ class ServerConfig(ClientConfig, frozen=True, kw_only=True):
     listen: str  # HOST:PORT; port 0 selects a free port
     token_digests: dict[Role, tuple[str, ...]]  # accepted tokens, from `hash_token`; several during a rotation
     token_names: dict[str, str] = {}  # by digest, for the audit trail; the default is the token's role
+    follows_placer_tokens: bool = False  # for a gateway; placers and workers always follow a majority of the placers
     placer_keys: tuple[bytes, ...] = ()  # that verify epochs, besides the answering placers' own; for a rotation
 
     def find_roles(self, token: str) -> frozenset[Role]:

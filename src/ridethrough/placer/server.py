@@ -108,7 +108,9 @@ def serve_placer(
             monitoring.add_routes(application)
             services.add(asyncio.create_task(monitoring.process_metrics.sample_loop_delay(LOOP_SAMPLE_INTERVAL)))
             services.add(asyncio.create_task(trim_heap_periodically()))
-            await stack.enter_async_context(serve_http(application, config, config.http_listen))
+            await stack.enter_async_context(
+                serve_http(application, config, config.http_listen, network.keychain.get_config)
+            )
             logger.info("started", extra={"address": config.listen, "http_address": config.http_listen})
             await wait_for_shutdown(shutdown, network.failure, *services)
             await core.prepare_shutdown()

@@ -25,8 +25,9 @@ class _Access(logging.Filter):
 
     listener: Listener
 
-    def __init__(self) -> None:
+    def __init__(self, get_config: Callable[[], ServerConfig]) -> None:
         super().__init__()
+        self.get_config = get_config
         self.refusals = RefusalLog()
 
     def filter(self, record: logging.LogRecord) -> bool:
@@ -53,6 +54,11 @@ def get_bearer_token(request: web.Request) -> str:
     return token.strip() if scheme.lower() == "bearer" else ""
 
 
+def find_request_roles(config: ServerConfig, request: web.Request) -> frozenset[Role]:
+    access = request.app.get(_ACCESS)
+    return (access.get_config() if access else config).find_roles(get_bearer_token(request))
+
+
 def log_refusal(config: ServerConfig, request: web.Request, reason: str) -> None:
     if access := request.app.get(_ACCESS):
         resource = request.match_info.route.resource  # the path itself is the client's text
@@ -68,7 +74,7 @@ def require_role(config: ServerConfig, role: Role, handler: Handler, alternative
     """Wrap `handler` so that it runs only for a bearer token that grants `role` or `alternative_role`."""
 
     async def handle_authorized(request: web.Request) -> web.StreamResponse:
-        roles = config.find_roles(get_bearer_token(request))
+        roles = find_request_roles(config, request)
         if roles and (access := request.app.get(_ACCESS)):
             access.listener.record_authentication(request.transport)
         if role in roles or alternative_role in roles:
@@ -95,10 +101,18 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
 
 
 @contextlib.asynccontextmanager
-async def serve_http(application: web.Application, config: ServerConfig, address: str) -> AsyncIterator[int]:
-    """Serve `application` on `address` and yield the port. A `RidethroughError` becomes a JSON error response."""
+async def serve_http(
+    application: web.Application,
+    config: ServerConfig,
+    address: str,
+    get_config: Callable[[], ServerConfig] | None = None,
+) -> AsyncIterator[int]:
+    """Serve `application` on `address` and yield the port. A `RidethroughError` becomes a JSON error response.
+
+    `get_config` supplies the accepted tokens, if the placers can overrule those of `config`.
+    """
     context = create_server_context(config, split_address(address)[0])
-    access = application[_ACCESS] = _Access()
+    access = application[_ACCESS] = _Access(get_config or (lambda: config))
 
     @web.middleware
     async def renew_timeout(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -85,11 +85,14 @@ class Keychain:
         self._grants: dict[str, Grant] = {}  # by placer address, oldest first
         self._granted_keys: set[bytes] = set()  # without those that a majority of the placers have retired
         self._granted_tokens: dict[str, set[tuple[Role, str]]] = {}  # roles and digests, by placer address
-        self._configured_tokens = _list_tokens(config.token_digests) if isinstance(config, ServerConfig) else set()
+        self._file_digests = config.token_digests if isinstance(config, ServerConfig) else {}
         self._certificate: Certificate | None = None
         self._epoch_signature = (b"", b"")  # the last digest that was signed, and its signature
         self._sign = lru_cache(maxsize=256)(self._private_key.sign)  # each attempt to connect repeats a statement
         self._is_worker = isinstance(config, ServerConfig) and config.find_roles(config.token) == {Role.WORKER}
+        self._follows_placers = isinstance(config, ServerConfig) and (
+            self._is_worker or role is Role.PLACER or config.follows_placer_tokens
+        )
         self.incarnation = _derive_incarnation(self._public_key)
         self.address = ""  # under which other nodes connect to this one
         self.placer_addresses = {placer.address for placer in config.placers}
@@ -139,8 +142,16 @@ class Keychain:
         digest = hash_token(hello.token)
         signature = self._signing_key.sign(ENCODER.encode(("certificate", hello.proof.public_key, digest)))
         assert isinstance(self._config, ServerConfig)
-        token_digests = self._config.token_digests if Role.WORKER in self.find_roles(digest) else None
+        roles = self.find_roles(digest)
+        is_server = bool(roles & {Role.WORKER, Role.PLACER}) or roles >= {Role.PRODUCER, Role.READER}
+        # The file's digests, because a vote on tokens that were themselves adopted could never change again.
+        token_digests = self._file_digests if is_server else None
         return Grant(self._configured_keys, Certificate(digest, signature), token_digests)
+
+    def get_config(self) -> ServerConfig:
+        """Return the configuration with the `token_digests` that are accepted now."""
+        assert isinstance(self._config, ServerConfig)
+        return self._config
 
     def find_roles(self, token_digest: str) -> frozenset[Role]:
         assert isinstance(self._config, ServerConfig)
@@ -156,7 +167,7 @@ class Keychain:
         min_count = len(grants) - len(self.placer_addresses) // 2
         self._granted_keys = {key for key, count in vote_counts.items() if count >= min_count}
         self._certificate = max(grants.values(), key=lambda item: vote_counts[item.placer_keys[0]]).certificate
-        if grant.token_digests is not None and self._is_worker:
+        if grant.token_digests is not None and self._follows_placers:
             self._granted_tokens[address] = _list_tokens(grant.token_digests)
             self._update_accepted_tokens()
 
@@ -179,7 +190,7 @@ class Keychain:
     def _update_accepted_tokens(self) -> None:
         """Follow the configuration file, except for the tokens about which a majority of the placers contradict it."""
         assert isinstance(self._config, ServerConfig)
-        configured = self._configured_tokens
+        configured = _list_tokens(self._file_digests)
         granted = [tokens for address, tokens in self._granted_tokens.items() if address in self.placer_addresses]
         vote_counts = Counter(token for tokens in granted for token in tokens ^ configured)
         overruled = {token for token, count in vote_counts.items() if 2 * count > len(self.placer_addresses)}

@@ -66,7 +66,7 @@ class Grant(Message, frozen=True):
 
     placer_keys: Annotated[tuple[bytes, ...], msgspec.Meta(min_length=1)]  # the first has signed `certificate`
     certificate: Certificate
-    token_digests: dict[Role, tuple[str, ...]] | None = None  # that the placer accepts; only for a worker
+    token_digests: dict[Role, tuple[str, ...]] | None = None  # of the placer's file; only for a server
 
 
 class Refusal(Message, frozen=True):

@@ -7,10 +7,11 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 from prometheus_client import Metric
 
-from ridethrough.model.config import Role, ServerConfig
+from ridethrough.model.config import Role
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.http import require_role, serve_http
+from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.metrics import ProcessMetrics, create_gauge, create_metrics_response, encode_metrics
 from ridethrough.worker.assignment import compute_capacity_share
 
@@ -34,9 +35,9 @@ def collect_worker_metrics(record: EpochRecord | None, incarnation: int) -> list
 
 
 @contextlib.asynccontextmanager
-async def serve_metrics(config: ServerConfig, address: str, feed: EpochFeed, incarnation: int) -> AsyncIterator[int]:
+async def serve_metrics(keychain: Keychain, address: str, feed: EpochFeed) -> AsyncIterator[int]:
     """Serve `/metrics` on `address` to readers, and yield the port."""
-    process_metrics = ProcessMetrics()
+    config, incarnation, process_metrics = keychain.get_config(), keychain.incarnation, ProcessMetrics()
 
     async def get_metrics(request: web.Request) -> web.Response:
         families = [*collect_worker_metrics(feed.record, incarnation), *process_metrics.collect_families()]
@@ -44,7 +45,7 @@ async def serve_metrics(config: ServerConfig, address: str, feed: EpochFeed, inc
 
     application = web.Application()
     application.router.add_get("/metrics", require_role(config, Role.READER, get_metrics))
-    async with serve_http(application, config, address) as port:
+    async with serve_http(application, config, address, keychain.get_config) as port:
         sampler = asyncio.create_task(process_metrics.sample_loop_delay(LOOP_SAMPLE_INTERVAL))
         try:
             yield port

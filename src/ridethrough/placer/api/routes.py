@@ -39,7 +39,13 @@ from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.compiler import CompilerClient
 from ridethrough.store.backup import export_backup
 from ridethrough.store.base import RETAINED_HISTORY_COUNT, Store
-from ridethrough.transport.http import create_json_response, get_bearer_token, log_refusal, require_role
+from ridethrough.transport.http import (
+    create_json_response,
+    find_request_roles,
+    get_bearer_token,
+    log_refusal,
+    require_role,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -133,7 +139,7 @@ class AdminApi:
             application.router.add_route(method, path, require_role(self._core.config, role, handler))
 
     async def _get_health(self, request: web.Request) -> web.Response:
-        is_authenticated = self._core.config.find_token_name(get_bearer_token(request)) is not None
+        is_authenticated = bool(find_request_roles(self._core.config, request))
         placers = self._core.members.current if is_authenticated else None
         return create_json_response(replace(build_health(self._core, time.monotonic()), placers=placers))
 
@@ -261,7 +267,7 @@ class AdminApi:
 
     def _identify_client(self, request: web.Request) -> dict[str, str]:
         token_name = self._core.config.find_token_name(get_bearer_token(request))
-        return {"token_name": token_name or "", "address": request.remote or ""}
+        return {"token_name": token_name or Role.ADMIN.value, "address": request.remote or ""}
 
     async def _change_placers(self, request: web.Request) -> web.Response:
         try:
