@@ -5,6 +5,7 @@
 #   --no-start   do not call systemctl, for an image build or another process supervisor
 #   --compile    only compile the kernels of the new executable, so that an upgrade restarts quickly
 #   --no-placer  leave the placer as it is, so that a roll-out can wait for the workers before it restarts
+#   --only-placer  leave installed workers and gateways as they are: they could not rejoin without the placers
 # With DESTDIR set, it only stages the files under that directory.
 set -eu
 processes="@PROCESSES@"
@@ -16,20 +17,22 @@ root=${DESTDIR:-}
 config_directory=$root/etc/ridethrough
 unit_directory=$root/etc/systemd/system
 
-bootstrap=false restart=false start=true compile=false placer=true
+bootstrap=false restart=false start=true compile=false placer=true others=true
 for option; do
     case $option in
         --bootstrap) bootstrap=true ;;
         --restart) restart=true ;;
         --no-start) start=false ;;
         --no-placer) placer=false ;;
+        --only-placer) others=false ;;
         --compile) compile=true ;;
-        *) echo "usage: install.sh [--bootstrap] [--restart] [--no-start] [--no-placer] [--compile]" >&2 && exit 2 ;;
+        *) echo "usage: install.sh [--bootstrap] [--restart] [--no-start] [--no-placer] [--only-placer] [--compile]" >&2 && exit 2 ;;
     esac
 done
 
 run_on_host() { [ -n "$root" ] || "$@"; }
 run_systemctl() { ! $start || run_on_host systemctl "$@"; }
+is_selected() { case $1 in placer) $placer ;; *) $others || [ ! -e "$config_directory/$1" ] ;; esac; }
 is_generated() { grep -qs '^# Written by .ridethrough configure' "$1/config.toml"; }
 
 for name in $processes; do
@@ -76,7 +79,7 @@ for kind in placer worker gateway; do
     for path in "$config_directory/$kind" "$config_directory/$kind"-[0-9]*; do
         name=${path##*/}
         case " $processes " in *" $name "*) continue ;; esac
-        is_generated "$path" || continue
+        is_selected "$name" && is_generated "$path" || continue
         case $name in *.new | *.old) rm -rf "$path" && continue ;; esac # of an interrupted run, and without a unit
         run_systemctl disable --now "ridethrough-$name.service"
         rm -rf "$path" "$unit_directory/ridethrough-$name.service"
@@ -85,7 +88,7 @@ for kind in placer worker gateway; do
 done
 
 for name in $processes; do
-    $placer || [ "$name" != placer ] || continue
+    is_selected "$name" || continue
     user=ridethrough-${name%%-*} unit=ridethrough-$name.service path=$config_directory/$name
     # The marker outlives an interrupted run, so the next run still restarts the service.
     restart_marker=$config_directory/.$name.restart

@@ -30,6 +30,12 @@ async def wait_until_ready(
         await asyncio.sleep(_POLL_INTERVAL)
 
 
+async def wait_for_windows(admin: AdminClient, window_count: int) -> None:
+    """A restarted gateway covers only the windows that begin after its start."""
+    pipelines = [await admin.get_pipeline(name) for name in (await admin.get_status()).pipelines]
+    await asyncio.sleep(window_count * max((pipeline.window_ms for pipeline in pipelines), default=0) / 1000)
+
+
 async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_down_workers: int) -> str | None:
     try:
         status = await admin.get_status()

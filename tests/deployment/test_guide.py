@@ -1,0 +1,70 @@
+"""The commands of docs/deployment.md, with stand-ins for the hosts."""
+
+import asyncio
+import re
+import subprocess
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from ridethrough.deployment.readiness import wait_for_windows
+from tests.deployment.machines import Site
+from tests.deployment.test_directory import PROJECT_DIRECTORY
+
+GUIDE = (PROJECT_DIRECTORY / "docs/deployment.md").read_text()
+STAND_INS = """
+    install_host() { DESTDIR=$PWD/$1 sh "site/hosts/$1/install.sh" $2; }
+    ridethrough() { echo "$*"; }
+    curl() { for url; do :; done; echo "$url"; }
+    sleep() { :; }
+"""
+
+
+def run_commands(site, commands):
+    script = re.search(r"^roll_out\(\) \{.*?^\}", GUIDE, re.DOTALL | re.MULTILINE)[0] + STAND_INS + commands
+    return subprocess.check_output(["sh", "-ec", script], cwd=site.directory, text=True).splitlines()
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = Site(tmp_path, machines=2)
+    site.hosts_file["gateways"] = [{"host": "fd00::1"}, {"host": "gateway.example"}]
+    site.configure_hosts()
+    run_commands(site, "roll_out")
+    return site
+
+
+def test_an_upgrade_restarts_every_service_and_waits_for_each_gateway(site):
+    [row] = [line for line in GUIDE.splitlines() if line.startswith("| Upgrade within")]
+    assert re.findall("`(.*?)`", row) == ["executable", "configure", "install_host HOST --compile", "roll_out"]
+    site.hosts_file["executable"] = "/opt/next/bin/ridethrough"
+    site.configure_hosts()
+    steps = run_commands(site, "roll_out")
+    assert sum(step.startswith("updating") for step in steps) == len(list(site.output_directory.rglob("*.service")))
+    for name in ("[fd00::1]", "gateway.example"):
+        [index] = [
+            index for index, step in enumerate(steps) if re.fullmatch(rf"https://{re.escape(name)}:\d+/healthz", step)
+        ]
+        assert steps[index - 2] == "updating ridethrough-gateway" and steps[index + 1] == "wait --windows 2"
+
+
+@pytest.mark.parametrize("heading", ["Change the placers", "Back up and restore"])
+def test_a_placers_installation_restarts_no_other_service(site, heading):
+    section = GUIDE.partition(f"## {heading}\n")[2]
+    options = re.search(r"install_host \S+ \"?([-a-z ]*)", section)[1]
+    site.hosts_file["tokens"] = {"alice": "admin"}  # changes every process's file
+    site.configure_hosts()
+    command = f'install_host "$(head -1 site/placers.txt)" "{options}"'
+    assert run_commands(site, command) == ["updating ridethrough-placer"]
+    new_machine_steps = run_commands(site, f'rm -r "$(head -1 site/placers.txt)"; {command}')
+    assert sorted(new_machine_steps) == ["updating ridethrough-placer", "updating ridethrough-worker"]
+
+
+async def test_wait_counts_the_longest_deployed_window():
+    admin = mock.AsyncMock()
+    admin.get_status.return_value.pipelines = {"short": None, "long": None}
+    admin.get_pipeline.side_effect = lambda name: SimpleNamespace(window_ms={"short": 1000, "long": 10_000}[name])
+    with mock.patch.object(asyncio, "sleep") as sleep:
+        await wait_for_windows(admin, 2)
+    sleep.assert_awaited_once_with(20)
