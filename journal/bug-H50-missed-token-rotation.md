@@ -14,5 +14,3 @@ is retired. Refusing its admission was rejected: a file that has missed `add` an
 
 - `tests/transport/test_keychain.py::test_a_worker_that_missed_a_rotation_follows_a_majority_of_the_placers`
 - `tests/transport/test_keychain.py::test_a_link_closes_once_the_placers_have_retired_its_token`
-
-**Limit:** That host's HTTP ports follow its files until they are replaced.

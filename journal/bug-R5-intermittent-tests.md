@@ -14,5 +14,10 @@ shows that the failures have stopped.
 
 ## The slow-disk test's duration
 
-Three runs took 30, 32 and 58 s, and the test's waits allow 60 s. In the slowest, the quorum came and went for 36 s before the
-election timeout was raised: each successful read resets `QuorumTimer`, and a raise needs 5 s without one. No fix was tried.
+Its two waits allow 60 s each. In 12 runs they took up to 35 and 25 s, and an earlier run took 58 s in all. There were two causes:
+
+- Each brief quorum reset `QuorumTimer`, and a longer election timeout needed 5 s without one. Outages now add up.
+- Founders omitted a member that was still leaving the failed generation, and then abandoned their attempt for it, repeatedly.
+  They now wait up to 1 s for such a member.
+
+In 24 runs afterwards, the waits took up to 28 and 16 s. `tests/store/test_quorum_timer.py` shows both causes.

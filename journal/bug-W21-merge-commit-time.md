@@ -1,11 +1,12 @@
-# W21: `fleet merge` times a commit by its first sighting (open)
+# W21: `fleet merge` times a commit by its first sighting
 
-**Found by.** An earlier acceptance check.
+**Found by:** An earlier acceptance check.
 
-**Symptom.** A repair that an unrecorded fault kept from the subscriber is reported as late.
+**Symptom:** With the recording host cut off by a firewall for 15 s, a prompt repair was reported as 14.6 s late.
 
-**Cause.** The checker does not know faults that were applied from outside.
+**Cause:** The checker knew only the faults that the testbed had applied.
 
-**Fix.** None was tried. Trusting the placer's own times would also excuse late deliveries that the checker must report.
+**Fix:** While most placers do not answer the recorder's polls, an epoch is timed by its creation. The same history now has
+no violation. Silence excuses no repair that was created late or never, because the placers may have hung.
 
-**Test.** `tests/testbed/history/test_unrecorded_faults.py`, an expected failure.
+**Test:** `tests/testbed/history/test_unrecorded_faults.py`. It replaces an expected failure whose history had no polls.
