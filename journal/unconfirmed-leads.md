@@ -5,9 +5,7 @@ repeats gets a bug's ID.
 
 ## Operations
 
-- Three placers installed from a wheel of 2e1f414 loaded no epoch in three attempts, perhaps because of the harness. So the
-  upgrade from that wheel has not run.
-- After a host returns, `roll_out` with `--max-down-*` may let `wait` pass while the restarted host is absent.
+- If `roll_out` stops during `switch`, repeating the rotation's loop may say that `retire` is next, although hosts lack `switch`.
 
 ## Ruled out
 
