@@ -3,10 +3,6 @@
 Independent model testers saw each of these on d46e064, without a control run, or only read it from the code. A lead that
 repeats gets a bug's ID.
 
-## Operations
-
-- If `roll_out` stops during `switch`, repeating the rotation's loop may say that `retire` is next, although hosts lack `switch`.
-
 ## Ruled out
 
 Monitors were said to redial refusing workers about 100 times a second after a site's power loss. In a repeat on real processes,

@@ -108,7 +108,9 @@ class Keyring(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if step == self.last_step:
             return self
         if step != self.next_step:
-            raise InvalidInputError(f"the next rotation step is {self.next_step}, not {step}")
+            raise InvalidInputError(
+                f"the next rotation step is {self.next_step}, not {step}; first finish the roll-out of {self.last_step}"
+            )
         if step == "switch":
             previous = {name: self.active[name] for name in self.alternate}
             return replace(self, active=self.active | self.alternate, alternate=previous, last_step=step)
