@@ -306,3 +306,11 @@ def test_rounded_copies_of_one_signal_rarely_alert_and_their_steps_are_found(sou
     assert measure_false_alerts(values) <= 10
     values[150::50] += 3
     assert find_alerts(values)[0][150::50].mean() >= 0.95
+
+
+@pytest.mark.parametrize(("returning_count", "expected"), [(2, False), (3, True)])
+def test_warming_up_is_set_if_over_two_percent_of_the_sources_return_after_a_long_absence(returning_count, expected):
+    grid = Grid(23, 100)
+    grid.count_alerts(15)
+    grid.count_alerts(RELEARN_WINDOWS + 1, coverage=np.arange(100) >= returning_count)
+    assert grid.run_window().warming_up == expected

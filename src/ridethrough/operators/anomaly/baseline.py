@@ -10,12 +10,14 @@ from ridethrough.operators.anomaly.scoring import InputHistory, ScoredWindow
 from ridethrough.operators.anomaly.series import FIT_WINDOWS, RETENTION_WINDOWS, SOURCE_BITS, SeriesTable
 
 MIN_WARMUP_WINDOWS = 4  # a trend and a variance need this many
+# Omitting this share of the sources lowers a six-sigma step to 5.94. In a large input, some source is always returning.
+MAX_UNSCORED_SHARE = 0.02
 BLOCK_SERIES_COUNT = 24_000  # that are processed together, so that their arrays stay in the CPU's cache
 
 
 class WindowScores(NamedTuple):
     scores: FloatArray  # signed, by input and metric: 0 without sources, NaN while most are warming up
-    is_warming_up: bool  # any of the window's sources
+    is_warming_up: bool  # over `MAX_UNSCORED_SHARE` of an input's covered sources
 
 
 class Baseline:
@@ -49,15 +51,15 @@ class Baseline:
 
     def compute_scores(self, window: int, inputs: IntArray, sources: IntArray, means: FloatArray) -> WindowScores:
         values, is_known = self._table.arrange_means(inputs << SOURCE_BITS | sources, means)
-        groups, (scores, cold_excess) = self._table.groups, np.zeros((2, *self._inputs.shape[1:]))
-        np.add.at(cold_excess.T, inputs[~is_known], 1.0 - np.isnan(means[~is_known]))
-        is_warming_up = bool(cold_excess.any())
+        groups, (scores, counts, warm_counts) = self._table.groups, np.zeros((3, *self._inputs.shape[1:]))
+        np.add.at(counts.T, inputs[~is_known], 1.0 - np.isnan(means[~is_known]))
         for metrics, scored in self._score_blocks(window, values):
             is_warm = scored.has_value & (scored.window_counts >= self._warmup_windows)
-            cold_excess[metrics, groups.indices] += groups.sum_rows(scored.has_value) - 2 * groups.sum_rows(is_warm)
+            counts[metrics, groups.indices] += groups.sum_rows(scored.has_value)
+            warm_counts[metrics, groups.indices] = groups.sum_rows(is_warm)
             scores[metrics, groups.indices] = scored.scores
-            is_warming_up = is_warming_up or not np.array_equal(is_warm, scored.has_value)
-        return WindowScores(np.where(cold_excess > 0, np.nan, scores).T, is_warming_up)
+        is_warming_up = bool((counts - warm_counts > MAX_UNSCORED_SHARE * counts).any())
+        return WindowScores(np.where(2 * warm_counts < counts, np.nan, scores).T, is_warming_up)
 
     def learn_window(self, window: int, inputs: IntArray, sources: IntArray, means: FloatArray) -> None:
         """Add a window to the baseline, except where it deviates. Windows must increase."""
