@@ -1,4 +1,4 @@
-# W89: One quantization step of correlated sources raised alerts
+# W89: One quantization step of correlated sources raised alerts (partly open)
 
 **Found by.** An independent model tester, as a lead from reading the code. It repeated offline.
 
@@ -9,19 +9,19 @@ Each inspected alert was one quantization step that the sources took together.
 that they counted as independent. Alerting windows are not learned, so the variance stayed just above that limit, at about half
 of its true value.
 
-**Fix.** The allowance for rounding grows with the input's estimated correlation, up to one step of every source. Waiting for that
-estimate to be significant left 24 alerts in 10,000 windows on four sources, most of them on young baselines.
+**Fix.** The deviation has a lower limit that grows with the input's estimated correlation, significant or not.
 
-| Alerts per 10,000, 30 sources, deviation of 0.3 steps | Before | After |
+| Alerts per 10,000, sources at one level | Before | After |
 |---|---|---|
-| Independent | 0.2 | 0.2 |
-| Correlation 0.9 | 288 | 0.2 |
-| Correlation 0.5 | 92 | 1.1 |
-| Correlation 0.9, slow wander | 40 | 1.7 |
+| 4 sources, correlation 0.9 | 138 | 6 |
+| 30 sources, correlation 0.9 | 177 | 7 |
+| 30 sources, correlation 0.5 | 113 | 100 |
 
-These are from the seed on which the gain of 5 was chosen over 2. Slow wander at 0.5 steps still has 17 (54 before); see R26.
+The last row is open. A larger limit lowers it to 3, but hides steps in sources at different levels: see
+[W91](bug-W91-rounded-steps-missed.md). The figures are from the tuning seed.
 
-**Test.** `tests/operators/test_classifier.py::test_rounded_copies_of_one_signal_rarely_alert_and_their_steps_are_found`.
+**Test.** `tests/operators/test_classifier.py`: `test_rounded_copies_of_one_signal_rarely_alert_and_their_steps_are_found`, and
+the expected failure `test_rounded_and_partly_correlated_sources_at_one_level_rarely_alert`.
 
-**Cost.** Of repeated three-step spikes in 30 nearly constant sources, 12% instead of 28% are found; their size passes for the
-resolution. With a deviation of 0.2 steps or more, detection changed by at most one point.
+**Cost.** Four rounded sources with a correlation of 0.9 find 93.1% instead of 94.6% of six-sigma steps after 80 windows. Six
+other cases changed by at most 0.2 points.

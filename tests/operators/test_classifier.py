@@ -314,3 +314,22 @@ def test_warming_up_is_set_if_over_two_percent_of_the_sources_return_after_a_lon
     grid.count_alerts(15)
     grid.count_alerts(RELEARN_WINDOWS + 1, coverage=np.arange(100) >= returning_count)
     assert grid.run_window().warming_up == expected
+
+
+@pytest.mark.parametrize(("deviation", "correlation"), [(0.3, 0.5), (0.25, 0.9)])
+def test_six_sigma_steps_are_found_in_rounded_correlated_sources_at_different_levels(deviation, correlation):
+    generator = np.random.default_rng(24)
+    shared, own = generator.normal(size=(200, 600, 1)), generator.normal(size=(200, 600, 30))
+    values = (
+        500 + generator.random((600, 30)) + deviation * (correlation**0.5 * shared + (1 - correlation) ** 0.5 * own)
+    )
+    values[-1] += 6 * np.round(values).mean(axis=2).std(axis=0)[:, None]
+    assert find_alerts(np.round(values))[0][-1].mean() >= 0.95
+
+
+@pytest.mark.xfail(reason="W89: rounding gives the sum heavy tails", raises=AlertRateError, strict=True)
+def test_rounded_and_partly_correlated_sources_at_one_level_rarely_alert():
+    generator = np.random.default_rng(25)
+    shared, own = generator.normal(0, 0.21, (600, 40, 1)), generator.normal(0, 0.21, (600, 40, 30))
+    if (alert_rate := measure_false_alerts(np.round(500 + generator.random((40, 1)) + shared + own))) > 10:
+        raise AlertRateError(f"{alert_rate} of 10,000 windows alert")

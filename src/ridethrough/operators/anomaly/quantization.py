@@ -12,8 +12,8 @@ MAX_REPEATED_RESOLUTION = 0.1  # the same, for a second change of the first one'
 RESOLUTION_GROWTH = 2.0  # per larger change, because a value with fixed significant digits changes its resolution
 MAX_RESOLUTION_DROP = 10.0  # a change that is this much smaller shows that the earlier ones were events
 COARSE_VARIANCE_RATIO = 8.0  # of the squared resolution to the variance of a change
-QUANTIZATION_STEP_SCORE = 3.0
-ROUNDED_CORRELATION_GAIN = 5.0  # on the excess of a correlation factor over 1
+QUANTIZATION_STEP_SCORE, CORRELATED_STEP_SCORE = 3.0, 2.6
+ROUNDED_CORRELATION_GAIN = 1.1  # on the excess of a correlation factor over 1
 # The least deviations, relative to the value and to the trend, which has single precision.
 MIN_VALUE_DEVIATION, MIN_TREND_DEVIATION = 1e-9, 1e-5
 _ROUNDING_ERROR = 1e-12  # relative, of a mean
@@ -29,8 +29,8 @@ def learn_resolutions(series: Series, changes: Array, is_sample: BoolArray) -> N
 
 def compute_min_deviations(
     series: Series, changes: Array, residuals: Array, selection: Selection, correlation_factors: FloatArray
-) -> FloatArray:
-    """Return the deviation that rounding explains, by residual, metric and input."""
+) -> tuple[FloatArray, FloatArray]:
+    """Return the deviations that independent and correlated rounding explain, by residual, metric and input."""
     rows, shape = selection.rows, correlation_factors.shape
     values, trends, sizes = (np.abs(item[rows], dtype=np.float64) for item in (series.value, series.trend, changes))
     change_counts = series.change_count[rows]
@@ -49,8 +49,9 @@ def compute_min_deviations(
     def sum_series(terms: Array) -> FloatArray:
         return np.reshape([np.bincount(inputs, row, shape[0] * shape[1]) for row in terms], (-1, *shape))
 
-    # So may correlated ones. Rounding hides part of their correlation.
-    factors = 1 + ROUNDED_CORRELATION_GAIN * np.maximum(correlation_factors - 1, 0)
-    correlated = np.minimum(np.sqrt(factors * sum_series(steps**2)), sum_series(steps))
-    quantization = np.maximum(correlated, sum_series(steps * is_coarse)) / QUANTIZATION_STEP_SCORE
-    return np.maximum(quantization, sum_series((MIN_VALUE_DEVIATION * values + MIN_TREND_DEVIATION * trends)[None]))
+    squared_steps = sum_series(steps**2)
+    quantization = np.maximum(np.sqrt(squared_steps), sum_series(steps * is_coarse)) / QUANTIZATION_STEP_SCORE
+    precision = sum_series((MIN_VALUE_DEVIATION * values + MIN_TREND_DEVIATION * trends)[None])
+    factors = 1 + ROUNDED_CORRELATION_GAIN * np.maximum(correlation_factors - 1, 0)  # rounding hides a part of it
+    correlated = np.minimum(np.sqrt(factors * squared_steps), sum_series(steps)) / CORRELATED_STEP_SCORE
+    return np.maximum(quantization, precision), correlated

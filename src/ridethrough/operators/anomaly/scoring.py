@@ -54,8 +54,9 @@ def _wrap_angles(values: Array, is_angle: BoolArray) -> None:
         values[is_angle] -= 2 * np.pi * np.rint(values[is_angle] / (2 * np.pi))
 
 
-def _add_rounding(deviations: FloatArray, rounding: FloatArray) -> FloatArray:
-    return np.maximum(np.hypot(deviations, ROUNDING_WEIGHTS * rounding), rounding)
+def _add_rounding(deviations: FloatArray, independent: FloatArray, correlated: FloatArray) -> FloatArray:
+    """`correlated` is only a lower limit, because a correct variance already includes it."""
+    return np.maximum(np.hypot(deviations, ROUNDING_WEIGHTS * independent), np.maximum(independent, correlated))
 
 
 class ScoredWindow:
@@ -87,8 +88,8 @@ class ScoredWindow:
         self._history, self._discarded_changes = history, np.zeros_like(history.discarded_changes)
         self._compute_residuals(is_angle)
         rounding = self._compute_rounding()
-        self._deviations = _add_rounding(self._variation.deviations, rounding)
-        self._jump_deviations = _add_rounding(self._variation.jump_deviations, rounding)[LEVEL]
+        self._deviations = _add_rounding(self._variation.deviations, *rounding)
+        self._jump_deviations = _add_rounding(self._variation.jump_deviations, *rounding)[LEVEL]
         self.scores = self._compute_scores()
 
     def _compute_residuals(self, is_angle: BoolArray) -> None:
@@ -109,12 +110,12 @@ class ScoredWindow:
         residuals *= self._mask
         self._sums = self._groups.sum_rows(residuals)
 
-    def _compute_rounding(self) -> FloatArray:
+    def _compute_rounding(self) -> tuple[FloatArray, FloatArray]:
         """Rounding is considered only where it could matter."""
         deviations = self._variation.deviations.copy()
         deviations[LEVEL] = self._variation.jump_deviations
         if not (is_large := (np.abs(self._sums) > SAMPLE_LIMITS * deviations).max(axis=0)).any():
-            return np.zeros_like(deviations)
+            return np.zeros_like(deviations), np.zeros_like(deviations)
         selection = self._groups.select_series(self._groups.expand_inputs(is_large) & self.is_scored)
         factors = self._variation.correlation_factors
         return compute_min_deviations(self._series, self._changes, self._residuals, selection, factors)
