@@ -7,7 +7,8 @@
 **Cause:** Moving the data directories does not empty external etcd, and `restore_file` was ignored if the store had an epoch.
 
 **Fix:** A bootstrapped placer with a `restore_file` that has neither seen external etcd empty nor has a verified peer is not
-ready, and names the remedy. The procedure now includes a new `key_prefix`. The tester's script was not rerun.
+ready, and names the remedy. The procedure now includes a new `key_prefix`. On real processes, `wait` now fails with the
+old prefix, and the backup is restored with a new one.
 
 **Cost:** If every placer restarts between the restore's commit and becoming ready, the restore must be repeated.
 

@@ -60,7 +60,8 @@ async def test_single_placer_moves_and_gets_peers(machines):
         await install_placers(machines, NEW_HOSTS)
         with pytest.raises(RidethroughError, match="install its new files"):
             await apply_placers(machines.output_directory, 90, print)
-        await machines.install_host(NEW_HOSTS[0])
+        assert [placer["index"] for placer in (await machines.run_command("status", "--json"))["placers"]] == [1]
+        await machines.install_host(NEW_HOSTS[0], "--only-placer")
         assert await change_placers(machines, NEW_HOSTS) == [1, 2, 3]
         await machines.destroy_placer(NEW_HOSTS[0])
         assert (await machines.run_command("drain", "power-1", "--json"))["committed"]

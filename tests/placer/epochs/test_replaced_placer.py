@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.placers import StoreReport
+from ridethrough.placer.api.requests import create_inventory_request
 from ridethrough.placer.epochs import controller
 from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.store.sqlite import SqliteStore
@@ -44,6 +45,15 @@ async def test_a_change_is_refused_while_most_clusters_are_down_and_one_of_their
     with pytest.raises(RidethroughError, match="not applied, because a restore at another address"):
         await placer.submit_request(make_deploy())
     assert not placer.controller.state.epoch.deployments
+
+
+async def test_clusters_that_never_had_a_worker_confirm_no_change(fleet):
+    placer, sockets = fleet
+    await placer.submit_request(create_inventory_request(make_inventory(*[0.01] * 6)))
+    await remove_workers(placer, 2)
+    sockets[1].listen()
+    with pytest.raises(RidethroughError, match="the relays of 2 of 3 clusters"):
+        await placer.submit_request(make_deploy())
 
 
 async def test_a_change_is_acknowledged_while_the_absent_workers_are_stopped(fleet):

@@ -238,16 +238,18 @@ class StoreEvidence:
         holders = self._list_holders(number)
         relays = _list_relays(base) | _list_relays(current)
         addresses = base.get_address_table() if base.addresses else None
-        lacking_count = sum(
+        is_lacking = [
             not (relays[name] and relays[name] <= holders)
             for cluster, name in enumerate(base.cluster_names)
             # A cluster that has never had a worker has no relay that could report an earlier epoch.
             if addresses is not None and any(addresses[base.get_cluster_slots(cluster)].tolist())
-        )
-        if 2 * lacking_count <= len(base.cluster_names):
+        ]
+        # Nor can such a cluster show that the workers have not moved to another store.
+        lacking_count, count = sum(is_lacking), len(base.cluster_names) if self.report.generation else len(is_lacking)
+        if 2 * lacking_count <= count:
             return None
         return (
-            f"the relays of {lacking_count} of {len(base.cluster_names)} clusters do not confirm it; reconnect them, "
+            f"the relays of {lacking_count} of {count} clusters do not confirm it; reconnect them, "
             "or run `ridethrough placers proceed` to rely on the placers' disks alone"
         )
 
