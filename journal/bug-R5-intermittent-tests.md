@@ -21,3 +21,7 @@ Its two waits allow 60 s each. In 12 runs they took up to 35 and 25 s, and an ea
   They now wait up to 1 s for such a member.
 
 In 24 runs afterwards, the waits took up to 28 and 16 s. `tests/store/test_quorum_timer.py` shows both causes.
+
+With that change, `test_writes_are_accepted_up_to_the_limits_and_refused_beyond[etcd]` failed once, on a shared disk at a load
+of 80: its only member restarted with a longer timeout during a call. A sole member holds no election, so it no longer does.
+One stall of over 5 s still restarts it, and the log does not show which of the two it was.

@@ -48,3 +48,11 @@ def test_founders_wait_for_a_member_that_is_leaving_their_last_generation(state,
     waiting = StoreReport("waiting", generation=2, member_indices=(0, 1, 2))
     view = ClusterView(0, {0: waiting, 1: waiting, 2: StoreReport(state, generation=generation)})
     assert view.expects_more_founders() is expected
+
+
+def test_a_sole_member_s_outages_do_not_add_up():
+    views = [ClusterView(0, {0: StoreReport("voter", flag, member_indices=(0,))}) for flag in (True, False)]
+    timer = QuorumTimer(views[0], 0.0)
+    for now in range(1, 20):
+        timer.record_view(views[now % 4 > 0], now)
+    assert timer.outage_seconds == 0 and not timer.suspects_disks

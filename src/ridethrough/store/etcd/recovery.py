@@ -127,6 +127,8 @@ class QuorumTimer:
     @property
     def suspects_disks(self) -> bool:
         """Whether no placer's failure or return explains it: etcd needs over 5 s to reconnect after a partition."""
+        if self._view.is_majority(1):  # a sole member holds no election
+            return False
         return not self._view.list_live_peers() and self._change_time < self.quorum_time - _STABLE_SECONDS
 
     def record_view(self, view: ClusterView, now: float) -> None:
