@@ -6,7 +6,7 @@
 
 **Cause:** It was a restore, which restarted every worker while no placer could commit.
 
-**Fix:** `placers apply` replaces that procedure. The reproduction was ported to it, with a roll-out added, and lost none of 23 windows. The port cannot run on 2e1f414. A restore onto other addresses still interrupts the output.
+**Fix:** `placers apply` replaces that procedure. The reproduction was ported to it, with a roll-out added, and lost none of 23 windows, and none of 74 with the steps of 0.2.2. The port cannot run on 2e1f414. A restore onto other addresses still interrupts the output.
 
 **Tests:**
 

@@ -10,6 +10,8 @@
 writes those that the store lacks. Release 0.2.1 ignores the field. An earlier fix rebuilt the last entry from the epoch alone,
 without its requester and moves. Saving before distributing would delay every repair by a sync.
 
+On real processes, with all three replicas rolled back by three changes, the history is now whole. Release 0.2.1 fails that run.
+
 **Cost:** A whole epoch grows by up to 8 KiB, and a delta by one entry. Workers and clients receive the requesters' token names
 and addresses.
 
