@@ -6,7 +6,7 @@ A restart would hide a leak, so crashes are confined to one power domain, and on
 are judged. A quantity is bounded if its peak in the last third of the run is close to its peak before that.
 
 etcd's memory rises by 10 MB for a few seconds while a member rejoins, and a sample hits that interval by chance. So the
-limit applies to its exact peak and to its median instead. `sampled_peak_excesses` reports the sampled peaks' verdict.
+limit also applies to its exact peak and to its median. `sampled_peak_excesses` lists the failures that may be chance.
 
 A worker that receives the root, or becomes its fallback, needs a link from each of about 50 senders. An early role
 could hide a leak, so the limit applies both to every worker's total and to its `other_descriptors`: all but the links
@@ -49,11 +49,10 @@ Sample = dict[tuple[str, str, int], float]  # by kind of process, quantity, and 
 
 
 def read_peak_memory_mb(process_id: int) -> float:
-    """Return the process's highest resident memory since the previous call, so that no early peak hides a later one."""
+    """Return the process's highest resident memory since its start."""
     match = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{process_id}/status").read_text())
     if match is None:
         raise psutil.ZombieProcess(process_id)
-    Path(f"/proc/{process_id}/clear_refs").write_text("5")  # resets VmHWM; see proc(5)
     return int(match[1]) * 1024 / 1e6
 
 
@@ -124,7 +123,7 @@ def summarize_resources(samples: list[Sample]) -> tuple[dict[str, dict], list[st
         peak_excesses = check_growth(key, "peaks", peaks[name][-1])
         if name == "etcd memory_mb":
             excesses["sampled_peak_excesses"] += peak_excesses
-            failures += check_growth(key, "medians", medians[name][-1])
+            failures += peak_excesses + check_growth(key, "medians", medians[name][-1])
         elif name == "worker descriptors":
             excesses["total_descriptor_excesses"] += peak_excesses
         else:

@@ -18,11 +18,14 @@
 |---|---|
 | The slow-disk test's read | 5 s again; see below |
 | The soak's descriptors | The limit applies to each worker's total again, and also without its required links |
-| etcd's memory | The limit applies to the exact peak of each third, which is at least the sampled one, and to the median |
+| etcd's memory | The sampled peaks fail the soak again, as do the exact peak and the median |
 | The 10 s rule | f82ed06 and 354024b stay. They omit only time without a possible leader, and time after an epoch's creation in which no client could see it. The test of e7ef768 allows 2.5 s from the quorum, and the 10 s rule applies to it too. |
-| Skipped restores | None is skipped, and no epoch number may repeat. Where no worker holds the latest epoch, the simulator follows the restore procedure. Seeds 7185 and 61185, and 396 others with a restore, pass. |
+| Skipped restores | None is skipped, and no epoch number may repeat. Where no worker holds the latest epoch, the simulator follows the restore procedure. Random schedules rarely reach that, so a directed test does. |
 | The late write of c484219 | It is still dropped: a restore has a new generation or `key_prefix`, which such a write cannot reach |
 | The recovered worker | The quarantine that it tested is gone. A simulation requires that no evacuation follows 1.5 s after a recovery. |
+
+An independent model reviewer accepted the restores and the recovered worker, and rejected a first replacement for etcd's memory.
+The 10 s rule's exemptions and the late write were judged justified. The test of e7ef768 was not reviewed.
 
 **Tests:** `tests/simulation/test_schedules.py::test_a_restore_reuses_no_number_of_an_epoch_that_only_the_store_held`,
 `tests/simulation/test_evacuation.py::test_a_worker_is_not_evacuated_1_5_seconds_after_it_has_recovered`, `tests/benchmarks/test_soak.py`

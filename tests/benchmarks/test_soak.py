@@ -30,9 +30,9 @@ def summarize_memory(kind, leak_mb=0, spikes=(), sampled_spikes=()):
     return failures, excesses["sampled_peak_excesses"]
 
 
-def test_recurring_etcd_spike_passes_even_if_only_the_last_one_is_sampled():
+def test_recurring_etcd_spike_fails_if_only_the_last_one_is_sampled():
     failures, sampled_peak_excesses = summarize_memory("etcd", spikes=[(10, 10)], sampled_spikes=[(150, 10)])
-    assert (len(failures), len(sampled_peak_excesses)) == (0, 1)
+    assert (len(failures), len(sampled_peak_excesses)) == (1, 1)
 
 
 def test_growing_etcd_spike_fails_even_if_it_is_not_sampled():
@@ -110,9 +110,3 @@ def test_required_links_fail_if_they_grow_on_any_worker(growing_count, has_failu
         for growth in (0, 0, 30)
     ]
     assert bool(summarize_resources(samples)[1]) == has_failures
-
-
-def test_an_earlier_peak_of_memory_hides_no_later_one():
-    np.ones(200_000_000, np.uint8)
-    first_peak = read_peak_memory_mb(os.getpid())
-    assert read_peak_memory_mb(os.getpid()) < first_peak - 100

@@ -54,6 +54,7 @@ def test_a_restore_reuses_no_number_of_an_epoch_that_only_the_store_held():
         cluster.store.step_triggers["swap_applied"] = lambda host: injector.schedule_fault(restore)
         injector.schedule_fault(Fault("drain_target", 0.0, 0.1))
         cluster.scheduler.run_for(12.0)
+        assert injector.counts["restores_from_file"] == 1
 
     trace = check_schedule(Schedule(0, ()), restore_during_commit).trace
     numbers = [line.split()[2] for line in trace if " has slots " in line]

@@ -69,12 +69,13 @@ def check_run(history_directory: Path) -> ScenarioReport:
     start_times = sorted({summary.start_time for summary in summaries})
     if len(start_times) != 1:
         raise InvalidInputError(f"{history_directory}: expected the files of one run, found start times {start_times}")
-    report = check_history(records, start_times[0], max(summary.end_time for summary in summaries))
+    host_count, end_time = len({item.host_index for item in summaries}), max(item.end_time for item in summaries)
+    report = check_history(records, start_times[0], end_time, allows_external_faults=host_count > 1)
     report.violations += [failure for summary in summaries for failure in summary.failures]
     return ScenarioReport(
         **msgspec.structs.asdict(report),
         start_time=start_times[0],
-        host_count=len({summary.host_index for summary in summaries}),
+        host_count=host_count,
         steps=merge_steps(summaries),
         loss_episodes=find_loss_episodes(report.series, report.lost_coverage_seconds),
         epochs=_summarize_epochs(records),

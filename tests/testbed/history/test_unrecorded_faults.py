@@ -4,7 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.testbed.history import records
-from tests.testbed.history.test_epochs import CRASH, START, list_promises, make_poll, make_repair
+from ridethrough.testbed.history.checker import check_history
+from tests.testbed.history.reference import make_epoch, make_history, make_result
+from tests.testbed.history.test_epochs import CRASH, FIRST_EPOCH, START, make_poll, make_repair
+
+
+def list_promises(*extra_records, allows_external_faults=True):
+    history = make_history(make_result(START), *extra_records, window_count=40)
+    return [item.promise for item in check_history(history, allows_external_faults=allows_external_faults).violations]
 
 
 def list_silent_polls(placer_count, start_time, end_time):
@@ -24,3 +31,16 @@ def test_a_prompt_repair_that_is_seen_late_is_a_violation_only_if_most_placers_a
 @pytest.mark.parametrize("repairs", [(), (make_repair(START + 14, detected_time=START + 3),)])
 def test_silent_placers_do_not_excuse_a_repair_that_is_late_or_missing(repairs):
     assert set(list_promises(CRASH, *list_silent_polls(5, START + 3.5, START + 13.9), *repairs)) == {"failover"}
+
+
+def test_silent_placers_excuse_nothing_on_a_single_host():
+    repair = replace(make_repair(START + 4, detected_time=START + 3), time=START + 14)
+    polls = list_silent_polls(5, START + 3.5, START + 13.9)
+    assert set(list_promises(CRASH, *polls, repair, allows_external_faults=False)) == {"failover"}
+
+
+@pytest.mark.parametrize(("created_s", "expected"), [(1.5, []), (13, ["failover"])])
+def test_a_hidden_move_to_a_down_worker_is_judged_at_its_creation(created_s, expected):
+    crash = records.FaultApplied(START + 2, "crash", "worker:a/1", False, ("a/1",))
+    move = replace(make_epoch(FIRST_EPOCH, START + created_s, slots=(1, 2, 4, 5)), time=START + 25.5)
+    assert list_promises(*list_silent_polls(5, START + 1, START + 25.4), crash, move) == expected

@@ -30,17 +30,21 @@ def check_history(
     start_time: float | None = None,
     end_time: float | None = None,
     pipeline_name: str | None = None,
+    allows_external_faults: bool = False,
 ) -> Report:
     """Check every record, and measure the windows of one pipeline that lie between `start_time` and `end_time`.
 
     `pipeline_name` defaults to the pipeline whose load started first. Measurements are from the viewpoint of the
-    observer that received the most results.
+    observer that received the most results. With `allows_external_faults`, placers that do not answer may be cut off.
     """
-    return _HistoryChecker(History(history_records), start_time, end_time).create_report(pipeline_name)
+    checker = _HistoryChecker(History(history_records), start_time, end_time, allows_external_faults)
+    return checker.create_report(pipeline_name)
 
 
 class _HistoryChecker:
-    def __init__(self, history: History, start_time: float | None, end_time: float | None) -> None:
+    def __init__(
+        self, history: History, start_time: float | None, end_time: float | None, allows_external_faults: bool
+    ) -> None:
         self._history = history
         starts = history.get_records(records.RecordingStarted)
         result_counts = Counter([start.observer for start in starts] + [result.observer for result in history.results])
@@ -63,7 +67,9 @@ class _HistoryChecker:
             for previous, epoch in pairwise(history.epochs.values())
             if epoch.placers.indices != previous.placers.indices
         ]
-        self._outages = OutageTimeline(faults, polls, placer_count, worker_count, cluster_count, memberships)
+        self._outages = OutageTimeline(
+            faults, polls, placer_count, worker_count, cluster_count, memberships, allows_external_faults
+        )
         self._placement = PlacementChecker(history)
         self._classifiers = ClassifierChecker()
         self._meter = CoverageMeter()

@@ -91,6 +91,7 @@ class OutageTimeline:
         worker_count: float,
         cluster_count: float = math.inf,
         memberships: Iterable[Membership] = (),
+        allows_external_faults: bool = False,
     ) -> None:
         self.faults: list[Fault] = []
         self._worker_count = worker_count
@@ -104,7 +105,8 @@ class OutageTimeline:
         shifted_targets: set[str] = set()
         members = set(range(placer_count))
         silent_placers: set[int] = set()
-        events: list[_Event] = [*records, *_select_ready_polls(polls), *_list_silences(polls), *memberships]
+        silences = _list_silences(polls if allows_external_faults else ())
+        events: list[_Event] = [*records, *_select_ready_polls(polls), *silences, *memberships]
         for record in sorted(events, key=lambda record: record.time):
             down_workers = self._states[-1].down_workers
             if isinstance(record, FaultApplied):
