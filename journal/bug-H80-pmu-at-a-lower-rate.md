@@ -7,10 +7,10 @@ slower backup, whether the faster device closed its connection or fell silent.
 
 **Cause:** A series kept the smallest period that it had ever seen, so no frame was a window's last, and no watermark advanced.
 
-**Fix:** A slower carrier sets the period once it is the only one, or the faster one is 1 s overdue. That declares a gap: a first
+**Fix:** A slower carrier sets the period once the faster one has disconnected or stays behind (see H92). That declares a gap: a first
 version without it covered the transition's window with 19 of 50 readings.
 
-**Cost:** The transition loses one window, or two of 1 s if the faster device falls silent.
+**Cost:** The transition loses one window, or two to three of 1 s if the faster device falls silent.
 
 **Tests:**
 

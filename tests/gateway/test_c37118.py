@@ -285,13 +285,13 @@ def test_a_reconnection_is_a_gap_unless_another_device_bridged_it(backup_numbers
     assert track_frames(decoder, range(11, 20))[0] == expected_gaps
 
 
-def track_slow_frames(decoder, seconds, device):
+def track_slow_frames(decoder, seconds, device, arrival_s=3):
     """Like `track_frames` for a device with one frame per second, and in seconds."""
     configuration = decode_configuration(CONFIGURATION_FRAME)._replace(data_rate=1)
     gaps, watermarks = set(), set()
     for second in seconds:
         frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=START_NS + second * 10**9)
-        decoded = decode_frame(frame, configuration, CONFIG, decoder, device, START_NS + max(second, 3) * 10**9)
+        decoded = decode_frame(frame, configuration, CONFIG, decoder, device, START_NS + max(second, arrival_s) * 10**9)
         for times, rows in [(gaps, decoded.gaps), (watermarks, decoded.watermarks)]:
             times.update((time_ns - START_NS) // 10**9 for source, time_ns in rows.tolist() if source == 0)
     return gaps, watermarks
@@ -312,6 +312,19 @@ def test_a_slower_backup_advances_the_watermark_only_after_the_faster_device_has
     if is_closed:
         decoder.interrupt_device(0)
     assert track_slow_frames(decoder, range(4, 7), 1) == expected
+
+
+@pytest.mark.parametrize("event", ["pause", "update"])
+def test_a_slower_device_that_is_read_first_after_a_pause_or_an_update_causes_no_gap(event):
+    decoder = FrameDecoder(2)
+    track_frames(decoder, range(150))
+    track_slow_frames(decoder, range(3), 1)
+    if event == "update":
+        configuration = decode_configuration(CONFIGURATION_FRAME)
+        rows = build_field_table(configuration, CONFIG, SCHEMA).rows
+        decoder.configure_device(0, CONFIG, configuration, rows[: len(rows) // 2])
+    seconds, arrival_s = (range(3, 6), 5) if event == "pause" else ([3], 3)
+    assert track_slow_frames(decoder, seconds, 1, arrival_s) == (set(), set())
 
 
 def test_the_watermark_waits_for_every_device_that_has_a_metric_of_the_source():

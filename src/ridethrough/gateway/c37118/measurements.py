@@ -24,7 +24,8 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 MAX_MISSING_SHARE = 0.1  # of a window; a longer run without readings is a gap, and `min_completeness` judges the rest
 MAX_TRACKED_LEAD_NS = 50_000_000  # a jump to further ahead of the fleet's time may be a wrong timestamp
 _MAX_OUTLIER_COUNT = 2  # consecutive frames; more may be the true end of a gap in a stream that leads the clock
-_PERIOD_TIMEOUT_NS = 10**9  # for which a series' fastest carrier may be overdue before a slower one ends its windows
+# A slower carrier ends a series' windows once it has led the fastest one by that lag for this timeout.
+_MAX_CARRIER_LAG_NS, _PERIOD_TIMEOUT_NS = 250_000_000, 750_000_000
 _ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
 _ABSENT_INTEGER = 0x8000
 _UNUSABLE_OUTCOMES = ("invalid", "time_quality", "late", "shed")
@@ -53,7 +54,9 @@ _SERIES_DTYPE = np.dtype(
     [
         ("latest_ns", "i8"),  # of a usable reading
         ("period_ns", "i8"),  # of the fastest carrier
-        ("period_expiry_ns", "i8"),  # the fleet's time after which a slower carrier replaces `period_ns`
+        ("period_expiry_ns", "i8"),  # the fleet's time after which a slower carrier replaces `period_ns`, or 0
+        ("fastest_ns", "i8"),  # the latest timestamp of a carrier with `period_ns`
+        ("is_period_lost", "i8"),  # such a carrier has been interrupted since then
         ("watermark_ns", "i8"),
         ("carrier_count", "i8"),
         ("boundary_ns", "i8"),  # the latest window end that a carrier has reached
@@ -90,8 +93,11 @@ class FrameDecoder:
     def configure_device(self, index: int, config: PmuConfig, configuration: Configuration, rows: NDArray[Any]) -> None:
         device, rate = self.devices[index], configuration.data_rate
         previous_rows = self.fields[device["field_start"] : device["field_end"]]
-        if not all(np.array_equal(rows[column], previous_rows[column]) for column in ("source", "metric")):
+        period_ns = -(-(10**9) // rate) if rate > 0 else -rate * 10**9
+        if period_ns > device["period_ns"]:
             self.interrupt_device(index)
+        if not all(np.array_equal(rows[column], previous_rows[column]) for column in ("source", "metric")):
+            _remove_carriers(self.devices, index, self.fields, self._progress, self._series, False)
         if device["field_start"] + len(rows) > device["field_limit"]:
             device["field_start"] = self._field_count
             device["field_limit"] = self._field_count = self._field_count + len(rows)
@@ -104,12 +110,12 @@ class FrameDecoder:
         device["id_code"], device["max_time_error_s"] = config.id_code, config.max_time_error_s
         device["frame_size"], device["time_base"] = configuration.data_frame_size, configuration.time_base
         device["instants_per_second"] = max(rate, 1)
-        device["period_ns"] = -(-(10**9) // rate) if rate > 0 else -rate * 10**9
+        device["period_ns"] = period_ns
         device["is_concentrator"] = [station.id_code for station in configuration.stations] != [config.id_code]
 
     def interrupt_device(self, index: int) -> None:
         """Record that frames of a device may be lost. No watermark waits for it until its next usable reading."""
-        _remove_carriers(self.devices, index, self.fields, self._progress, self._series)
+        _remove_carriers(self.devices, index, self.fields, self._progress, self._series, True)
 
     def list_sources(self, index: int) -> IndexArray:
         sources: IndexArray = self.fields["source"][
@@ -247,12 +253,21 @@ def _has_reached(all_series: NDArray[Any], required_metrics: BoolArray, source: 
 
 @compile_kernel
 def _remove_carriers(
-    devices: NDArray[Any], device_index: int, fields: NDArray[Any], all_progress: NDArray[Any], all_series: NDArray[Any]
+    devices: NDArray[Any],
+    device_index: int,
+    fields: NDArray[Any],
+    all_progress: NDArray[Any],
+    all_series: NDArray[Any],
+    is_lost: bool,
 ) -> None:
+    """`is_lost` is false if only the mapping of the device changes."""
     for index in range(devices[device_index]["field_start"], devices[device_index]["field_end"]):
         if all_progress[index]["is_carrier"]:
             all_progress[index]["is_carrier"] = 0
-            all_series[fields[index]["source"], fields[index]["metric"]]["carrier_count"] -= 1
+            series = all_series[fields[index]["source"], fields[index]["metric"]]
+            series["carrier_count"] -= 1
+            if is_lost and series["period_ns"] == devices[device_index]["period_ns"]:
+                series["is_period_lost"] = 1
 
 
 @compile_inline
@@ -284,14 +299,21 @@ def _record_reading(series: Any, progress: Any, timestamp: int, period: int, win
 
 
 @compile_inline
-def _record_period(series: Any, period: int, now_ns: int) -> bool:
+def _record_period(series: Any, timestamp: int, period: int, now_ns: int) -> bool:
     """Keep the smallest period among the carriers that still deliver usable readings.
 
     Return whether it has grown. That ends a gap, because a slower carrier lacks frames of the faster one.
     """
     previous_period = series["period_ns"]
-    if period <= series["period_ns"] or series["carrier_count"] == 1 or now_ns > series["period_expiry_ns"]:
-        series["period_ns"], series["period_expiry_ns"] = period, now_ns + period + _PERIOD_TIMEOUT_NS
+    if (
+        period <= (previous_period or period)
+        or (series["is_period_lost"] and series["carrier_count"] == 1)
+        or 0 < series["period_expiry_ns"] < now_ns
+    ):
+        series["period_ns"], series["fastest_ns"] = period, timestamp
+        series["period_expiry_ns"], series["is_period_lost"] = 0, 0
+    elif not series["period_expiry_ns"] and timestamp - series["fastest_ns"] > previous_period + _MAX_CARRIER_LAG_NS:
+        series["period_expiry_ns"] = now_ns + _PERIOD_TIMEOUT_NS  # after a pause, the faster backlog may follow
     return bool(0 < previous_period < series["period_ns"])
 
 
@@ -341,7 +363,7 @@ def _decode_frames(
         stream_ns = timestamp if is_tracked or period == 0 else _estimate_stream_time(device, now_ns)
         if device["is_interrupted"]:
             device["is_interrupted"] = 0
-            _remove_carriers(devices, frames[row, 0], fields, all_progress, all_series)
+            _remove_carriers(devices, frames[row, 0], fields, all_progress, all_series, True)
         if timestamp + period + period // 2 + int(MAX_MISSING_SHARE * window_ns) < earliest_ns:
             counts[_LATE] += device["reading_count"]  # the next frame declares a gap, which ends before any open window
             continue
@@ -366,7 +388,7 @@ def _decode_frames(
             )
             is_recorded = is_usable and timestamp <= latest_ns
             ends_gap = is_recorded and _record_reading(series, progress, stream_ns, period, window_ns, is_tracked)
-            if (is_recorded and is_tracked and _record_period(series, period, now_ns)) or ends_gap:
+            if (is_recorded and is_tracked and _record_period(series, timestamp, period, now_ns)) or ends_gap:
                 _append_row(output.gaps, counts, _GAP_COUNT, source, stream_ns)
             if timestamp < earliest_ns:
                 counts[_LATE] += 1
