@@ -114,6 +114,7 @@ class _OutputServer:
         absent_names: list[str] = []
         async for record in self._client.watch_epochs(probes_relays=True):
             layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
+            self._hub.deadlines_ms = {name: layout.deadline_ms for name, layout in layouts.items()}
             self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
             previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
             if absent_names and absent_names != previous_names:

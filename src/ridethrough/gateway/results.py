@@ -131,6 +131,7 @@ class ResultHub:
         archive: ArchiveSink | None = None,
     ) -> None:
         self.deployed_outputs: set[OutputKey] = set()
+        self.deadlines_ms: dict[str, int] = {}  # by deployed pipeline
         self._subscribe = subscribe
         self._sinks = sinks
         self._metrics = metrics

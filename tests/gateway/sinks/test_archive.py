@@ -205,6 +205,26 @@ def test_a_gap_has_only_the_windows_that_are_due(tmp_path, until_ms, fields, now
         assert [(gap.start_ms - START_MS, gap.end_ms - START_MS) for gap in gaps] == expected
 
 
+@pytest.mark.parametrize(
+    "known_deadline_ms",
+    [
+        pytest.param(20_000, id="gateway"),
+        pytest.param(
+            None,
+            id="command",
+            marks=pytest.mark.xfail(reason="W90: only results record the deadline", raises=AssertionError, strict=True),
+        ),
+    ],
+)
+def test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due(tmp_path, known_deadline_ms):
+    result = make_result(0)
+    write_results(
+        tmp_path, [result._replace(data=json.dumps(json.loads(result.data) | {"deadline_ms": 1000}).encode())]
+    )
+    report = ArchiveReport(tmp_path, ResultQuery("grid", "root"), 1, START_MS + 12_000, known_deadline_ms)
+    assert not any(entry.is_gap for entry in report.generate_entries())
+
+
 def test_the_command_names_the_archived_outputs_when_given_another(tmp_path):
     write_results(tmp_path, [make_result(0)])
     process = run_archive(tmp_path, "grid", "rot")

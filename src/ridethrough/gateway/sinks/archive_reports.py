@@ -28,7 +28,16 @@ class _Timeliness(msgspec.Struct):
 
 
 class ArchiveReport:
-    def __init__(self, directory: Path | str, query: ResultQuery, coverage_below: float | None, now_ms: int) -> None:
+    def __init__(
+        self,
+        directory: Path | str,
+        query: ResultQuery,
+        coverage_below: float | None,
+        now_ms: int,
+        deadline_ms: int | None = None,
+    ) -> None:
+        """`deadline_ms` is the pipeline's current one. It defaults to that of the newest archived result."""
+        self._deadline_ms = deadline_ms
         self._directory, self._query, self._coverage_below, self._now_ms = directory, query, coverage_below, now_ms
 
     def is_selected(self, entry: Entry) -> bool:
@@ -59,7 +68,8 @@ class ArchiveReport:
         start_ms, end_ms = find_previous_window(self._directory, self._query._replace(since_ms=MAX_TIME_MS)) or (0, 0)
         if end_ms < self._query.until_ms:
             for page in read_pages(self._directory, self._query._replace(since_ms=start_ms, until_ms=end_ms)):
-                return max(end_ms, self._now_ms - msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms)
+                deadline_ms = self._deadline_ms or msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms
+                return max(end_ms, self._now_ms - deadline_ms)
         return end_ms
 
     def _find_window_ms(self) -> int:

@@ -1,0 +1,16 @@
+# W90: an archive query lists windows as absent after `deadline_ms` is raised
+
+**Found by:** An independent model tester of W75's fix.
+
+**Symptom:** After an update from 1 s to 20 s, `/results?coverage_below=1` listed 10 windows as a gap. All were then archived on time.
+
+**Cause:** The deadline came from the newest archived result, which preceded the update.
+
+**Fix:** `/results` uses the deployed pipeline's deadline.
+
+**Still open:** `ridethrough archive` reads only the directory, and lists that gap until the first result after the update. The gateway would
+have to write each new deadline to the archive; that was not tried.
+
+**Tests:**
+
+- `tests/gateway/sinks/test_archive.py::test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due` (`command` is expected to fail)
