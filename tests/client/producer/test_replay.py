@@ -9,12 +9,12 @@ from ridethrough.transport.messages import Acknowledgement, Batch
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
-UNPACED_REPLAY = pytest.mark.xfail(reason="H45: all windows are replayed at once", raises=AssertionError, strict=True)
 
-
-@pytest.mark.parametrize(("has_failed", "expected_count"), [pytest.param(False, 1, marks=UNPACED_REPLAY), (True, 5)])
+@pytest.mark.parametrize(
+    ("has_failed", "is_acknowledged", "expected_count"), [(False, False, 1), (False, True, 5), (True, False, 5)]
+)
 def test_a_replay_waits_for_acknowledgements_unless_the_previous_worker_has_failed(
-    has_failed, expected_count, monkeypatch
+    has_failed, is_acknowledged, expected_count, monkeypatch
 ):
     def filter_message(message):
         return None if type(message) in dropped_types else message
@@ -33,9 +33,10 @@ def test_a_replay_waits_for_acknowledgements_unless_the_previous_worker_has_fail
         plane.set_watermark(seconds)
         plane.run_at(seconds + 0.01)
     plane.delivered.clear()
-    dropped_types.add(Acknowledgement)
+    dropped_types.update(() if is_acknowledged else [Acknowledgement])
     plane.assign_operators(
         [2, 1, 1, 1], incarnations=plane.record.epoch.incarnations * np.array([not has_failed, 1, 1])
     )
-    plane.run_at(5.05)
+    for step in range(501, 506):
+        plane.run_at(step / 100)
     assert list_sent_windows() == list(range(expected_count))

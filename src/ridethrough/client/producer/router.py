@@ -2,9 +2,12 @@
 
 A worker gets each source-window once, as moments. Raw readings are added for a leaf of a user-defined kind, and for a
 source whose copies from several producers differ. Raw readings wait while their worker has too many bytes
-unacknowledged, and those with the most value per byte go first.
+unacknowledged, and those with the most value per byte go first. If their previous worker is still up and has them,
+they are replayed one window at a time, while the new workers have acknowledged everything else.
 """
 
+import math
+from collections import deque
 from functools import partial
 from itertools import pairwise
 from typing import Literal
@@ -54,6 +57,8 @@ class Router:
         self._retained: list[RetainedWindow] = []
         self._send_times: dict[RetainedWindow, float] = {}
         self.replay_pacer = WindowPacer()
+        self._idle_replays: deque[RetainedWindow] = deque()  # that wait for `_replay_incarnations`
+        self._replay_incarnations: set[int] = set()
         self._last_windows: dict[str, int] = {}  # the newest that was sent to each worker of an observed source
 
     def create_delivery_check(self, now: Instant, is_snapshot: bool = False) -> DeliveryCheck:
@@ -86,7 +91,10 @@ class Router:
             self._peers.record_move(rerouted, current_window, view.layout.find_first_open_window(now.wall))
         # A replayed copy could otherwise reach the new worker before the other producer's claim.
         np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
-        self.replay_pacer = WindowPacer()
+        self.replay_pacer, self._idle_replays = WindowPacer(), deque()
+        _, leaves, slots = self._find_receivers(pipeline_indices[moved])
+        raw_incarnations = view.record.epoch.incarnations[slots[view.layout.needs_raw_readings[leaves]]]
+        self._replay_incarnations = self._replay_incarnations.union(raw_incarnations.tolist())
         for retained in self._retained:
             slots = retained.sent_keys // (2 * len(retained.sealed.rows))
             incarnations = view.record.epoch.incarnations.take(slots, mode="clip")
@@ -97,6 +105,11 @@ class Router:
             window, replay = retained.sealed.window, partial(self._schedule_window, retained)
             if view.layout.is_window_awaited(window, now.wall):
                 retained.is_routed = False
+                # The other producers of a source would replay their parts at other times.
+                is_optional = is_current.all() and retained.was_received.all() and not retained.unacknowledged
+                if is_optional and self._replay_incarnations and not any(self._peers.list_peers(window)):
+                    self._idle_replays.append(retained)
+                    continue
                 retained.unacknowledged = {
                     batch for batch in retained.unacknowledged if batch.incarnation in retained.sent_incarnations
                 }
@@ -158,6 +171,10 @@ class Router:
             return self._find_routed_sources(sender, conflict.awaited_sources)
         return NO_INDICES
 
+    def exclude_split_sources(self, window: int, sources: IntArray) -> IntArray:
+        """Return the `sources` whose rows of `window` are not SPLIT. A leaf needs a sealed copy of the others."""
+        return sources.compress(self._conflict_ends[sources, 1] <= window)
+
     def discard_windows(self, first_open_window: float, now: Instant) -> int:
         """Return the number of discarded source-windows that their workers have not acknowledged."""
         expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
@@ -166,6 +183,8 @@ class Router:
         )
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
         self._peers.discard_windows(first_open_window)
+        while self._idle_replays and self._idle_replays[0].sealed.window < first_open_window:
+            self._idle_replays.popleft()
         self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
         self._send_times = {
             key: time for key, time in self._send_times.items() if key.sealed.window >= first_open_window
@@ -184,7 +203,7 @@ class Router:
             del self._send_times[retained]
             if self._view.layout.is_window_open(retained.sealed.window, now.wall):
                 self._send_retained(retained, now)
-        return min([replay_time, *self._send_times.values()])
+        return min([replay_time, self._send_idle_replays(now), *self._send_times.values()])
 
     def report_sources(
         self, window: int, field: Literal["claimed", "released"], sources: IntArray, now: Instant
@@ -238,6 +257,18 @@ class Router:
         digests = np.zeros(len(self._pipeline_indices), dtype=np.int64)
         np.add.at(digests, sources, (words ^ words >> 29) * (1 + 2 * self._view.layout.needs_raw_readings[leaves]))
         return digests
+
+    def _send_idle_replays(self, now: Instant) -> float:
+        """Return the time of the next call. A window that expires meanwhile is never replayed."""
+        if not self._idle_replays:
+            self._replay_incarnations = set()
+            return math.inf
+        batches = (batch for retained in self._retained for batch in retained.unacknowledged)
+        if not any(batch.incarnation in self._replay_incarnations for batch in batches):
+            retained = self._idle_replays.popleft()
+            if self._view.layout.is_window_awaited(retained.sealed.window, now.wall):
+                self._send_retained(retained, now)
+        return now.monotonic + RETRY_INTERVAL
 
     def _schedule_window(self, retained: RetainedWindow, now: Instant) -> None:
         self._send_times[retained] = now.monotonic
