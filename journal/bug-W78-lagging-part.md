@@ -21,6 +21,6 @@ redundant producer that lags beyond the deadline causes raw readings of a quarte
 **Still open:** The first windows of a part that lags by more than a window. Their results leave before any producer has a
 reading of that part, so nothing in the system differs from an unsplit source. Waiting until the deadline for every source would
 narrow this, but leave no time for a failover. It lasts until the leaf has compared one window, which takes up to four more if the source was redundant. Also open is a part that stalls
-for over 70% of the deadline, or from before the window's start, in a source that has not recently had two sealed parts.
+from before the window's start until after the result, in a source that has not recently had two sealed parts. W84 covers the other stalls.
 
 **Tests:** `tests/worker/test_lagging_parts.py`

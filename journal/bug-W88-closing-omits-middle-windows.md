@@ -8,4 +8,7 @@
 
 **Fix:** It sends every open window, from one copy of its buffer.
 
-**Test:** `tests/worker/test_copies.py::test_a_closing_producer_sends_every_open_window`
+**Tests:**
+
+- `tests/worker/test_copies.py::test_a_closing_producer_sends_every_open_window`
+- `tests/client/producer/test_handover.py::test_a_successor_gets_the_readings_of_every_window_that_was_open_at_closing`

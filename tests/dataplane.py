@@ -87,6 +87,13 @@ class DataPlane:
         self.producers = [self._create_node(ProducerCore, ["placer:0"], pipeline.name) for _ in range(producer_count)]
         self._catalog = messages.CatalogReply(self.state.specification.pipelines[pipeline.name].catalog_blob.data)
 
+    def add_producer(self, allowed_lateness_ms):
+        name = self.record.epoch.deployments[0].name
+        self.producers.append(
+            self._create_node(ProducerCore, ["placer:0"], name, allowed_lateness_ms=allowed_lateness_ms)
+        )
+        return self.producers[-1]
+
     def add_subscriber(self):
         self._subscribers.append(self._create_node(SubscriberCore, ["placer:0"], self.record.epoch.deployments[0].name))
         return self._subscribers[-1]
@@ -145,11 +152,11 @@ class DataPlane:
     def get_root_partial(self):
         return self._subscriber.messages[-1].partials[0] if self._subscriber.messages else None
 
-    def _create_node(self, node_type, *arguments):
+    def _create_node(self, node_type, *arguments, **options):
         role = {WorkerCore: Role.WORKER, ProducerCore: Role.PRODUCER, SubscriberCore: Role.READER}[node_type]
         network = MemoryNetwork(self, PlainKeychain(role, len(self._networks) + 1))
         launchers = [InlineLauncher(lambda _, reply: self._replies.append(reply))] if node_type is WorkerCore else []
-        network.node = node_type(*arguments, network, *launchers)
+        network.node = node_type(*arguments, network, *launchers, **options)
         self._networks[network.node] = network
         return network.node
 

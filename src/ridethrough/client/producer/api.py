@@ -145,11 +145,12 @@ class Producer:
         """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
         self._driver.check_errors()
         sealer = self._core.sealer
-        previous_seal_time, had_claims = sealer.clock_seal_time, sealer.has_claims
+        previous_seal_time, had_claims, was_stale = sealer.clock_seal_time, sealer.has_claims, sealer.has_stale_sources
         report = sealer.add_readings(
             sources, timestamps, values, metrics, self._network.read_clock().wall, is_forwarded
         )
-        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or sealer.has_claims > had_claims:
+        has_new_reports = sealer.has_claims > had_claims or sealer.has_stale_sources > was_stale
+        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or has_new_reports:
             self._network.schedule_advance()
         return report
 

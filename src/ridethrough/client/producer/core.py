@@ -29,7 +29,7 @@ MIN_ARRIVAL_SHARE, MAX_ARRIVAL_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
 MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays the merge no further
 CLAIM_LEAD = 0.02  # seconds before a window's end
 CLAIM_INTERVAL = 0.02  # sources that appear within this time share their claims
-REPLY_INTERVAL = 0.04  # between the checks of lagging sources that a leaf waits for
+REPLY_INTERVAL = 0.04  # between the checks of lagging sources that a leaf waits for, and of stale copies
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
@@ -110,6 +110,8 @@ class ProducerCore:
             if message.awaited_sources:
                 awaited = self._router.find_awaited_sources(message, self._endpoint.get_sender(link), now)
                 self.sealer.record_awaited(message.window, awaited)
+                sources = np.append(sources, awaited)
+            self.sealer.record_combined(message.window, self._router.exclude_split_sources(message.window, sources))
         else:
             had_error = self.follower.error is not None
             self.follower.handle_message(link, message, now)
@@ -150,12 +152,12 @@ class ProducerCore:
             self._route_sealed(now)
             for snapshot in self.sealer.describe_unsealed_readings(window, now.wall):
                 self._router.add_window(snapshot, now)
-        if self.sealer.has_awaited_sources and now.monotonic >= self._next_reply_time:
+        if self._has_pending_replies and now.monotonic >= self._next_reply_time:
             self._next_reply_time = now.monotonic + REPLY_INTERVAL
             self._route_sealed(now)
-            for snapshot in self.sealer.copy_awaited_readings(now.wall):
+            for snapshot in self.sealer.describe_stale_readings(now.wall) + self.sealer.copy_awaited_readings(now.wall):
                 self._router.add_window(snapshot, now)
-        next_time = min(next_time, self._next_reply_time if self.sealer.has_awaited_sources else math.inf)
+        next_time = min(next_time, self._next_reply_time if self._has_pending_replies else math.inf)
         for snapshot in self.sealer.copy_requested_readings(now.wall):
             self._router.add_window(snapshot, now)
         next_time = min(next_time, self._next_claim_time, self._next_arrival_time)
@@ -163,6 +165,10 @@ class ProducerCore:
             self._report_overdue_sources(self.view.layout, now)
         next_time = min(next_time, self._router.send_windows(now))
         return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
+
+    @property
+    def _has_pending_replies(self) -> bool:
+        return self.sealer.has_awaited_sources or self.sealer.has_stale_sources
 
     def _report_overdue_sources(self, layout: Layout, now: Instant) -> None:
         window_seconds, delay = layout.window_ms / 1000, SILENCE_SHARE * layout.deadline_ms / 1000

@@ -29,6 +29,7 @@ MIN_JUMP_NS = 50_000_000  # by which a timestamp must outpace the clock to need 
 INTERVAL_TOLERANCE_NS = 2_000_000  # within which a timestamp continues a regular series
 PREFETCH_DISTANCE = 16  # in loop iterations; segments are too far apart for the hardware's prefetcher
 
+# FOLDED is LATE in an unsealed window: that time's readings have been folded, or it precedes `final_until`.
 ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, DEFERRED, FOLDED = range(10)
 # A segment spans START to LIMIT and holds readings from HEAD to END. EVENT_TIME is the newest timestamp that is not
 # ahead of the clock. CALL_TIME is its value after the current call, or 0 if that call has no reading of the series.
@@ -54,6 +55,7 @@ class LogArrays(NamedTuple):
     is_angle: BoolArray  # by metric
     needs_raw: BoolArray  # this and the following are by source
     sealed_until: IntArray  # the start of the first open window
+    final_until: IntArray  # the end of the latest unsealed window of which a leaf has been sent a final copy
     first_observed: IntArray  # source by metric
     oldest_times: IntArray  # of a reading that is not yet collected, or NEVER
     window_ns: int
@@ -233,6 +235,9 @@ def insert_readings(
             if times[2 * position] == timestamp:
                 outcomes[row] = DUPLICATE
                 continue
+        if timestamp < log.final_until[source]:
+            outcomes[row] = FOLDED
+            continue
         if end - position > MAX_INSERTION_DISTANCE:
             outcomes[row] = DEFERRED
         else:

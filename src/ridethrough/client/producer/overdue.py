@@ -10,7 +10,7 @@ from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.operators.moments import RECENT_WINDOW_COUNT
 
 
-def _add_sources(table: dict[int, BitMap], sources: IndexArray, windows: IntArray) -> None:
+def add_sources(table: dict[int, BitMap], sources: IndexArray, windows: IntArray) -> None:
     for window in np.unique(windows).tolist():
         table.setdefault(window, BitMap()).update(convert_sources(sources[windows == window]))
 
@@ -42,10 +42,10 @@ class OverdueSources:
             self._sent_windows[sources] = window
 
     def record_invalid_values(self, sources: IndexArray, windows: IntArray) -> None:
-        _add_sources(self._invalid_sources, sources, windows)
+        add_sources(self._invalid_sources, sources, windows)
 
     def record_continuation(self, sources: IndexArray, windows: IntArray) -> None:
-        _add_sources(self._continued_sources, sources, windows)
+        add_sources(self._continued_sources, sources, windows)
 
     def discard_windows(self, first_open_window: int) -> None:
         for table in (self._continued_sources, self._requested_sources, self.awaited_sources):
@@ -53,11 +53,17 @@ class OverdueSources:
                 del table[window]
 
     def record_request(self, window: int, sources: IntArray) -> None:
-        """A source's first request suffices, because it follows another producer's sealed copy."""
+        """A repeated request is ignored, because `renew_requests` follows a reading that makes the copy stale."""
         requested = self._requested_sources.setdefault(window, BitMap())
         if added := BitMap(convert_sources(sources)) - requested:
             requested.update(added)
             self._pending_requests.setdefault(window, BitMap()).update(added)
+
+    def renew_requests(self, window: int, sources: BitMap) -> IntArray:
+        """Repeat the earlier requests for `sources`, and return the sources that have had none."""
+        if requested := sources & self._requested_sources.get(window, BitMap()):
+            self._pending_requests.setdefault(window, BitMap()).update(requested)
+        return convert_bitmap(sources - requested).astype(np.int64)
 
     def record_awaited(self, window: int, sources: IntArray) -> None:
         if len(sources):

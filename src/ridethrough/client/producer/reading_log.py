@@ -71,6 +71,7 @@ class ReadingLog:
             is_angle=is_angle,
             needs_raw=no_flags,
             sealed_until=no_times,
+            final_until=no_times,
             first_observed=np.zeros((0, len(is_angle)), dtype=np.int64),
             oldest_times=no_times,
             window_ns=window_ns,
@@ -91,6 +92,7 @@ class ReadingLog:
             is_expected=is_expected.ravel(),
             needs_raw=needs_raw,
             sealed_until=extend_array(arrays.sealed_until, source_count),
+            final_until=extend_array(arrays.final_until, source_count),
             first_observed=np.where(is_expected, extend_array(arrays.first_observed, source_count, NEVER), NEVER),
             oldest_times=extend_array(arrays.oldest_times, source_count, NEVER),
         )

@@ -4,6 +4,10 @@ A source-window is sealed once the event time of each of its metrics has passed 
 the watermark has reached its end. It is incomplete if a metric was first observed after its start, if the source had a
 gap since then, or if it lacks readings that were refused before it was sealed. The clock only refuses readings and
 discards expired windows.
+
+A leaf may unite an unsealed window with another producer's copy. Once it has been sent a final copy, which is one that
+it asked for and that is not LAGGING, further readings are late. After any other report that is not LAGGING, a further
+reading causes a new copy.
 """
 
 from typing import NamedTuple
@@ -16,6 +20,7 @@ from ridethrough.client.producer.overdue import OverdueSources
 from ridethrough.client.producer.reading_log import ReadingLog, ReducedWindow, extend_array
 from ridethrough.client.producer.refusals import RefusalTable
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
+from ridethrough.client.producer.snapshots import SnapshotTracker
 from ridethrough.model.arrays import (
     NO_INDICES,
     BoolArray,
@@ -106,6 +111,7 @@ class WindowSealer:
         self._log = ReadingLog(layout.is_angle, self._window_ns, min(int(allowed_lateness_ms * 1_000_000), NEVER // 4))
         self._refusals = RefusalTable(self._window_ns, len(layout.metrics))
         self._overdue = OverdueSources()
+        self._snapshots = SnapshotTracker(self._window_ns)
         self._has_own_watermarks = np.zeros(0, dtype=np.bool_)
         self._first_watermarks = NO_INDICES  # by source, in nanoseconds, without forwarded ones
         self._buffered_count = 0
@@ -133,6 +139,7 @@ class WindowSealer:
         restored = np.flatnonzero((is_expected[: len(was_expected)] & ~was_expected).any(axis=1))
         np.maximum.at(self._gap_ends, restored, int(wall_time * 1e9))
         self._overdue.set_source_count(source_count)
+        self._snapshots.set_source_count(source_count)
         self._has_own_watermarks = extend_array(self._has_own_watermarks, source_count)
         self._first_watermarks = extend_array(self._first_watermarks, source_count, NEVER)
 
@@ -148,6 +155,10 @@ class WindowSealer:
     @property
     def has_awaited_sources(self) -> bool:
         return bool(self._overdue.awaited_sources)
+
+    @property
+    def has_stale_sources(self) -> bool:
+        return self._snapshots.has_stale_sources
 
     @property
     def has_sealed_windows(self) -> bool:
@@ -172,7 +183,8 @@ class WindowSealer:
     def inherit_windows(self, previous: "WindowSealer") -> None:
         """Keep closed what `previous` has sealed, and cover no window of which it had readings."""
         self.invalidate_windows(previous.find_input_ends())
-        self._log.seal_until(np.arange(len(previous._gap_ends)), previous._log.arrays.sealed_until)
+        closed_until = np.maximum(previous._log.arrays.sealed_until, previous._log.arrays.final_until)
+        self._log.seal_until(np.arange(len(previous._gap_ends)), closed_until)
 
     def count_buffered_readings(self) -> int:
         headers = self._log.arrays.headers
@@ -199,16 +211,17 @@ class WindowSealer:
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
         outcomes, changed = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
         self._overdue.record_arrival(changed, self._log.arrays, now_ns)
+        self._snapshots.record_readings(sources, timestamps, outcomes)
         self._buffered_count += len(sources)
         if not np.count_nonzero(outcomes):
             self._counters.accepted += len(sources)
             return SendReport(len(sources), 0, 0, 0, NO_INDICES)
         self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[3]))
         series = sources.astype(np.int64) * len(self.layout.metrics) + metrics
+        self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         late = (outcomes == kernels.LATE).nonzero()[0]
         recent = late[timestamps[late] >= earliest - self._window_ns]
         self._overdue.record_continuation(sources[recent], timestamps[recent] // self._window_ns + 1)
-        self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         totals = np.bincount(outcomes, minlength=len(_OUTCOME_NAMES)).tolist()
         counts = {name: totals[outcome] for outcome, name in _OUTCOME_NAMES.items()}
         for name, count in counts.items():
@@ -260,6 +273,7 @@ class WindowSealer:
         earliest = self._find_expiry(wall_time)
         self._log.seal_until((self._log.arrays.oldest_times < earliest).nonzero()[0], earliest)
         self._overdue.discard_windows(earliest // self._window_ns)
+        self._snapshots.discard_windows(earliest // self._window_ns)
         self._refusals.discard_windows(earliest // self._window_ns)
 
     def collect_claims(self) -> dict[int, IntArray]:
@@ -277,6 +291,17 @@ class WindowSealer:
     def record_awaited(self, window: int, sources: IntArray) -> None:
         """A leaf waits for the last rows of `sources`, which `copy_awaited_readings` returns if unsealed."""
         self._overdue.record_awaited(window, sources)
+
+    def record_combined(self, window: int, sources: IntArray) -> None:
+        """A leaf can cover `sources` with another producer's sealed copy and a PARTIAL one from this producer."""
+        self._snapshots.record_combined(window, sources)
+
+    def describe_stale_readings(self, wall_time: float) -> list[SealedWindow]:
+        """Return UNSEALED rows that replace stale reports. Call `copy_requested_readings` afterwards."""
+        copies = []
+        for window, sources in self._snapshots.take_stale().items():
+            copies += self._copy_window(window, self._overdue.renew_requests(window, sources), UNSEALED, wall_time)
+        return copies
 
     def copy_requested_readings(self, wall_time: float) -> list[SealedWindow]:
         requests = self._overdue.take_requests().items()
@@ -326,6 +351,8 @@ class WindowSealer:
         """
         end_ns = (window + 1) * self._window_ns
         is_lagging = self._log.mark_lagging(sources, end_ns, int(wall_time * 1e9))
+        if end_ns <= wall_time * 1e9:
+            self._snapshots.record_report(window, sources[~is_lagging])
         is_copied = (self._log.arrays.oldest_times[sources] < end_ns) | is_lagging | has_empty_rows
         if not len(sources := sources[is_copied]):
             return []
@@ -333,6 +360,10 @@ class WindowSealer:
         rows = self._create_partial_rows(sources, reduced, flags)
         rows["flags"][is_lagging] |= LAGGING
         is_sent = reduced.counts.any(axis=1) | is_lagging | has_empty_rows
+        self._snapshots.record_rows(window, sources[is_sent], is_lagging[is_sent])
+        if flags & HAS_RAW and end_ns <= wall_time * 1e9:
+            final_sources = sources[is_sent & ~is_lagging & self._snapshots.mark_combined(window, sources)]
+            np.maximum.at(self._log.arrays.final_until, final_sources, end_ns)
         readings = reduced.readings if flags & HAS_RAW else np.zeros((0, 2))
         starts = compute_offsets(reduced.raw_counts)[:-1][is_sent]
         return [SealedWindow(window, rows[is_sent], readings, starts, is_snapshot=True)] if is_sent.any() else []
