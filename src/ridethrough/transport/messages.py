@@ -314,7 +314,7 @@ class CopyConflict(DataMessage, frozen=True):
     shared_sources: BitMap | None = None  # no request: another producer has claimed them in `window`
     awaited_sources: BitMap | None = None  # each needs a row, even an empty one, once it is not LAGGING in `window`
     peers: PeerSources | None = None  # the recent producers of the receiver's sources; replaces the sender's last list
-    required_peers: PeerSources = ()  # with `peers`: those with readings of `window` that the receiver may lack
+    required_peers: PeerSources = ()  # those with readings of `window` that the receiver may lack
 
 
 class Stage(IntEnum):

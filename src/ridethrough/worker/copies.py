@@ -218,7 +218,10 @@ class CopySelector:
 
     def take_conflicts(self) -> list[tuple[int, CopyConflict]]:
         """Return the pending message for each producer."""
-        conflicts = []
+        conflicts = [
+            (producer, CopyConflict(self._layout.schema_digest, window, BitMap(), BitMap(), required_peers=required))
+            for producer, window, required in self._peer_reporter.list_later_requirements()
+        ]
         reports = {producer: (peers, required) for producer, peers, required in self._peer_reporter.take_reports()}
         for producer in reports:
             self._conflicts.setdefault(producer, BitMap())

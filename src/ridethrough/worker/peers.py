@@ -25,6 +25,13 @@ class PeerReporter:
         self._lacking.setdefault(producer, BitMap()).update(sources)
         self._changed.add(producer)
 
+    def list_later_requirements(self) -> Iterator[tuple[int, int, PeerSources]]:
+        """Yield a producer, a later window and its `required_peers`, which have closed. Precedes `take_reports`."""
+        for producer in sorted(self._changed):
+            held = self._held.get(producer, BitMap())
+            for window, required in self._history.record_successor(producer, self._window, held):
+                yield producer, window, required
+
     def take_reports(self) -> Iterator[tuple[int, PeerSources, PeerSources]]:
         """Yield each producer whose `CopyConflict.peers` or `required_peers` have changed, with both."""
         history, changed, self._changed = self._history, self._changed, set()

@@ -21,6 +21,7 @@ class SourceHistory:
         self._divided: dict[int, BitMap] = {}  # by window: the sources whose copies differed and were not redundant
         self._united: dict[int, BitMap] = {}  # the same, if their union has shown that
         self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
+        self._successors: dict[int, dict[int, BitMap]] = {}  # by window and producer; see `record_successor`
         self._peers: dict[int, tuple[int, PeerSources]] = {}  # by producer: its last report, with the window
         self._carried: dict[int, BitMap] = {}  # by producer
         self._sent: dict[int, dict[int, BitMap]] = {}  # by window and producer: the sources that had a row
@@ -53,6 +54,19 @@ class SourceHistory:
 
     def is_closed(self, producer: int) -> bool:
         return any(producer in producers for producers in self._closed.values())
+
+    def record_successor(self, producer: int, window: int, sources: BitMap) -> Iterator[tuple[int, PeerSources]]:
+        """Yield each later window of which closed producers had some of `sources`, with all that `producer` shares.
+
+        A window is repeated only for further sources. Redundant ones are ignored.
+        """
+        for later, closed in self._closed.items():
+            if later > window and not self.is_closed(producer):
+                sent = [(peer, self.get_sent_sources(peer, later)) for peer in sorted(closed)]
+                known = self._successors.setdefault(later, {}).setdefault(producer, BitMap())
+                if added := (sources & BitMap.union(BitMap(), *(held for _, held in sent))) - self.redundant - known:
+                    known.update(added)
+                    yield later, tuple((peer, held & known) for peer, held in sent if held.intersect(known))
 
     def list_splits(self, windows: range) -> Iterator[tuple[int, BitMap]]:
         """Yield a number of producers, and sources that were split between that many in one of `windows`."""
@@ -123,6 +137,7 @@ class SourceHistory:
         for table in (self._sent, self._claimed, self._handovers, self._divided, self._united, self._closed):
             while table and (oldest := next(iter(table))) < last_window:
                 del table[oldest]
+        self._successors = {window: item for window, item in self._successors.items() if window >= last_window}
         self._peers = {producer: item for producer, item in self._peers.items() if item[0] >= last_window}
         if any(window <= last_window for window in self._differences):
             self._differences = {window: item for window, item in self._differences.items() if window > last_window}

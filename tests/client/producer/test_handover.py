@@ -99,3 +99,38 @@ def test_the_stalled_part_of_a_split_source_is_accepted_and_covered(stall_end_ms
         for index, time in enumerate(range(50, 7000, 100))
     )
     assert handover.get_covered_count(3) == 10
+
+
+def close_with_leading_reading(lead_ms, move_ms, successor_start_ms=2550):
+    """Producer 0 accepts a reading at 2460 + `lead_ms` and closes at 2450. Return that window's covered count."""
+    handover = Handover()
+    handover.send_watermarks()
+    handover.send_schedule([*((time, 0, time) for time in range(50, 2500, 100)), (2450, 0, 2460 + lead_ms)])
+    handover.producers[0].end_input(handover.plane.now)
+    handover.run_until(2500)
+    del handover.plane.producers[0]
+    times = range(successor_start_ms, 10_000, 100)
+    handover.send_schedule((time, 1, time) for time in times if time < (move_ms or 0))
+    if move_ms:
+        handover.run_until(move_ms)
+        handover.plane.assign_operators([1] * 3)
+    handover.send_schedule((time, 1, time) for time in times if time >= (move_ms or 0))
+    window = (2460 + lead_ms) // 1000
+    assert handover.get_covered_count(window + 1) == 10
+    return handover.get_covered_count(window)
+
+
+@pytest.mark.parametrize("lead_ms", [1500, 2500, 4900])
+def test_a_successor_gets_a_closed_producer_s_leading_reading(lead_ms):
+    assert close_with_leading_reading(lead_ms, move_ms=None) == 11
+
+
+@pytest.mark.parametrize("move_ms", [2700, 3000, 3600])
+@pytest.mark.parametrize("lead_ms", [1500, 2500, 4900])
+def test_a_closed_producer_s_leading_reading_is_not_omitted_after_its_leaf_moves(lead_ms, move_ms):
+    assert close_with_leading_reading(lead_ms, move_ms) in (None, 11)
+
+
+@pytest.mark.xfail(reason="W92: only the previous worker knew of the reading", raises=AssertionError, strict=True)
+def test_a_closed_producer_s_leading_reading_is_not_omitted_if_its_leaf_moves_before_a_successor_starts():
+    assert close_with_leading_reading(4000, move_ms=2700, successor_start_ms=3050) in (None, 11)

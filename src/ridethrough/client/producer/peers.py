@@ -43,8 +43,8 @@ class PeerTable:
         self._moved = BitMap()
         self._last_inherited_window = -1
 
-    def record_peers(self, sender: Sender, window: int, peers: PeerMap, required: PeerMap) -> None:
-        if window >= self._current.get(sender, (window, None))[0]:
+    def record_peers(self, sender: Sender, window: int, peers: PeerMap | None, required: PeerMap) -> None:
+        if peers is not None and window >= self._current.get(sender, (window, None))[0]:
             self._current[sender] = window, {peer: sources for peer, sources in peers.items() if sources}
         self._required.setdefault(window, {})[sender] = required
 
@@ -67,7 +67,7 @@ class PeerTable:
     def list_peers(self, window: int) -> tuple[PeerMap, PeerMap]:
         """Return `Batch.peers` and `Batch.required_peers` for all sources."""
         if window > self._last_inherited_window:
-            return {}, {}
+            return {}, self._required.get(window, {}).get(None, {})
         return self._inherited, _unite_maps(list(self._required.get(window, {}).values()))
 
     def find_unverified(self, window: int, rows: SourceRows) -> BitMap:

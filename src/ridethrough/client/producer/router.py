@@ -140,12 +140,12 @@ class Router:
         end = conflict.window + self._view.layout.conflict_window_count
         self._last_conflict_end = max(self._last_conflict_end, end)
         find_own_indices = partial(self._find_routed_sources, sender)
-        if conflict.peers is not None:
+        if conflict.peers is not None or conflict.required_peers:
             peers, required = (
                 {peer: BitMap(convert_sources(find_own_indices(sources))) for peer, sources in entries}
-                for entries in (conflict.peers, conflict.required_peers)
+                for entries in (conflict.peers or (), conflict.required_peers)
             )
-            self._peers.record_peers(sender, conflict.window, peers, required)
+            self._peers.record_peers(sender, conflict.window, None if conflict.peers is None else peers, required)
         if conflict.shared_sources:
             np.maximum.at(self._shared_ends, find_own_indices(conflict.shared_sources), conflict.window + 1)
         if not conflict.sources:
