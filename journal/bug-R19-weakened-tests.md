@@ -10,7 +10,13 @@ passed 12 runs on etcd 3.4, and two each on 3.5, 3.6 and 3.7. The earlier replac
 By the code, a supervisor replaces its etcd if it hears another generation for 0.3 s, and the harness now withholds all reports
 from a paused member.
 
-**The crashed members.** The original assertion required their own peer URLs, which only a running member restores. Here it failed
-in two of two runs. The paused member's URL had been replaced by the join, so the three survivors had no quorum for 5 s and
-founded a generation, which lists absent members under unused URLs. The test again checks the members before the crashed two
-restart: five voters, each with its own URL or, if it is crashed, its unused one. That passed 16 runs.
+**The crashed members: open.** The original assertion required every member's own peer URL at once. The test again checks the
+members before the crashed two restart, but it polls and accepts their unused URLs, so it is less strict than the original.
+
+The difference hides a real outage. A member is paused for over 5,000 Raft entries while another joins, and resumes just as two of
+the five crash. The three survivors can then have no quorum for 5 s, until they found a generation. No acknowledged write was lost.
+Without those entries, 12 runs kept their generation. So the likely cause is that the member needs a snapshot, which goes to the peer
+URL that the join replaced. No fix was tried.
+
+**Test:** `tests/store/test_rejoin.py::test_a_member_that_missed_a_join_and_a_snapshot_completes_the_quorum`, an expected failure
+that failed in one of five runs.

@@ -71,6 +71,22 @@ async def test_member_rejoins_from_a_snapshot_while_a_peer_is_paused(cluster):
     await wait_for_all_voters(cluster)
 
 
+@pytest.mark.xfail(reason="R19: the survivors lose their quorum and found a generation", raises=AssertionError)
+async def test_a_member_that_missed_a_join_and_a_snapshot_completes_the_quorum(cluster):
+    store = cluster.open_store(timeout=20)
+    await cluster.move_leadership(0)
+    cluster.find_process(1).suspend()
+    await cluster.crash(4)
+    for _ in range(115):
+        await asyncio.gather(*(store.put("filler", b"") for _ in range(50)))
+    await cluster.restart(4)
+    generation = cluster.supervisors[0].report.generation
+    await cluster.crash(2, 3)
+    cluster.find_process(1).resume()
+    async with Writer(cluster):
+        assert cluster.supervisors[0].report.generation == generation
+
+
 async def test_two_members_rejoin_together_with_a_voter_for_every_placer(cluster):
     voter_counts = set()
     async with Writer(cluster):

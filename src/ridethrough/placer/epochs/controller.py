@@ -134,7 +134,8 @@ class Controller:
         """Return once no recovery can lose epoch `number`, which follows or is `base`. It may then be acknowledged."""
         generation = self.evidence.report.generation
         if reason := await self._wait_for_copies(base, number):
-            raise RidethroughError(f"epoch {number} is committed, but not yet safe from {self._loss_cause}: {reason}")
+            outcome = "already satisfies the request, but is" if number == base.epoch.number else "is committed, but"
+            raise RidethroughError(f"epoch {number} {outcome} not yet safe from {self._loss_cause}: {reason}")
         if generation:  # if it is still live, any later one collects its evidence after those copies were made
             await self.log.read_head()
         if self.evidence.report.generation != generation or not self.evidence.is_verified:
