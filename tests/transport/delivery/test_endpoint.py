@@ -4,6 +4,7 @@ import heapq
 import itertools
 import math
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -253,3 +254,21 @@ def test_a_large_frame_is_detoured_if_only_its_own_path_is_slow():
     mesh.delays, mesh.progress_age = {(CLIENT, 1): 2.0}, 0.01
     mesh.send_window(1, 0.3, byte_count=100_000)
     assert set(mesh.receiver.windows) == {1}
+
+
+def test_an_undeclared_destination_that_refuses_connections_is_not_redialed_forever():
+    def connect(address):
+        attempt_times.append(now)
+        open_links.append(RecordingLink())
+        return open_links[-1]
+
+    attempt_times, open_links, now = [], [], 0.0
+    network = SimpleNamespace(keychain=PlainKeychain(Role.PRODUCER, 1), connect=connect)
+    endpoint = Endpoint(network, deliver=None)
+    endpoint.send("crashed:1", Watch(0), now, expiry=1.0)
+    for step in range(3000):
+        now = step / 100
+        while open_links:
+            endpoint.handle_close(open_links.pop(), now)
+        endpoint.advance(now)
+    assert len(attempt_times) > 1 and attempt_times[-1] < 10

@@ -218,7 +218,9 @@ class Endpoint:
         self._peers |= {key: self._create_peer(key) for key in sorted(declared) if key not in self._peers}
         for destination, peer in list(self._peers.items()):
             detours = peer.list_detours(forwarder_map)
-            used_at = max(route.used_at for route in (peer.direct_route, *detours))
+            is_redialed = isinstance(destination, str) and peer.direct_route.has_failed  # each attempt sends a probe
+            routes = detours if is_redialed else [peer.direct_route, *detours]
+            used_at = max((route.used_at for route in routes), default=-math.inf)
             if destination in declared:
                 peer.is_declared = True
                 if destination in protected and forwarder_map is not None:
