@@ -14,6 +14,10 @@ been reduced or a worker is overloaded, does its largest copy count for having e
 the deadline in the two windows after a producer fails. A restarted or lagging producer causes raw readings. A single producer's
 copy does not wait. The test that asserted 10 ms for two equal copies at their rate now asserts the second copy's 60 ms.
 
+With 40,000 sources at 50 readings/s on three workers, the window of a redundant producer's restart took about 850 ms, against 200 ms
+on 0.2.1. Without a `rate`, 0.2.1 took as long. That leaves little margin: on shared cores, that window lost coverage in most runs,
+with or without a `rate`, and so did later ones while the machine was overloaded. No count was wrong.
+
 **Tests:**
 
 - `tests/worker/test_copies.py::test_a_split_source_that_exceeds_its_declared_rate_is_whole`
