@@ -1,7 +1,14 @@
 # Unconfirmed leads
 
-Independent model testers saw each of these on d46e064, without a control run, or only read it from the code. A lead that
+Independent model testers saw each of these without a control run, or only read it from the code. A lead that
 repeats gets a bug's ID.
+
+## Open
+
+- `wait` can succeed while a single placer refuses changes for lack of relays, and `placers proceed` does not survive its restart.
+- On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
+  few. That run did not record refusals.
+- On crowded cores, five small pipelines on one gateway once lost 23 s of windows, perhaps by shedding.
 
 ## Ruled out
 
