@@ -8,8 +8,15 @@ A source of 2 readings/s that alternated between two gateways lost every window.
 **Cause:** Those fixes let a leaf wait up to 70% of the deadline for a producer that may have further readings. A leaf does not know
 how long its consumers take.
 
-**Open.** No change was tried. A crashed producer looks like a paused one, and a slow source like a stalled sender, until the wait
-ends. So a shorter wait restores the wrong results of W78 and W87, which are worse, and the fixes stay. Two designs remain: consumers
-could compute on the unconfirmed union while the result waits, or a producer could end the wait for a strictly regular source.
+**Fix:** Neither case gives a reason to wait. A redundant copy waits that long only if its own producer has recently lacked a
+reading. An unsealed copy that ends at the same offset as its producer's previous window is PERIODIC: it does not count as stalled,
+and counts as a part of a split source.
 
-**Test:** `tests/worker/test_wait_times.py`, expected to fail. It passes on 0.2.1.
+**Cost:** A sender that stalls at exactly that offset, and then has a further reading of the window for the same producer, is one
+more open case of W78.
+
+**Still open:** The survivor has also missed readings, or the split is irregular. There a crashed producer looks like a paused one,
+and a slow source like a stalled sender, until the wait ends. A shorter wait would restore the wrong results of W78 and W87, which
+are worse. Consumers could compute on the unconfirmed union while the result waits; that was not tried.
+
+**Test:** `tests/worker/test_wait_times.py`. Its third case is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause:** The leaf timed it out at 35% of the deadline, although the copies had recently differed.
 
-**Fix:** Such a source waits for a silent producer until 70%. A longer pause, or one in the first window whose copies differ, is a
+**Fix:** Such a source waits for a silent producer until 70%, if the present copy's producer has recently lacked a reading. A longer pause, or one in the first window whose copies differ, is a
 crash to the leaf, and remains W71.
 
 **Cost:** After that producer's crash, two windows take 70% of the deadline.

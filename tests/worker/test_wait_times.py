@@ -18,10 +18,17 @@ def select_redundant_producers(tick):
     return [0] if tick % 10 == 3 or tick >= 35 else [0, 1]
 
 
-@LONG_WAIT
+def select_lossy_producers(tick):
+    return [0] if tick % 10 == 3 or tick >= 35 else [1] if tick % 10 == 1 and tick < 30 else [0, 1]
+
+
 @pytest.mark.parametrize(
     ("select_producers", "crash_tick", "reading_count"),
-    [(select_alternating_producer, None, 2), (select_redundant_producers, 35, 10)],
+    [
+        (select_alternating_producer, None, 2),
+        (select_redundant_producers, 35, 10),
+        pytest.param(select_lossy_producers, 35, 10, marks=LONG_WAIT),
+    ],
 )
 def test_a_leaf_leaves_time_for_a_slow_consumer(select_producers, crash_tick, reading_count):
     pair = start_gateways()

@@ -180,6 +180,8 @@ class CopySelector:
             # Producers report their unsealed readings before `merge_time`, but a lagging sender's come later.
             request_time = (wall_time + timeout_time) / 2 if timeout_time > merge_time else math.inf
             is_contested = (rows["flags"] & CONTESTED > 0) | _mark_rows(rows, self._history.contested & awaited)
+            if is_contested.any():
+                is_contested &= ~_mark_rows(rows, self._history.find_reliable(batch.producer, awaited))
             contested_time = min(end_time + CONTESTED_WAIT_FACTOR * merge_delay, self._lag_timeout_time)
             for is_included, time in ((~is_contested, timeout_time), (is_contested, max(timeout_time, contested_time))):
                 continued = batch.take_rows((is_awaited & ~is_resumed & is_included).nonzero()[0])
@@ -187,7 +189,7 @@ class CopySelector:
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
             self._hold_back(resumed, request_time, math.inf)
             partial_rows = resumed.rows.copy()
-            partial_rows["flags"] |= INCOMPLETE | PARTIAL
+            partial_rows["flags"] = partial_rows["flags"] & ~np.uint16(moments.PERIODIC) | INCOMPLETE | PARTIAL
             self._merge_batch(resumed._replace(rows=partial_rows))
             self._schedule_merge(batch.take_rows((~is_awaited).nonzero()[0]))
         else:
@@ -398,7 +400,8 @@ class CopySelector:
             if requested := _create_bitmap(differing_sources) - self._uncompared - (transient & united):
                 self._conflicts.setdefault(producer, BitMap()).update(requested)
         for producer, lacking_sources in comparison.lacking_sources.items():
-            self._peer_reporter.record_lacking(producer, _create_bitmap(lacking_sources))
+            self._peer_reporter.record_lacking(producer, lacking := _create_bitmap(lacking_sources))
+            history.record_lacking(producer, self._window, lacking)
         for _, pending in self._reply_timeouts:
             pending.difference_update(united)
         # A redundant producer that fails between its PARTIAL copy and its reply must not block a sealed copy.

@@ -20,6 +20,7 @@ class SourceHistory:
         self._handovers: dict[int, BitMap] = {}  # by window: the sources of which only PARTIAL copies differed
         self._divided: dict[int, BitMap] = {}  # by window: the sources whose copies differed and were not redundant
         self._united: dict[int, BitMap] = {}  # the same, if their union has shown that
+        self._lacking: dict[int, dict[int, BitMap]] = {}  # by window and producer: its copy was less than the union
         self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
         self._successors: dict[int, dict[int, BitMap]] = {}  # by window and producer; see `record_successor`
         self._peers: dict[int, tuple[int, PeerSources]] = {}  # by producer: its last report, with the window
@@ -48,6 +49,14 @@ class SourceHistory:
         table = self._united if requires_union else self._divided
         divided = (sources for window, sources in table.items() if window in windows)
         return BitMap.union(BitMap(), *divided) - self.redundant
+
+    def record_lacking(self, producer: int, window: int, sources: BitMap) -> None:
+        self._lacking.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
+
+    def find_reliable(self, producer: int, sources: BitMap) -> BitMap:
+        """Return the redundant `sources` of which no recent copy of `producer` has lacked a reading."""
+        lacking = (table[producer] for table in self._lacking.values() if producer in table)
+        return (sources & self.redundant) - BitMap.union(BitMap(), *lacking)
 
     def record_close(self, producer: int, window: int) -> None:
         self._closed.setdefault(window, set()).add(producer)
@@ -134,7 +143,15 @@ class SourceHistory:
         self._peers.pop(producer, None)
 
     def forget_differences(self, last_window: int) -> None:
-        for table in (self._sent, self._claimed, self._handovers, self._divided, self._united, self._closed):
+        for table in (
+            self._sent,
+            self._claimed,
+            self._handovers,
+            self._divided,
+            self._united,
+            self._lacking,
+            self._closed,
+        ):
             while table and (oldest := next(iter(table))) < last_window:
                 del table[oldest]
         self._successors = {window: item for window, item in self._successors.items() if window >= last_window}
