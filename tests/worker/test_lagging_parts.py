@@ -61,6 +61,13 @@ def test_a_split_source_is_not_covered_if_a_part_stalls_beyond_the_deadline():
     assert run_sender(ROUTES["alternating"], 0, stalled_steps=range(370, 505)) == [1023, 1023, None, 1023, 1023, 1023]
 
 
+def test_a_part_that_stalls_at_the_last_offset_of_its_previous_window_is_not_omitted():
+    def route_reading(tick):
+        return [int(tick % 10 in (1, 3, 5) or tick == 38)]
+
+    assert run_sender(route_reading, 0, stalled_steps=range(370, 460))[2] == 1023
+
+
 @pytest.mark.parametrize("crash_step", [None, 130, 230, 430, 468])
 @pytest.mark.parametrize(("lag_ticks", "deadline_ms"), [(5, 1000), (15, 1000), (19, 1000), (30, 5000)])
 def test_a_redundant_producer_that_lags_loses_no_window(lag_ticks, deadline_ms, crash_step):

@@ -25,7 +25,7 @@ def select_lossy_producers(tick):
 @pytest.mark.parametrize(
     ("select_producers", "crash_tick", "reading_count"),
     [
-        (select_alternating_producer, None, 2),
+        pytest.param(select_alternating_producer, None, 2, marks=LONG_WAIT),
         (select_redundant_producers, 35, 10),
         pytest.param(select_lossy_producers, 35, 10, marks=LONG_WAIT),
     ],

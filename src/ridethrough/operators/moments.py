@@ -31,7 +31,6 @@ RESUMED = 256  # its producer had no reading of the source in the previous windo
 PARTIAL = 512  # with INCOMPLETE: its producer observed only a part of the window
 UNSEALED = 1024  # with PARTIAL: no leaf has asked for this copy, and its producer may get further readings
 LAGGING = REOPENED  # that bit's meaning with PARTIAL: its sender has not yet reached the window's end
-PERIODIC = RESUMED  # that bit's meaning with PARTIAL: it ends at the same offset as its producer's previous window
 _PART_COUNT_SHIFT = 11  # with SPLIT, the remaining bits hold the number of parts minus 2
 MAX_PART_COUNT = 33
 SPLIT_FLAGS = SPLIT | (MAX_PART_COUNT - 2) << _PART_COUNT_SHIFT

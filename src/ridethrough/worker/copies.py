@@ -189,7 +189,7 @@ class CopySelector:
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
             self._hold_back(resumed, request_time, math.inf)
             partial_rows = resumed.rows.copy()
-            partial_rows["flags"] = partial_rows["flags"] & ~np.uint16(moments.PERIODIC) | INCOMPLETE | PARTIAL
+            partial_rows["flags"] |= INCOMPLETE | PARTIAL
             self._merge_batch(resumed._replace(rows=partial_rows))
             self._schedule_merge(batch.take_rows((~is_awaited).nonzero()[0]))
         else:

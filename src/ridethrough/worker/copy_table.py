@@ -150,7 +150,7 @@ class CopyTable:
             np.unique(groups[is_used] * len(self._producers) + copies.producers[is_used]), len(self._producers)
         )
         producer_counts = np.bincount(holder_groups, minlength=len(source_array))
-        is_whole = is_used & (~is_partial | (copies.flags & moments.PERIODIC > 0))
+        is_whole = is_used & ~is_partial
         whole_holders = np.unique(groups[is_whole] * len(self._producers) + copies.producers[is_whole])
         whole_counts = np.bincount(whole_holders // len(self._producers), minlength=len(source_array))
         has_partial, min_part_counts = count_copies(is_used & is_partial) > 0, min_part_counts.copy()

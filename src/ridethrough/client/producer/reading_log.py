@@ -192,28 +192,15 @@ class ReadingLog:
     def mark_lagging(self, sources: IntArray, end_ns: int, now_ns: int) -> BoolArray:
         """Mark the active `sources` whose readings before `end_ns` would still arrive at their latest lag.
 
-        A sender that has stopped within the window may only be stalled, so it lags for STALL_SHARE of the deadline,
-        unless it has stopped where it did in the previous window.
+        A sender that has stopped within the window may only be stalled, so it lags for STALL_SHARE of the deadline.
         """
         arrays, series = self.arrays, self._list_series(sources)
         event_times, lags = arrays.headers[series, kernels.EVENT_TIME], arrays.jumps[series, kernels.FIRST_LAG]
         is_lagging = now_ns - lags < end_ns + arrays.lateness_ns
         is_lagging &= event_times >= end_ns - (RECENT_WINDOW_COUNT + 1) * arrays.window_ns - lags
         if now_ns < end_ns + min(int(STALL_SHARE * arrays.deadline_ns), MAX_STALL_NS):
-            has_stopped = (event_times >= end_ns - arrays.window_ns) & (event_times < end_ns)
-            is_lagging |= has_stopped & ~self._mark_periodic_series(series, end_ns)
+            is_lagging |= (event_times >= end_ns - arrays.window_ns) & (event_times < end_ns)
         return np.asarray(is_lagging.any(axis=1) & (arrays.sealed_until[sources] < end_ns))
-
-    def mark_periodic(self, sources: IntArray, end_ns: int) -> BoolArray:
-        """Mark the `sources` whose every series ends at the same offset in this window as in the previous one."""
-        series = self._list_series(sources)
-        return np.asarray((self._mark_periodic_series(series, end_ns) | ~self.arrays.is_expected[series]).all(axis=1))
-
-    def _mark_periodic_series(self, series: IntArray, end_ns: int) -> BoolArray:
-        arrays, window_ns = self.arrays, self.arrays.window_ns
-        event_times, last_times = arrays.headers[series, kernels.EVENT_TIME], arrays.history[series, LAST_TIME]
-        is_periodic: BoolArray = np.abs(event_times - last_times - window_ns) <= kernels.INTERVAL_TOLERANCE_NS
-        return np.asarray(is_periodic & (event_times >= end_ns - window_ns) & (event_times < end_ns))
 
     def peek_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """Like `remove_window`, but on a copy of the segments of `sources`, which may have older windows."""

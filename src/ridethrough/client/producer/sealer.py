@@ -41,7 +41,6 @@ from ridethrough.operators.moments import (
     LAGGING,
     MOMENT_COUNT,
     PARTIAL,
-    PERIODIC,
     REOPENED,
     RESUMED,
     UNSEALED,
@@ -360,7 +359,6 @@ class WindowSealer:
         reduced, is_lagging = self._log.peek_window(sources, window * self._window_ns), is_lagging[is_copied]
         rows = self._create_partial_rows(sources, reduced, flags)
         rows["flags"][is_lagging] |= LAGGING
-        rows["flags"][~is_lagging & self._log.mark_periodic(sources, end_ns)] |= PERIODIC
         is_sent = reduced.counts.any(axis=1) | is_lagging | has_empty_rows
         self._snapshots.record_rows(window, sources[is_sent], is_lagging[is_sent])
         if flags & HAS_RAW and end_ns <= wall_time * 1e9:
