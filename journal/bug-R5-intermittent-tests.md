@@ -7,10 +7,12 @@
 
 **Cause:** Not isolated. The soak saturates the four cores on which it ran.
 
-**Fix:** None is confirmed; still open. The fixes for H6 and H16 changed the code behind two of them, but no series of runs
-shows that the failures have stopped.
+**State:** Each series ran on two cores of a machine whose other cores were busy, on 30e386d and 9f735f1.
 
-**Test:** No deterministic test reproduces them.
+- `slow_worker` and the slow member's test each passed 12 of 12 runs. The fixes for H6 and H16 had changed the code behind them.
+- `full_size_solve` failed 13 of 13 runs, at various assertions: lost coverage, elections, and a deploy that timed out. It passes
+  in the whole suite on 32 cores. The fixes cost CPU time, so two cores may no longer carry that fleet. No fix was tried.
+- The soak was not repeated.
 
 ## The slow-disk test's duration
 
