@@ -1,0 +1,11 @@
+# W94: A closed redundant producer's reading is lost in a move
+
+**Found by:** An independent model tester of the fixes.
+
+**Symptom:** A redundant producer closed with a reading that the other lacked. After a drain, the window had 19 of 20 readings.
+
+**Cause:** The leaf names a redundant peer as required only after a union has shown that the other copy lacks readings (W77).
+
+**Open.** No fix was tried.
+
+**Test:** None. One attempt on a virtual clock did not show it.
