@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried.
 
-**Test:** None. One attempt on a virtual clock did not show it.
+**Test:** `tests/client/producer/test_handover.py::test_a_closed_redundant_producer_s_reading_is_not_omitted`, an expected failure

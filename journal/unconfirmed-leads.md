@@ -5,7 +5,6 @@ repeats gets a bug's ID.
 
 ## Open
 
-- In the simulator, W92's wrong result also follows a leaf's move if the closed producer was redundant, or its successor closes too.
 - `wait` can succeed while a single placer refuses changes for lack of relays, and `placers proceed` does not survive its restart.
 - On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
   few. That run did not record refusals.

@@ -231,3 +231,19 @@ async def test_http_follows_the_tokens_of_a_majority_of_the_placers(kind, is_ove
             assert await list_accepted_tokens() == ["admin-secret"]
             keychain.accept_grant(endpoint.address, current.create_grant(keychain.create_hello(endpoint.address)), ())
         assert await list_accepted_tokens() == ["new" if is_overruled else "admin-secret"]
+
+
+@pytest.mark.xfail(reason="V12: a refused gateway gets no tokens", raises=AssertionError, strict=True)
+async def test_a_gateway_whose_token_is_retired_refuses_revoked_tokens(fleet):
+    (placer, *_), _ = fleet
+    digests = DIGESTS | {Role.READER: (hash_token("revoked"),)}
+    endpoints = (PlacerEndpoint(placer.keychain.address, ""),)
+    config = make_config("retired", placers=endpoints, token_digests=digests, follows_placer_tokens=True)
+    with contextlib.ExitStack() as stack:
+        gateway = TcpNetwork(config)
+        gateway.start(EventRecorder())
+        stack.callback(gateway.stop)
+        gateway.connect(placer.keychain.address).send(messages.Watch(0))
+        if not isinstance(await asyncio.wait_for(gateway.node.events.get(), 30), messages.Refusal):
+            pytest.fail("the placer accepted the retired token")
+        assert not gateway.keychain.get_config().find_roles("revoked")

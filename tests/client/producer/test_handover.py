@@ -134,3 +134,45 @@ def test_a_closed_producer_s_leading_reading_is_not_omitted_after_its_leaf_moves
 @pytest.mark.xfail(reason="W92: only the previous worker knew of the reading", raises=AssertionError, strict=True)
 def test_a_closed_producer_s_leading_reading_is_not_omitted_if_its_leaf_moves_before_a_successor_starts():
     assert close_with_leading_reading(4000, move_ms=2700, successor_start_ms=3050) in (None, 11)
+
+
+def mark_open_bug(reason, *values):
+    return pytest.param(*values, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+
+
+def count_omitted_readings(select_producers, close_ticks, lead_tick, move_tick):
+    """Send a reading in each tick of 50 ms; tick 0 begins window 4. Producer 0 gets one of window 5 at `lead_tick`."""
+    handover, accepted_times = Handover(), set()
+    handover.producers.append(handover.plane.add_producer(100))
+    handover.plane.assign_operators([0] * 3)
+    handover.send_watermarks()
+    for tick in range(-80, 100):
+        handover.run_until(time_ms := 4000 + tick * 50)
+        if tick == move_tick:
+            handover.plane.assign_operators([1] * 3)
+        for index, close_tick in enumerate(close_ticks):
+            if tick == close_tick:
+                handover.producers[index].end_input(handover.plane.now)
+            elif tick == close_tick + 1:
+                handover.plane.producers.remove(handover.producers[index])
+        readings = [(index, time_ms) for index in select_producers(tick)] + [(0, 5275)] * (tick == lead_tick)
+        accepted_times.update(time for index, time in readings if handover.send_reading(index, time).accepted)
+    counts = {window: handover.get_covered_count(window) for window in (4, 5)}
+    return sum(
+        sum(time // 1000 == window for time in accepted_times) - count
+        for window, count in counts.items()
+        if count is not None
+    )
+
+
+@pytest.mark.parametrize("move_tick", [None, mark_open_bug("W94: a redundant peer is optional", 24)])
+def test_a_closed_redundant_producer_s_reading_is_not_omitted(move_tick):
+    def select_producers(tick):
+        return [0] if tick == 2 else [0, 1] if tick < 6 else [1]
+
+    assert count_omitted_readings(select_producers, [6], None, move_tick) == 0
+
+
+@pytest.mark.parametrize("move_tick", [None, mark_open_bug("W92: no remaining producer learns of the reading", -9)])
+def test_a_leading_reading_is_not_omitted_if_the_successor_closes_too(move_tick):
+    assert count_omitted_readings(lambda tick: [(tick >= -14) + (tick >= -4)], [-14, -4], -15, move_tick) == 0
