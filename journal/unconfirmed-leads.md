@@ -5,6 +5,10 @@ repeats gets a bug's ID.
 
 ## Open
 
+- On c35791f, the promise check failed in three of three runs with faults on crowded cores, mostly with the triggers of known
+  issues. Unexplained are a closed producer's omitted reading of a second metric, a split source with 19 of 20 readings, both
+  before any fault, and a sum that did not match as a paused producer resumed.
+- A source stays uncovered for at least two windows after its sender moves, if the previous producer keeps advancing its watermark.
 - `wait` can succeed while a single placer refuses changes for lack of relays, and `placers proceed` does not survive its restart.
 - On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
   few. That run did not record refusals.
