@@ -247,3 +247,14 @@ async def test_a_gateway_whose_token_is_retired_refuses_revoked_tokens(fleet):
         if not isinstance(await asyncio.wait_for(gateway.node.events.get(), 30), messages.Refusal):
             pytest.fail("the placer accepted the retired token")
         assert not gateway.keychain.get_config().find_roles("revoked")
+
+
+@pytest.mark.parametrize("role", [Role.PRODUCER, Role.READER])
+def test_a_gateway_decodes_a_worker_s_forwarded_messages_as_any_client_does(role):
+    worker = make_worker("a:1")
+    gateway = connect_to_placer(Keychain(make_config(role), role))
+    proof = worker.sign_payload("gateway", b"payload")
+    assert gateway.verify_proof(proof, "gateway", b"payload") == make_client(role).verify_proof(
+        proof, "gateway", b"payload"
+    )
+    assert make_worker("b:1").verify_proof(proof, "gateway", b"payload").roles == {Role.WORKER}

@@ -108,7 +108,9 @@ class Keychain:
             return Sender(frozenset(), incarnation)
         statement = ("certificate", proof.public_key, certificate.token_digest)
         self._verify_placer_signature(certificate.signature, statement)
-        return Sender(self._config.find_digest_roles(certificate.token_digest), incarnation)
+        roles = self._config.find_digest_roles(certificate.token_digest)
+        is_server = Role.WORKER in roles and self._role in (Role.PRODUCER, Role.READER)  # of a gateway's client
+        return Sender(frozenset() if is_server else roles, incarnation)
 
     def create_hello(self, address: str) -> Hello:
         is_placer = address in self.placer_addresses
