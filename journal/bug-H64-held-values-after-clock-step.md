@@ -6,12 +6,9 @@
 
 **Cause:** The producer's clock sealed held values of a future window, and a subscription's windows only increase.
 
-**Fix:** After a step forward of over 5 s, held values are sealed only once a reading has been accepted.
+**Fix:** The unreleased `hold_ms` key was removed, so the producer's clock seals no values.
 
-**Tests:**
-
-- `tests/client/producer/test_clock_steps.py::test_after_a_long_step_forward_the_clock_seals_held_values_only_once_a_reading_is_accepted`
-- `tests/simulation/test_fleet_time.py::test_a_state_that_began_while_fleet_time_was_ahead_restarts_once_it_steps_back`
+**Test:** `tests/simulation/test_fleet_time.py::test_a_state_that_began_while_fleet_time_was_ahead_restarts_once_it_steps_back`
 
 **The same mistake elsewhere:** In simulation seed 91669, a classifier's state began during such a lead, so every later window
 counted as committed. That state now restarts once an earlier input arrives.

@@ -11,8 +11,20 @@
 
 - `slow_worker` and the slow member's test each passed 12 of 12 runs. The fixes for H6 and H16 had changed the code behind them.
 - `full_size_solve` failed 13 of 13 runs, at various assertions: lost coverage, elections, and a deploy that timed out. It passes
-  in the whole suite on 32 cores. The fixes cost CPU time, so two cores may no longer carry that fleet. No fix was tried.
+  in the whole suite on 32 cores. On 62745e0 it passed 1 of 2 runs on four cores, and 1 of 1 on six.
 - The soak was not repeated.
+
+**Why `full_size_solve` fails on two cores.** It limits only the placers to two cores, and expects the other processes to have
+their own. Its 60 workers, 5 placers and 5 etcd members used these cores, sampled every 3 s in one run on six:
+
+| Commit | Lowest | Highest |
+|---|---|---|
+| 2e1f414 | 2.1 | 4.0 |
+| 62745e0 | 3.2 | 4.8 |
+
+Two cores cannot carry either. The test can pass there only with a smaller workload, which would weaken it, or with half the CPU
+time, which was not attempted. The expected failure `test_the_fleet_of_the_full_size_solve_fits_on_two_cores` measures 2.5 cores
+without etcd or a solve.
 
 ## The slow-disk test's duration
 
