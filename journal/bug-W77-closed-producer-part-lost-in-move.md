@@ -10,6 +10,6 @@ at coverage 1.0.
 **Fix:** The list of W74 also names the producers that have readings of the window, unless the source is redundant and the
 receiver's copy lacks none of them. The new worker does not cover the source without their rows.
 
-**Cost:** That window stays uncovered, because no producer can replay the closed one's part.
+**Cost:** That window stayed uncovered, until W92's fix had workers replay the closed producer's part.
 
 **Test:** `tests/worker/test_peers.py::test_a_part_that_a_closed_producer_gave_to_the_previous_worker_is_not_omitted`

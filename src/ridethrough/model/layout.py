@@ -65,6 +65,10 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
         """The windows in which a source is contested, from the one in which its copies differed."""
         return 1 + max(CONFLICT_PERIOD_MS // self.window_ms, 2)
 
+    @property
+    def row_format(self) -> tuple[int, tuple[str, ...], tuple[str, ...]]:
+        return self.window_ms, self.metrics, self.angle_metrics
+
     @cached_property
     def is_angle(self) -> BoolArray:
         return np.array([metric in self.angle_metrics for metric in self.metrics])

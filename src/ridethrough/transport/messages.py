@@ -285,6 +285,17 @@ class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
 PeerSources = tuple[tuple[int, BitMap], ...]  # other producers' incarnations, each with some sources
 
 
+class Handover(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Describes a closing producer's PARTIAL rows, so that workers can replay them under any pipeline version."""
+
+    pipeline: str
+    deadline_ms: int
+    window_ms: int
+    metrics: tuple[str, ...]
+    angle_metrics: tuple[str, ...]
+    source_names: tuple[str, ...]  # of each row
+
+
 class Batch(DataMessage, frozen=True):
     """Sealed source-windows from a producer. One without rows shows that the producer can reach the worker."""
 
@@ -300,6 +311,7 @@ class Batch(DataMessage, frozen=True):
     peers: PeerSources = ()  # this and the following repeat a previous worker's `CopyConflict`, for the rows' sources
     required_peers: PeerSources = ()
     unverified: BitMap | None = None  # moved sources whose rows seem to lack readings that an unknown producer may have
+    handover: Handover | None = None
 
 
 class CopyConflict(DataMessage, frozen=True):
@@ -340,6 +352,7 @@ class Partials(DataMessage, frozen=True):
     pipeline: str
     window: int
     partials: list[Partial]
+    replayed_batch: Batch | None = None  # a closed producer's, with a `handover`; `epoch_digest` is then empty
 
 
 class Subscribe(DataMessage, frozen=True):

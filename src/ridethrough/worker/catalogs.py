@@ -22,10 +22,14 @@ class CatalogProxy:
     def handle_request(self, link: Link, request: CatalogRequest) -> None:
         if (reply := self._replies.get(request.digest)) is not None:
             link.send(reply)
-        elif request.digest in self._replies and (placer_links := list(self._placer_links.list_links())):
+        elif self._forward_request(request):
             self._requested_digests[link] = request.digest
-            self._request_count += 1
-            placer_links[self._request_count % len(placer_links)].send(request)
+
+    def fetch_catalog(self, digest: bytes) -> bytes | None:
+        """Return the catalog's blob for this worker's own use, or request it from the next placer."""
+        if (reply := self._replies.get(digest)) is None:
+            self._forward_request(CatalogRequest(digest))
+        return reply.blob if reply else None
 
     def handle_reply(self, reply: CatalogReply) -> None:
         if (digest := compute_digest(reply.blob)) in self._replies:
@@ -36,3 +40,10 @@ class CatalogProxy:
 
     def handle_close(self, link: Link) -> None:
         self._requested_digests.pop(link, None)
+
+    def _forward_request(self, request: CatalogRequest) -> bool:
+        if request.digest not in self._replies or not (placer_links := list(self._placer_links.list_links())):
+            return False
+        self._request_count += 1
+        placer_links[self._request_count % len(placer_links)].send(request)
+        return True

@@ -165,6 +165,8 @@ class CopySelector:
         end_time = (self._window + 1) * self._layout.window_ms / 1000
         merge_time = self._merge_time = max(self._merge_time, end_time + merge_delay, self._min_merge_time)
         if awaited := self._find_awaited_sources(sources):
+            # The awaited copies must wait with these, even if their producers do not know of the conflict.
+            self._waiting_sources |= _create_bitmap(rows["source"][rows["flags"] & CONTESTED > 0])
             taken_over = self._history.find_taken_over(batch.producer, self._window, awaited)
             taken_over |= self._find_recently_divided()
             is_resumed = (rows["flags"] & RESUMED > 0) & _mark_rows(rows, taken_over & awaited)

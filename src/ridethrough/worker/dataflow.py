@@ -21,6 +21,7 @@ from ridethrough.transport.delivery.pacing import WindowPacer
 from ridethrough.transport.messages import (
     Batch,
     DeliveryMessage,
+    Handover,
     Message,
     Partial,
     Partials,
@@ -39,6 +40,7 @@ from ridethrough.worker.assignment import (
     list_fallback_addresses,
 )
 from ridethrough.worker.computation import Computation
+from ridethrough.worker.handovers import HandoverStore
 from ridethrough.worker.operators.host import OperatorHost
 from ridethrough.worker.readings import WindowReadings
 from ridethrough.worker.source_history import SourceHistory
@@ -102,6 +104,7 @@ class Dataflow:
         self._operators = operators
         operators.routes.endpoint = self.endpoint
         self._subscribers = SubscriberTable()
+        self.handovers = HandoverStore(incarnation, self.endpoint, self._accept_deferred_message, self._list_own_leaves)
 
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         self._draining_epochs.append(self._epoch)
@@ -130,6 +133,7 @@ class Dataflow:
             departed_leaves = _list_leaves(draining, schema_digest) - _list_leaves(current, schema_digest)
             self._histories[schema_digest].departed_leaves = departed_leaves
 
+        self.handovers.set_epoch(record)
         self._fallback_addresses = list_fallback_addresses(record, slot)
         self._update_destinations(now)
         self._operators.activate_epoch(record, slot if current else None, now)
@@ -148,6 +152,10 @@ class Dataflow:
         match message:
             case DeliveryMessage():
                 self.endpoint.handle_message(link, message, now)
+            case Partials(replayed_batch=Batch() as batch):
+                self.handle_message(link, batch, now)
+            case Batch(handover=Handover() as handover):
+                self.handovers.add_batch(message, handover, now)
             case Partials():
                 self.accept_partials(message, now)
             case Batch():
@@ -188,9 +196,10 @@ class Dataflow:
 
     def advance(self, now: Instant) -> float:
         """Send the partials that are due and return the time of the next call."""
+        handover_time = self.handovers.advance(now)
         self._emit_partials(now)
         operator_time = self._operators.advance(now)  # an output that it produces schedules its computation at once
-        return min(operator_time, self.endpoint.advance(now.monotonic), *self._pending.values())
+        return min(handover_time, operator_time, self.endpoint.advance(now.monotonic), *self._pending.values())
 
     def _schedule_computation(self, computation: Computation) -> None:
         self._pending[computation] = -math.inf
@@ -215,6 +224,7 @@ class Dataflow:
         for key_due in [key for key, value in self._readings.items() if not value.is_open(key[1], now.wall)]:
             self._readings.pop(key_due).copies.close_window()
         self._backlog.remove_expired(now.monotonic)
+        self.handovers.remove_expired(now)
         self._subscribers.remove_expired(self.endpoint.get_direct_link, now.monotonic)
         for assignment_key, assignment in list(self._assignments.items()):
             layout = assignment.layout
@@ -238,6 +248,9 @@ class Dataflow:
     @property
     def is_idle(self) -> bool:
         return not self._assignments
+
+    def _list_own_leaves(self, schema_digest: bytes) -> set[int]:
+        return _list_leaves(list(self._assignments.values()), schema_digest)
 
     def _update_destinations(self, now: Instant) -> None:
         addresses = self._list_addresses(list(self._assignments.values()))

@@ -40,7 +40,11 @@ class PeerReporter:
             tables[peer] = history.find_peers(peer, self._window)
         for producer, table in sorted(tables.items()):
             optional = history.redundant - self._lacking.get(producer, BitMap()) if table else BitMap()
-            shares = ((peer, (table[peer] & self._held.get(peer, BitMap())) - optional) for peer in sorted(table))
+            held = ((peer, self._held.get(peer, BitMap()) - optional) for peer in sorted(table))
+            shares = (
+                (peer, table[peer] & (sources | history.get_replayable_sources(peer, self._window)))
+                for peer, sources in held
+            )
             required = tuple((peer, sources) for peer, sources in shares if sources)
             peers = tuple((peer, table[peer]) for peer in sorted(table) if not history.is_closed(peer))
             has_changed = history.record_peers(producer, self._window, peers)

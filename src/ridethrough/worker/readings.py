@@ -59,6 +59,8 @@ class WindowReadings:
         if batch.unverified:
             self.copies.delay_merge(batch.unverified, batch.merge_delay, wall_time)
         sources = self.copies.add_batch(decoded, batch.merge_delay, batch.released, wall_time)
+        if batch.handover is not None:
+            self._history.record_replayable(batch.incarnation, batch.window, sources)
         self._producers.add(batch.incarnation)
         self._history.record_sources(batch.incarnation, sources)
 

@@ -22,6 +22,7 @@ class SourceHistory:
         self._united: dict[int, BitMap] = {}  # the same, if their union has shown that
         self._lacking: dict[int, dict[int, BitMap]] = {}  # by window and producer: its copy was less than the union
         self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
+        self._replayable: dict[int, dict[int, BitMap]] = {}  # by window and closed producer; see `record_replayable`
         self._successors: dict[int, dict[int, BitMap]] = {}  # by window and producer; see `record_successor`
         self._peers: dict[int, tuple[int, PeerSources]] = {}  # by producer: its last report, with the window
         self._carried: dict[int, BitMap] = {}  # by producer
@@ -61,19 +62,33 @@ class SourceHistory:
     def record_close(self, producer: int, window: int) -> None:
         self._closed.setdefault(window, set()).add(producer)
 
+    def record_replayable(self, producer: int, window: int, sources: BitMap) -> None:
+        """Workers replay these rows of the closed `producer`, so a new leaf can require them of a redundant source."""
+        self.record_close(producer, window)
+        self._replayable.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
+
+    def get_replayable_sources(self, producer: int, window: int) -> BitMap:
+        return self._replayable.get(window, {}).get(producer, BitMap())
+
     def is_closed(self, producer: int) -> bool:
         return any(producer in producers for producers in self._closed.values())
 
     def record_successor(self, producer: int, window: int, sources: BitMap) -> Iterator[tuple[int, PeerSources]]:
         """Yield each later window of which closed producers had some of `sources`, with all that `producer` shares.
 
-        A window is repeated only for further sources. Redundant ones are ignored.
+        A window is repeated only for further sources. Redundant ones are ignored, unless they are replayable.
         """
         for later, closed in self._closed.items():
             if later > window and not self.is_closed(producer):
-                sent = [(peer, self.get_sent_sources(peer, later)) for peer in sorted(closed)]
+                sent = [
+                    (
+                        peer,
+                        self.get_sent_sources(peer, later) - self.redundant | self.get_replayable_sources(peer, later),
+                    )
+                    for peer in sorted(closed)
+                ]
                 known = self._successors.setdefault(later, {}).setdefault(producer, BitMap())
-                if added := (sources & BitMap.union(BitMap(), *(held for _, held in sent))) - self.redundant - known:
+                if added := (sources & BitMap.union(BitMap(), *(held for _, held in sent))) - known:
                     known.update(added)
                     yield later, tuple((peer, held & known) for peer, held in sent if held.intersect(known))
 
@@ -151,6 +166,7 @@ class SourceHistory:
             self._united,
             self._lacking,
             self._closed,
+            self._replayable,
         ):
             while table and (oldest := next(iter(table))) < last_window:
                 del table[oldest]

@@ -131,13 +131,8 @@ def test_a_closed_producer_s_leading_reading_is_not_omitted_after_its_leaf_moves
     assert close_with_leading_reading(lead_ms, move_ms) in (None, 11)
 
 
-@pytest.mark.xfail(reason="W92: only the previous worker knew of the reading", raises=AssertionError, strict=True)
 def test_a_closed_producer_s_leading_reading_is_not_omitted_if_its_leaf_moves_before_a_successor_starts():
     assert close_with_leading_reading(4000, move_ms=2700, successor_start_ms=3050) in (None, 11)
-
-
-def mark_open_bug(reason, *values):
-    return pytest.param(*values, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
 
 
 def count_omitted_readings(select_producers, close_ticks, lead_tick, move_tick):
@@ -165,7 +160,7 @@ def count_omitted_readings(select_producers, close_ticks, lead_tick, move_tick):
     )
 
 
-@pytest.mark.parametrize("move_tick", [None, mark_open_bug("W94: a redundant peer is optional", 24)])
+@pytest.mark.parametrize("move_tick", [None, 24])
 def test_a_closed_redundant_producer_s_reading_is_not_omitted(move_tick):
     def select_producers(tick):
         return [0] if tick == 2 else [0, 1] if tick < 6 else [1]
@@ -173,6 +168,6 @@ def test_a_closed_redundant_producer_s_reading_is_not_omitted(move_tick):
     assert count_omitted_readings(select_producers, [6], None, move_tick) == 0
 
 
-@pytest.mark.parametrize("move_tick", [None, mark_open_bug("W92: no remaining producer learns of the reading", -9)])
+@pytest.mark.parametrize("move_tick", [None, -9])
 def test_a_leading_reading_is_not_omitted_if_the_successor_closes_too(move_tick):
     assert count_omitted_readings(lambda tick: [(tick >= -14) + (tick >= -4)], [-14, -4], -15, move_tick) == 0

@@ -32,7 +32,8 @@ BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
 # Seconds that calls wait for acknowledgements in total, after the producer opens or the caller has blocked the event
 # loop. It is short because a worker may be unreachable.
 IMPLICIT_FLUSH_BUDGET = 0.05
-SNAPSHOT_TIMEOUT = 0.2  # seconds for which closing waits for the acknowledgement of unsealed readings
+SNAPSHOT_TIMEOUT = 0.2  # seconds without an acknowledgement after which closing stops waiting
+HANDOVER_TIMEOUT = 2.0  # the same while no worker stores some of the last rows; it outlasts a failover
 
 _loading_lock = threading.Lock()
 
@@ -209,14 +210,22 @@ class Producer:
             )
 
     async def end_input(self) -> None:
-        """Called when the producer's block ends. Also tells the leaves which windows had unsealed readings."""
+        """Called when the producer's block ends. Also hands the last readings over to the workers."""
         if self._driver.is_stopped:
             await self.wait_until_received()
             return
         now = self._network.read_clock()
         check = self._core.end_input(now)
         await self.wait_until_received()
-        while check.list_undelivered() and self._network.read_clock().monotonic < now.monotonic + SNAPSHOT_TIMEOUT:
+        end_time = now.monotonic + max(self._core.sealer.layout.deadline_ms / 1000, SNAPSHOT_TIMEOUT)
+        progress_time, previous = now.monotonic, None
+        while not (check.is_handover_complete or self._driver.is_stopped):
+            if (undelivered := check.list_undelivered()) != previous:
+                progress_time, previous = self._network.read_clock().monotonic, undelivered
+            timeout = HANDOVER_TIMEOUT if check.has_unstored_handovers else SNAPSHOT_TIMEOUT
+            if now.monotonic >= min(progress_time + timeout, end_time):
+                break
+            now = self._network.read_clock()  # before the sleep, so that input is read after the timeout too
             await asyncio.sleep(FLUSH_POLL_INTERVAL)
 
     async def _wait_for_delivery(self, timeout: float) -> list[tuple[int, int]]:

@@ -87,10 +87,11 @@ class ProducerCore:
         return self.check_delivery(now)
 
     def end_input(self, now: Instant) -> DeliveryCheck:
-        """Send the unsealed readings, which a successor's copies may lack, and return a check of their delivery."""
+        """Hand over the readings that another producer's copies may lack, and return a check of their delivery."""
         self.sealer.end_input(now.wall)
         self.flush_windows(now)
         self._router.add_raw_copies(self.sealer.find_first_windows(), now)  # a predecessor may have a part of those
+        self._router.add_sealed_handovers(now)
         for snapshot in self.sealer.copy_unsealed_readings(now.wall):
             self._router.add_window(snapshot, now)
         self._router.send_windows(now)

@@ -7,6 +7,7 @@ import numpy as np
 
 from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
+from ridethrough.operators.moments import UNSEALED
 
 
 class RetainedWindow:
@@ -71,3 +72,17 @@ class DeliveryCheck:
             if is_required is not False or retained.is_in_transit
         )
         return [entry for entry in counts if entry[1]]
+
+    @property
+    def has_unstored_handovers(self) -> bool:
+        """Whether a row that is handed over has reached neither its leaf's worker nor its backup."""
+        handovers = (retained for retained in self._required if retained.sealed.is_handover)
+        return any((retained.has_worker & ~retained.was_received).any() for retained in handovers)
+
+    @property
+    def is_handover_complete(self) -> bool:
+        """Whether nothing is in transit but second copies of rows that were sealed, and so already delivered."""
+        pending = (retained.sealed for retained in self._required if retained.is_in_transit)
+        return not self.has_unstored_handovers and all(
+            sealed.is_handover and not (sealed.rows["flags"] & UNSEALED).any() for sealed in pending
+        )

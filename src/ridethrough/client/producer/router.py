@@ -18,22 +18,32 @@ from pyroaring import BitMap
 
 from ridethrough.client.producer.peers import PeerTable, convert_share, select_sources
 from ridethrough.client.producer.reading_log import extend_array
+from ridethrough.client.producer.receivers import find_backups, find_receivers
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
 from ridethrough.client.producer.sealer import SealedWindow
-from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray, compute_offsets, find_run_starts, take_ranges
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.operators.moments import CONTESTED, HAS_RAW, SPLIT_FLAGS, SourceRows, encode_part_counts
+from ridethrough.operators.moments import (
+    CONTESTED,
+    HAS_RAW,
+    INCOMPLETE,
+    PARTIAL,
+    SPLIT_FLAGS,
+    SourceRows,
+    encode_part_counts,
+)
 from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
-from ridethrough.transport.messages import Batch, CopyConflict, RawReadings
+from ridethrough.transport.messages import Batch, CopyConflict, Handover, RawReadings
 from ridethrough.transport.node import Instant
 
 TARGET_BATCH_BYTES = 512 << 10
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20  # to one worker
 RETRY_INTERVAL = 0.01  # for raw readings that wait
 RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for a `CopyConflict`
+SEALED_HANDOVER_COUNT = 4  # the newest sealed windows, which a leaf may not yet have compared with other copies
 _HASH_MULTIPLIER = 0x5851F42D4C957F2D
 
 
@@ -132,6 +142,18 @@ class Router:
             if (is_sent := is_sent & (sealed.window <= last_windows[sealed.rows["source"]])).any():
                 rows, starts = sealed.rows[is_sent], sealed.reading_starts[is_sent]
                 self.add_window(sealed._replace(rows=rows, reading_starts=starts, is_snapshot=True), now)
+
+    def add_sealed_handovers(self, now: Instant) -> None:
+        """Hand over PARTIAL copies of the newest sealed rows, with raw readings where other copies may differ."""
+        originals = [retained.sealed for retained in self._retained if not retained.sealed.is_snapshot]
+        windows = sorted({sealed.window for sealed in originals})[-SEALED_HANDOVER_COUNT:]
+        for sealed in originals:
+            if sealed.window in windows and (has_readings := sealed.rows["fingerprint"] != 0).any():
+                rows, starts = sealed.rows[has_readings], sealed.reading_starts[has_readings]
+                has_raw = rows["flags"] & (CONTESTED | PARTIAL) > 0
+                rows["flags"] = INCOMPLETE | PARTIAL | has_raw * (rows["flags"] & HAS_RAW)
+                copy = sealed._replace(rows=rows, reading_starts=starts, is_snapshot=True, is_handover=True)
+                self.add_window(copy, now)
 
     def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
         """Mark and return those of the sources that this epoch routes to `sender`, an address or an incarnation."""
@@ -273,18 +295,15 @@ class Router:
     def _schedule_window(self, retained: RetainedWindow, now: Instant) -> None:
         self._send_times[retained] = now.monotonic
 
-    def _find_receivers(self, sources: IntArray) -> tuple[IntArray, IntArray, IntArray]:
-        """Return (index into `sources`, leaf, slot) for each leaf that is not shed, and each aggregate's standby."""
-        layout, epoch = self._view.layout, self._view.record.epoch
-        known = (sources >= 0).nonzero()[0]
-        rows, leaves = layout.find_edges(sources[known])
-        operators = leaves + self._view.deployment.operator_offset
-        slots = epoch.operator_slots[operators].astype(np.int64)
-        if epoch.standby_slots is not None:  # any other kind forwards its input to its standby
-            standby_slots = np.where(np.isin(leaves, list(layout.specs)), UNASSIGNED, epoch.standby_slots[operators])
-            rows, leaves, slots = np.tile(rows, 2), np.tile(leaves, 2), np.append(slots, standby_slots)
-        is_assigned = slots != UNASSIGNED
-        return known[rows[is_assigned]], leaves[is_assigned], slots[is_assigned]
+    def _find_receivers(self, sources: IntArray, has_backups: bool = False) -> tuple[IntArray, IntArray, IntArray]:
+        view = self._view
+        edges = find_receivers(view.record.epoch, view.deployment, view.layout, sources)
+        if not has_backups:
+            return edges
+        indices, leaves, slots = np.hstack(
+            [edges, find_backups(view.record.epoch, view.deployment, view.layout, sources)]
+        )
+        return indices, leaves, slots
 
     def _send_retained(self, retained: RetainedWindow, now: Instant) -> None:
         sealed, layout = retained.sealed, self._view.layout
@@ -301,7 +320,7 @@ class Router:
             flags[is_contested] |= CONTESTED
             split_flags = encode_part_counts(self._part_counts[sealed.rows["source"][is_split]])
             flags[is_split] = flags[is_split] & ~np.uint16(SPLIT_FLAGS) | split_flags
-        indices, leaves, slots = self._find_receivers(sources)
+        indices, leaves, slots = self._find_receivers(sources, has_backups=sealed.is_handover)
         has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0) | sealed.is_snapshot) & (
             flags[indices] & HAS_RAW > 0
         )
@@ -372,9 +391,16 @@ class Router:
                     required_peers=select_sources(required_peers, *sources),
                     unverified=convert_share(unverified, *sources) or None,
                 )
+            if sealed.is_handover:
+                batch = replace(batch, handover=self._describe_handover(rows["source"][start:stop]))
             sent = SentBatch(retained, epoch.incarnations.item(slots.item(start)), keys[start:stop])
             retained.unacknowledged.add(sent)
             self._send_batch(epoch.get_address(slots.item(start)), batch, now, sent)
+
+    def _describe_handover(self, sources: IndexArray) -> Handover:
+        view = self._view
+        names = tuple(view.catalog.source_names[source] for source in sources.tolist())
+        return Handover(view.deployment.name, view.layout.deadline_ms, *view.layout.row_format, names)
 
     def _create_batch(self, window: int, rows: bytes, raw: RawReadings | None = None, is_packed: bool = False) -> Batch:
         return Batch(self._incarnation, self._schema_digest, window, self._merge_delay, rows, raw, is_packed)

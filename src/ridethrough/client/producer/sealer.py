@@ -68,6 +68,7 @@ class SealedWindow(NamedTuple):
     readings: FloatArray  # of the rows with HAS_RAW
     reading_starts: IntArray
     is_snapshot: bool = False  # an additional copy, whose delivery no caller is promised
+    is_handover: bool = False  # a snapshot that workers store and replay after the producer has closed
 
     def reorder_metrics(self, order: IntArray) -> "SealedWindow":
         """`order` has the previous index of each metric."""
@@ -334,7 +335,7 @@ class WindowSealer:
         for window, sources, reduced in self._log.peek_windows(buffered, self.layout.find_first_open_window(wall_time)):
             rows = self._create_partial_rows(sources, reduced, UNSEALED | HAS_RAW)
             starts = compute_offsets(reduced.raw_counts)[:-1]
-            copies.append(SealedWindow(window, rows, reduced.readings, starts, is_snapshot=True))
+            copies.append(SealedWindow(window, rows, reduced.readings, starts, is_snapshot=True, is_handover=True))
         return copies
 
     def _create_partial_rows(self, sources: IntArray, reduced: ReducedWindow, flags: int) -> SourceRows:

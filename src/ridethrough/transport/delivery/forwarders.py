@@ -68,6 +68,9 @@ class ForwarderMap:
 
     def list_forwarders(self, slot: int) -> list[str]:
         """Return the addresses of the forwarders of `slot`. Those outside this node's own domains come first."""
+        return [self.epoch.get_address(other) for other in self.list_forwarder_slots(slot)]
+
+    def list_forwarder_slots(self, slot: int) -> list[int]:
         epoch, domains = self.epoch, self._selector.domains
         cluster = epoch.find_cluster(slot)
         index = slot - epoch.slot_offsets.item(cluster)
@@ -79,7 +82,7 @@ class ForwarderMap:
             own_cluster = epoch.find_cluster(self.own_slot)
             choices.sort(key=lambda item: (item[0] == own_cluster, len(domains[item[0]] & domains[own_cluster])))
         slots = dict.fromkeys(self._select_slot(*choice) for choice in choices)
-        return [epoch.get_address(other) for other in slots if other is not None and other not in (slot, self.own_slot)]
+        return [other for other in slots if other is not None and other not in (slot, self.own_slot)]
 
     def _select_slot(self, cluster: int, index: int) -> int | None:
         slots = self.epoch.get_cluster_slots(cluster)
