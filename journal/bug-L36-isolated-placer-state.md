@@ -27,15 +27,41 @@ fields, which 0.2.1 ignores; the epoch grows by 32 bytes per operator before com
 
 **Test:** `test_a_state_is_resumed_from_a_standby_that_never_learned_of_its_promotion`
 
+## Both successors are lost too
+
+If the substitute's replicas crashed, or were cut off before they learned of their assignment, the returning logs were two terms
+old and were declined. The successors might have received the state and extended it. But the holders know whether they sent it.
+
+Each log now records the workers that it came from or was sent to, and an offer names them. Once all of those have offered their
+logs in the receiver's term, nobody else has the state, and the latest of them is resumed. `Epoch.first_terms` keeps out the logs of
+an undeployed pipeline. Both are new fields, which 0.2.2 ignores; with such a holder or placer, the old rule applies.
+
+A log was also declined, and so deleted, while a substitute ran whose fence a later offer would lower. No offer is declined now
+until the state is final.
+
+**Tests:**
+
+- `test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_too`
+- `test_a_state_is_resumed_after_successors_that_never_learned_of_their_assignment`
+- `test_the_only_surviving_log_is_kept_until_the_replicas_of_its_substitute_return`
+- Against stale logs: `test_the_logs_of_both_replicas_are_not_resumed_if_one_was_sent_to_a_later_term` and
+  `test_the_state_of_an_undeployed_pipeline_does_not_replace_a_later_deployment_s_substitute`
+
+In 300 simulated sequences of 2 to 8 cuts, crashes and heals of the current replicas, no state lost a durable window without a restart.
+
+**Cost:** 8 bytes per operator in an epoch before compression, unless all are aggregates. A useless log stays in memory, and is
+offered once a second, for up to 300 windows.
+
 ## Still open
 
 Both cases need more than the loss of one failure domain, results report `restarted`, and each has an expected failure.
 
-- **The holders return after the substitute has become final** (`test_a_state_is_resumed_after_its_substitute_has_become_final`).
-  A worker that is cut off looks like one that is destroyed. So the substitute must become final at some time, or results stay
-  provisional for good after a real loss. From then on there are two states with durable results. They are opaque, so only a replay
-  of all the substitute's inputs could merge them, and those have no bound. Any limit other than 300 windows only moves the case.
-- **Both successors are lost too** (`test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_too`). They may have
-  received the state and extended it, and nothing that survives their crash says whether they did. Resuming the older log would
-  drop windows from a state without reporting a restart. If the successors were only cut off and return without a log, they could
-  say so. That needs the replicas of every earlier term in the epoch, and was not built.
+- **The holders return after 300 windows** (`test_a_state_is_resumed_after_its_substitute_has_become_final`). By then there are two
+  states, each with windows that the other lacks. They are opaque, so only a replay of all the substitute's inputs could merge
+  them, and those have no bound. So one of the two is lost whatever the limit. With the limit removed, the simulator
+  resumed the old state after a cut of 320 s, but without 310 of those windows, and 320 results were provisional. After a real loss
+  they would stay so until every worker is back. The limit was kept, since a classifier gains more from the recent windows.
+- **One holder and both successors are lost** (`test_a_state_is_resumed_after_one_holder_and_both_successors_have_crashed`). The
+  crashed holder may have sent the state to the successors, and no survivor knows. Resuming the other holder's log could drop durable
+  windows without reporting a restart. Only an epoch that records each resumption before its results are durable would tell, and
+  that was not built. The same holds if the successors return without ever having run a substitute.

@@ -12,6 +12,7 @@ from ridethrough.placer.api.requests import create_drain_request, create_undeplo
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.worker.operators import resumption
+from ridethrough.worker.operators.replica import OperatorReplica
 from ridethrough.worker.operators.routes import StreamRoutes
 from tests.simulation import workload
 from tests.simulation.test_operator_state import (
@@ -176,21 +177,113 @@ def test_a_state_is_resumed_after_its_substitute_has_become_final():
     assert results[-1].payload[0] == results[1].payload[0]
 
 
-@pytest.mark.xfail(reason="L36: no log shows that a later term had no result", raises=AssertionError, strict=True)
-def test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_too():
+def crash_hosts(cluster, hosts):
+    for host in hosts:
+        cluster.network.crash_process(host, loses_power=False)
+
+
+def start_crashed_workers(cluster):
+    for host in cluster.workers:
+        if host.process is None:
+            cluster.network.start_process(host)
+
+
+LARGE_FLEET = {"cluster_sizes": (1,) * 12, "utilization": 0.1}
+
+
+@pytest.mark.parametrize("generation_count", [1, 2])
+def test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_too(generation_count):
     def crash_successors(cluster):
         cluster.scheduler.run_for(8)
         with isolate_hosts(cluster, list_holders(cluster)):
+            for _ in range(generation_count):
+                cluster.scheduler.run_for(3)
+                crash_hosts(cluster, list_holders(cluster))
             cluster.scheduler.run_for(3)
-            for host in (successors := list_holders(cluster)):
-                cluster.network.crash_process(host, loses_power=False)
-            cluster.scheduler.run_for(3)
-        for host in successors:
-            cluster.network.start_process(host)
+        start_crashed_workers(cluster)
         wait_for_offers(cluster)
 
-    [results] = collect_results(make_schedule(cluster_sizes=(1,) * 9, utilization=0.1), crash_successors)
+    check_resumption(*collect_results(make_schedule(**LARGE_FLEET), crash_successors))
+
+
+@pytest.mark.xfail(reason="L36: the crashed holder may have sent its log", raises=AssertionError, strict=True)
+def test_a_state_is_resumed_after_one_holder_and_both_successors_have_crashed():
+    def crash_successors(cluster):
+        cluster.scheduler.run_for(8)
+        with isolate_hosts(cluster, holders := list_holders(cluster)):
+            cluster.scheduler.run_for(3)
+            crash_hosts(cluster, [holders[0], *list_holders(cluster)])
+            cluster.scheduler.run_for(3)
+        start_crashed_workers(cluster)
+        cluster.scheduler.run_for(15)
+
+    [results] = collect_results(make_schedule(**LARGE_FLEET), crash_successors)
     assert results[-1].payload[0] == results[1].payload[0]
+
+
+def isolate_next_holders(cluster, exit_stack):
+    """Cut off the next epoch's replicas before they receive it."""
+    epoch_number = cluster.monitor.head.number
+    while cluster.monitor.head.number == epoch_number:
+        cluster.scheduler.run_for(0.0001)
+    exit_stack.enter_context(isolate_hosts(cluster, list_holders(cluster)))
+
+
+def test_a_state_is_resumed_after_successors_that_never_learned_of_their_assignment():
+    def isolate_successors(cluster):
+        cluster.scheduler.run_for(8)
+        with ExitStack() as exit_stack:
+            exit_stack.enter_context(isolate_hosts(cluster, list_holders(cluster)))
+            isolate_next_holders(cluster, exit_stack)
+            cluster.scheduler.run_for(6)
+        wait_for_offers(cluster)
+
+    check_resumption(*collect_results(make_schedule(**LARGE_FLEET), isolate_successors))
+
+
+def test_the_only_surviving_log_is_kept_until_the_replicas_of_its_substitute_return():
+    def isolate_successors(cluster):
+        cluster.scheduler.run_for(8)
+        (primary, standby), holder_stack = list_holders(cluster), ExitStack()
+        holder_stack.enter_context(isolate_hosts(cluster, [primary, standby]))
+        crash_hosts(cluster, [primary])
+        cluster.scheduler.run_for(4)
+        with isolate_hosts(cluster, list_holders(cluster)):
+            cluster.scheduler.run_for(4)
+            holder_stack.close()
+            cluster.scheduler.run_for(6)
+        start_crashed_workers(cluster)
+        wait_for_offers(cluster)
+
+    check_resumption(*collect_results(make_schedule(**LARGE_FLEET), isolate_successors))
+
+
+@pytest.mark.parametrize("is_offered", [False, True])
+def test_the_logs_of_both_replicas_are_not_resumed_if_one_was_sent_to_a_later_term(is_offered):
+    def crash_successors(cluster):
+        cluster.scheduler.run_for(8)
+        primary, standby = list_holders(cluster)
+        with isolate_hosts(cluster, [primary]), ExitStack() as exit_stack:
+            if is_offered:
+                with isolate_hosts(cluster, [standby]):
+                    cluster.scheduler.run_for(3)
+                with mock.patch.object(OperatorReplica, "may_decline_offer", False):
+                    cluster.scheduler.run_for(5)
+                    exit_stack.enter_context(isolate_hosts(cluster, [standby]))
+            else:
+                cluster.scheduler.run_for(5)
+                exit_stack.enter_context(isolate_hosts(cluster, [standby]))
+            cluster.scheduler.run_for(6)
+            crash_hosts(cluster, list_holders(cluster))
+            cluster.scheduler.run_for(3)
+        cluster.scheduler.run_for(5)
+        assert all(host.process.node.operators.retained_states for host in (primary, standby))
+        start_crashed_workers(cluster)
+        wait_for_offers(cluster)
+
+    [results] = collect_results(make_schedule(**LARGE_FLEET), crash_successors)
+    check_states(results)
+    assert results[-1].state.start_ms > results[0].state.start_ms and not results[-1].provisional
 
 
 def check_extension(results):
@@ -347,6 +440,24 @@ def test_the_state_of_an_undeployed_pipeline_is_not_resumed():
         wait_for_offers(cluster)
 
     results = [result for results in collect_results(make_schedule(**FLEET), redeploy_pipeline) for result in results]
+    assert results[-1].state.start_ms > results[0].state.start_ms + 10_000
+
+
+def test_the_state_of_an_undeployed_pipeline_does_not_replace_a_later_deployment_s_substitute():
+    def redeploy_pipeline(cluster):
+        cluster.scheduler.run_for(8)
+        with isolate_hosts(cluster, list_holders(cluster)):
+            cluster.scheduler.run_for(2)
+            cluster.administrator.submit_request(create_undeploy_request(workload.MAIN_PIPELINE))
+            cluster.scheduler.run_for(3)
+            cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 0))
+            cluster.scheduler.run_for(3)
+            crash_hosts(cluster, list_holders(cluster))
+            cluster.scheduler.run_for(3)
+        start_crashed_workers(cluster)
+        wait_for_offers(cluster)
+
+    results = [item for items in collect_results(make_schedule(**LARGE_FLEET), redeploy_pipeline) for item in items]
     assert results[-1].state.start_ms > results[0].state.start_ms + 10_000
 
 

@@ -20,6 +20,7 @@ class Replicas:
     incarnations: IntArray  # 0 without a worker
     starts: IntArray
     terms: IntArray
+    first_terms: IntArray
     previous_terms: IntArray
     previous_incarnations: IntArray  # one row for the primary, and one for the standby
     previous_starts: IntArray
@@ -46,9 +47,11 @@ class Replicas:
         keeps_previous_term = is_same_term | (self.incarnations[PRIMARY] == 0)
         previous_starts = np.where(keeps_previous_term, self.previous_starts, self.starts[:LEARNER]) * ~is_aggregate
         previous_incarnations = np.where(keeps_previous_term, self.previous_incarnations, self.incarnations[:LEARNER])
+        terms = np.where(is_same_term, self.terms, number) * ~is_aggregate
         return fields | {
             "warm_standbys": is_warm,
-            "terms": np.where(is_same_term, self.terms, number) * ~is_aggregate,
+            "terms": terms,
+            "first_terms": np.where(self.first_terms > 0, self.first_terms, terms),
             "previous_terms": np.where(keeps_previous_term, self.previous_terms, self.terms) * ~is_aggregate,
             "previous_incarnations": tuple(previous_incarnations * (previous_starts > 0)),
             "previous_starts": tuple(previous_starts),
@@ -88,6 +91,7 @@ def read_replicas(epoch: Epoch | None, fleet: Fleet, operator_mapping: IntArray,
         incarnations=incarnations,
         starts=np.array([translate_values(row, 0) for row in starts]) * keeps_state,
         terms=translate_values(source.terms if source else None, 0) * keeps_state,
+        first_terms=translate_values(epoch.first_terms if epoch else None, 0) * keeps_state,
         previous_terms=translate_values(epoch.previous_terms if epoch else None, 0) * keeps_state,
         previous_incarnations=translate_pair(epoch.previous_incarnations if epoch else ()),
         previous_starts=translate_pair(epoch.previous_starts if epoch else ()),

@@ -21,6 +21,7 @@ LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE = 0.08, 0.4  # left for each
 
 @dataclass(frozen=True, slots=True)
 class ReplicaConfig:
+    incarnation: int  # of this worker
     layout: Layout
     definition: Definition
     staged_definition: Definition | None
@@ -28,6 +29,7 @@ class ReplicaConfig:
     is_warm: bool
     start: int
     term: int
+    first_term: int  # an earlier one belongs to another deployment of the operator; 0 if it is unknown
     previous_term: int
     previous_replicas: tuple[tuple[int, int], ...]  # the incarnation and start of that term's primary and standby
     was_in_previous_term: bool  # as its primary or standby
@@ -46,6 +48,7 @@ class ReplicaConfig:
 
 class OfferTarget(NamedTuple):
     slot: int  # UNASSIGNED while the operator has no replica
+    term: int
     definition_digest: bytes
 
 
@@ -97,7 +100,9 @@ def find_offer_targets(record: EpochRecord, names: Collection[tuple[str, str]]) 
         for index, spec in layout.specs.items():
             name, operator = (deployment.name, spec.name), deployment.operator_offset + index
             if name in names and epoch.previous_terms is not None and epoch.previous_terms[operator]:
-                targets[name] = OfferTarget(_find_offer_slot(epoch, operator), build_definition(layout, spec).digest)
+                slot, digest = _find_offer_slot(epoch, operator), build_definition(layout, spec).digest
+                receiver = epoch.find_replica(operator, slot)
+                targets[name] = OfferTarget(slot, receiver.term if receiver else 0, digest)
     return targets
 
 
@@ -123,6 +128,7 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
             sender_incarnation, followers = _find_peers(epoch, operator, replica)
             previous_replicas = epoch.list_previous_replicas(operator)
             config = ReplicaConfig(
+                incarnation=epoch.incarnations.item(slot),
                 layout=layout,
                 definition=definition,
                 staged_definition=staged if staged and staged.digest != definition.digest else None,
@@ -130,6 +136,7 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 is_warm=replica.is_warm,
                 start=replica.start,
                 term=replica.term,
+                first_term=epoch.get_first_term(operator),
                 previous_term=replica.previous_term,
                 previous_replicas=previous_replicas,
                 was_in_previous_term=(epoch.incarnations.item(slot), replica.start) in previous_replicas,

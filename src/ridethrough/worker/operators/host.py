@@ -105,8 +105,8 @@ class OperatorHost:
                     opened = replica.open_stream(record, message.incarnation)
                 elif not replica.config.receives_offers:  # one of the two workers has an older epoch
                     continue
-                elif replica.resumption.is_offer_useful(message.incarnation, record.term, record.offered_start_window):
-                    opened = replica.resumption.open_stream(message.incarnation, record.stream, now.monotonic)
+                elif replica.resumption.review_offer(message.incarnation, record, replica.config, now.wall):
+                    opened = replica.resumption.open_stream(message.incarnation, record, now.monotonic)
                 elif not replica.may_decline_offer:
                     continue
                 else:

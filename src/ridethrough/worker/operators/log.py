@@ -29,6 +29,9 @@ class StateLog:
         self.snapshot = snapshot
         self.resumable_term = resumable_term  # of a substitute state: the first term whose log may replace it; else 0
         self.resumable_replicas: tuple[tuple[int, int], ...] = ()  # the incarnation and start of that term's replicas
+        # By incarnation, the last term in which a worker has sent or been sent this log. A term in which both replicas
+        # have it replaces the earlier entries, because it fences their offers. None until it is first replicated.
+        self.peer_terms: dict[int, int] | None = None
         self.definitions: dict[
             bytes, Definition
         ] = {}  # by digest: the versions that its entries and open windows may need

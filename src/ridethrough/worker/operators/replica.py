@@ -16,7 +16,13 @@ import logging
 import math
 from collections.abc import Callable, Iterator
 
-from ridethrough.model.data.operator_state import EvaluationRecord, Position, StartRecord, StateRecord
+from ridethrough.model.data.operator_state import (
+    EvaluationRecord,
+    Position,
+    StartRecord,
+    StateRecord,
+    SynchronizedRecord,
+)
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.operators.execution import Reply
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Stage
@@ -88,8 +94,13 @@ class OperatorReplica:
 
     @property
     def may_decline_offer(self) -> bool:
-        """A declined log is deleted, and it may be the only other copy until the standby has acknowledged this one."""
-        return not self.runner.expects_log if self.runner.log is None else self.is_replicated
+        """A declined log is deleted, and it may be the only other copy until the standby has acknowledged this one.
+
+        While the state can still be resumed, a later offer may show that the log is the latest.
+        """
+        if (log := self.runner.log) is None:
+            return self.runner.is_stateless or not (self.runner.expects_log or self.runner.resumable_term)
+        return self.is_replicated and not log.resumable_term
 
     def configure(self, config: ReplicaConfig, now: Instant) -> None:
         previous, self.config = self.config, config
@@ -187,6 +198,8 @@ class OperatorReplica:
             held, received = self.runner.log, receiver.log
             if held and received and received.resumable_term and held.head.start_window < received.head.start_window:
                 self.displaced_log = held
+            if received is not None and isinstance(record, SynchronizedRecord):
+                received.peer_terms = {self.config.sender_incarnation: self.config.term}
             self.runner.log = received
         if self.runner.is_primary:
             if receiver.is_synchronized and receiver.log is None:
@@ -414,6 +427,8 @@ class OperatorReplica:
             return next_time
         for sender in self.senders.values():
             next_time = min(next_time, sender.advance(log, now))
+            if log is not None and self.runner.is_primary and sender.acknowledged and not sender.follower.is_learner:
+                log.peer_terms = {follower.incarnation: follower.term for follower in self.senders}
         for number, window in self._windows.items():
             if now >= window.forwarding_time or (window.inherited and window.forwarded is None):
                 window.forwarded, window.forwarding_time = window.find_best_input(), math.inf

@@ -79,6 +79,7 @@ class StreamSender:
         self.follower = follower
         self.is_warm = False  # a warm follower takes its own snapshots
         self.is_offer = False  # of a former replica's log; `follower.term` is that replica's last term
+        self.receiver_term = follower.term  # differs only for an offer
         self.known_digests: set[bytes] = set()  # of the definitions that the follower has from its epoch
         self.fence_without_log: tuple[int, tuple[tuple[int, int], ...]] = (0, ())  # resumable term and replicas
         self.acknowledged: Position | None = None
@@ -184,7 +185,8 @@ class StreamSender:
         if now >= self._retry_time:  # the follower ignores the record until it has this term's epoch
             fields = (self.stream, *self._name, self.follower.term, self.follower.start)
             start_window = log.head.start_window if log and self.is_offer else None
-            self._queue.append(records.StartRecord(*fields, offered_start_window=start_window))
+            lineage = self._describe_lineage(log) if log and self.is_offer else None
+            self._queue.append(records.StartRecord(*fields, offered_start_window=start_window, lineage=lineage))
             self._retry_time = now + self._retry_interval
             self._retry_interval = min(2 * self._retry_interval, MAX_RETRY_INTERVAL)
         return self._retry_time
@@ -206,6 +208,11 @@ class StreamSender:
             self._sequence += not isinstance(record, records.StartRecord)
             yield replace(record, sequence=self._sequence, resumable_term=self._resumable_term)
 
+    def _describe_lineage(self, log: StateLog) -> records.Lineage | None:
+        if log.peer_terms is None or log.resumable_term:
+            return None
+        return records.Lineage(self.receiver_term, log.head.last_window, tuple(log.peer_terms.items()))
+
     def _send_log(self, log: StateLog | None, position: Position | None, now: float) -> float:
         index = None if log is None else log.find_index(position)
         byte_count = len(log.snapshot) + log.entry_bytes if log is not None and index is None else 0
@@ -217,6 +224,8 @@ class StreamSender:
             self._transfer = None
         self._is_open = True
         if log is not None:
+            if log.peer_terms is not None:
+                log.peer_terms[self.follower.incarnation] = self.receiver_term
             if index is None:
                 self.offer_snapshot(log, is_required=True)
             else:

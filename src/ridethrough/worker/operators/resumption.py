@@ -7,15 +7,17 @@ declines it, which a primary does only once its standby has its log. A primary t
 An offer counts only from the last term with a primary before the receiver's assignment, or from a later one. Both
 replicas of that term have the state of every result that was not provisional, and an older log may not. A worker
 that was one of them without learning of that term offers an earlier term of the same assignment, which counts too.
+An older log counts only if the offers together prove that no later term has received its state; see `lineage`.
 """
 
 import math
 
-from ridethrough.model.data.operator_state import StateRecord
+from ridethrough.model.data.operator_state import StartRecord, StateRecord
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.transport.node import Instant
 from ridethrough.worker.operators.config import OfferTarget, ReplicaConfig
+from ridethrough.worker.operators.lineage import Offer, is_latest_offer
 from ridethrough.worker.operators.log import StateLog
 from ridethrough.worker.operators.replication import Follower, StreamReceiver, StreamScheduler, StreamSender
 from ridethrough.worker.operators.runner import Runner
@@ -43,6 +45,7 @@ class RetainedState:
         follower = Follower(epoch.get_address(slot), epoch.incarnations.item(slot), 0, self._term, is_learner=False)
         sender = self.senders.get(follower) or StreamSender(self.name, follower, self._streams, None)
         sender.is_offer, sender.known_digests = True, {target.definition_digest}
+        sender.receiver_term = target.term
         self.senders = {follower: sender}
 
     def advance(self, now: Instant) -> float:
@@ -56,12 +59,16 @@ class Resumption:
         self.receiver: StreamReceiver | None = None
         self._runner = runner
         self._role: OperatorRole | None = None
-        self._start = self._sender_incarnation = 0
+        self._start = self._sender_incarnation = self._offered_term = 0
         self._stream_timeout = self._substitution_timeout = -math.inf
         self._promotion_time = self._output_time = -math.inf
         self._max_output_delay = 0.0
+        self._offers: dict[int, Offer] = {}  # by the holder's incarnation; those of `_term`
+        self._term = 0
 
     def configure(self, config: ReplicaConfig, now: float) -> None:
+        if config.term != self._term:
+            self._term, self._offers = config.term, {}
         previous_role = self._role if config.start == self._start else None
         self._role, self._start = config.role, config.start
         if previous_role in (None, OperatorRole.LEARNER):
@@ -93,24 +100,44 @@ class Resumption:
         log = self._runner.log
         return self._output_time if log is not None and log.resumable_term else -math.inf
 
-    def is_offer_useful(self, incarnation: int, term: int, start_window: int) -> bool:
+    def review_offer(self, incarnation: int, record: StartRecord, config: ReplicaConfig, wall_time: float) -> bool:
+        """Record the offer `record` of the worker `incarnation`, and return whether its log is to be received."""
+        assert record.offered_start_window is not None
+        self._record_lineage(incarnation, record, config, wall_time)
+        return self._is_offer_useful(incarnation, record.term, record.offered_start_window)
+
+    def _record_lineage(self, incarnation: int, record: StartRecord, config: ReplicaConfig, wall_time: float) -> None:
+        self._offers.pop(incarnation, None)
+        lineage, start_window = record.lineage, record.offered_start_window
+        if lineage is None or start_window is None or lineage.receiver_term != config.term:
+            return
+        # After that many windows, a later term may have a final substitute, whose holders are still to return.
+        is_recent = config.layout.find_first_open_window(wall_time) - lineage.last_window <= MAX_SUBSTITUTE_WINDOWS
+        if is_recent and 0 < config.first_term <= record.term:
+            peer_terms = {
+                key: term for key, term in lineage.peer_terms if key != config.incarnation or term < config.start
+            }
+            self._offers[incarnation] = Offer(start_window, record.term, peer_terms)
+
+    def _is_offer_useful(self, incarnation: int, term: int, start_window: int) -> bool:
         log = self._runner.log
         fence = self._runner if log is None else log
         min_term = dict(fence.resumable_replicas).get(incarnation, fence.resumable_term)
-        if not fence.resumable_term or term < min_term:
+        if not fence.resumable_term or (term < min_term and not is_latest_offer(self._offers, incarnation)):
             return False
         return not self._runner.is_stateless if log is None else start_window < log.head.start_window
 
-    def open_stream(self, incarnation: int, stream: int, now: float) -> StreamReceiver | None:
+    def open_stream(self, incarnation: int, record: StartRecord, now: float) -> StreamReceiver | None:
         """Return None while another log is on its way. The sender repeats its offer."""
         self._extend_timeouts(now)
         receiver = self.receiver if now < self._stream_timeout else None
         if self._runner.expects_log or (receiver is not None and incarnation != self._sender_incarnation):
             return None
-        if receiver is None or receiver.stream < stream:
-            receiver = self.receiver = StreamReceiver(stream, None)
+        if receiver is None or receiver.stream < record.stream:
+            receiver = self.receiver = StreamReceiver(record.stream, None)
+            self._offered_term = record.term
             self._sender_incarnation, self._stream_timeout = incarnation, now + OFFER_TIMEOUT
-        return receiver if receiver.stream == stream else None
+        return receiver if receiver.stream == record.stream else None
 
     def apply_record(self, receiver: StreamReceiver, record: StateRecord, now: float) -> None:
         self._extend_timeouts(now)
@@ -119,6 +146,7 @@ class Resumption:
         if receiver.is_synchronized and receiver.log is not None:
             self.receiver = None
             if self._runner.log is None or self._runner.log.resumable_term:
+                receiver.log.peer_terms = {self._sender_incarnation: self._offered_term}
                 self._runner.resume_state(receiver.log)
 
     def expire_substitution(self, is_replicated: bool, now: float) -> float:
