@@ -61,10 +61,15 @@ def test_a_placers_installation_restarts_no_other_service(site, heading):
     assert sorted(new_machine_steps) == ["updating ridethrough-placer", "updating ridethrough-worker"]
 
 
-async def test_wait_counts_the_longest_deployed_window():
+@pytest.mark.parametrize(("deadline_ms", "expected_seconds"), [(1000, 21), (30_000, 32)])
+async def test_wait_outlasts_the_windows_and_the_deadline_of_each_pipeline(deadline_ms, expected_seconds):
+    pipelines = {
+        "short": SimpleNamespace(window_ms=1000, deadline_ms=deadline_ms),
+        "long": SimpleNamespace(window_ms=10_000, deadline_ms=1000),
+    }
     admin = mock.AsyncMock()
-    admin.get_status.return_value.pipelines = {"short": None, "long": None}
-    admin.get_pipeline.side_effect = lambda name: SimpleNamespace(window_ms={"short": 1000, "long": 10_000}[name])
+    admin.get_status.return_value.pipelines = pipelines
+    admin.get_pipeline.side_effect = pipelines.get
     with mock.patch.object(asyncio, "sleep") as sleep:
         await wait_for_windows(admin, 2)
-    sleep.assert_awaited_once_with(20)
+    sleep.assert_awaited_once_with(expected_seconds)

@@ -92,7 +92,7 @@ def wait_for_cluster(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds until it exits with status 1.")] = 300,
     max_down_placers: Annotated[int, typer.Option(min=0, help="Number of placers that need not be ready.")] = 0,
     max_down_workers: Annotated[int, typer.Option(min=0, help="Number of workers that may be absent.")] = 0,
-    windows: Annotated[int, typer.Option(min=0, help="Then wait for this many of the longest deployed windows.")] = 0,
+    windows: Annotated[int, typer.Option(min=0, help="Then wait until this many windows are past their deadline.")] = 0,
     config: ConfigOption = None,
 ) -> None:
     """Wait until every placer is ready and every worker has joined."""

@@ -31,9 +31,13 @@ async def wait_until_ready(
 
 
 async def wait_for_windows(admin: AdminClient, window_count: int) -> None:
-    """A restarted gateway covers only the windows that begin after its start."""
+    """A restarted gateway covers only the windows that begin after its start.
+
+    Its peer is the only holder of the earlier ones, which late readings can keep open until their deadline.
+    """
     pipelines = [await admin.get_pipeline(name) for name in (await admin.get_status()).pipelines]
-    await asyncio.sleep(window_count * max((pipeline.window_ms for pipeline in pipelines), default=0) / 1000)
+    durations_ms = [window_count * pipeline.window_ms + pipeline.deadline_ms for pipeline in pipelines]
+    await asyncio.sleep(max(durations_ms, default=0) / 1000)
 
 
 async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_down_workers: int) -> str | None:
