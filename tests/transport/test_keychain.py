@@ -10,7 +10,7 @@ from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, ServerC
 from ridethrough.model.encoding import ENCODER
 from ridethrough.transport import messages
 from ridethrough.transport.http import require_role, serve_http
-from ridethrough.transport.keychain import Keychain, derive_placer_key
+from ridethrough.transport.keychain import INVALID_TOKEN_REASON, Keychain, derive_placer_key
 from ridethrough.transport.node import ProtocolError
 from ridethrough.transport.tcp import TcpNetwork
 
@@ -233,7 +233,6 @@ async def test_http_follows_the_tokens_of_a_majority_of_the_placers(kind, is_ove
         assert await list_accepted_tokens() == ["new" if is_overruled else "admin-secret"]
 
 
-@pytest.mark.xfail(reason="V12: a refused gateway gets no tokens", raises=AssertionError, strict=True)
 async def test_a_gateway_whose_token_is_retired_refuses_revoked_tokens(fleet):
     (placer, *_), _ = fleet
     digests = DIGESTS | {Role.READER: (hash_token("revoked"),)}
@@ -247,6 +246,32 @@ async def test_a_gateway_whose_token_is_retired_refuses_revoked_tokens(fleet):
         if not isinstance(await asyncio.wait_for(gateway.node.events.get(), 30), messages.Refusal):
             pytest.fail("the placer accepted the retired token")
         assert not gateway.keychain.get_config().find_roles("revoked")
+
+
+@pytest.mark.parametrize("role", [None, Role.PLACER])
+def test_http_accepts_no_token_while_a_majority_of_the_placers_refuse_the_server_s_own(role):
+    addresses = [f"127.0.0.1:{port}" for port in range(1, 6)]
+    endpoints = tuple(PlacerEndpoint(address, "") for address in addresses[role is Role.PLACER :])
+    config = make_config(Role.PLACER, placers=endpoints, follows_placer_tokens=True)
+    keychain, successor = Keychain(config, role), Keychain(config, role)
+    for address in addresses:
+        keychain.record_refusal(address, "protocol version 2 is not supported; expected 3")
+    for address in ("worker:1", None, addresses[1], addresses[1], addresses[2], addresses[3]):
+        assert keychain.get_config().find_roles("reader-secret") and not keychain.has_token_majority
+        keychain.record_refusal(address, INVALID_TOKEN_REASON)
+    successor.copy_token_votes(keychain)
+    grant = make_placer().create_grant(successor.create_hello(addresses[1]))
+    successor.accept_grant(addresses[4], grant, ())  # from a placer that missed the rotation too
+    assert not successor.get_config().find_roles("reader-secret") and successor.has_token_majority
+    successor.accept_grant(addresses[1], grant, ())
+    assert successor.get_config().find_roles("reader-secret")
+
+
+def test_a_gateway_that_does_not_follow_the_placers_keeps_its_tokens_when_they_refuse_it():
+    keychain = Keychain(make_config("retired"))
+    for placer in PLACERS:
+        keychain.record_refusal(placer.address, INVALID_TOKEN_REASON)
+    assert keychain.get_config().find_roles("reader-secret")
 
 
 @pytest.mark.parametrize("role", [Role.PRODUCER, Role.READER])

@@ -103,6 +103,8 @@ class Client:
         """
         network = self._create_network(None)
         probe = ReachabilityProbe(self._placer_addresses, network)
+        if self.keychain is not None:
+            network.keychain.copy_token_votes(self.keychain)
         follower, self.keychain = probe.follower, network.keychain
         if probes_relays:
             self._probe = probe

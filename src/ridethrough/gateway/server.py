@@ -23,9 +23,11 @@ from ridethrough.gateway.retry import run_with_retries
 from ridethrough.model.config import Role, ServerConfig
 from ridethrough.process.setup import run_process
 from ridethrough.process.sidecars import fork_sidecars
-from ridethrough.transport.http import Handler, create_json_response, require_role, serve_http
+from ridethrough.transport.http import Handler, create_json_response, find_request_roles, require_role, serve_http
 
 logger = logging.getLogger(__name__)
+
+_VOTE_POLL_INTERVAL_S, _MAX_VOTE_POLL_COUNT = 0.01, 200  # a count, so that a stall of this process uses up no timeout
 
 
 class Gateway:
@@ -44,6 +46,7 @@ class Gateway:
         controller = asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics))
         monitor = asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics))
         try:
+            await self._wait_for_token_votes()
             async with serve_http(
                 self._create_application(), self._config, self._config.listen, self._get_config
             ) as port:
@@ -59,7 +62,19 @@ class Gateway:
             if pipeline.close_error is not None:
                 raise pipeline.close_error
 
+    async def _wait_for_token_votes(self) -> None:
+        """Let reachable placers overrule the file's tokens before the first request."""
+        for _ in range(_MAX_VOTE_POLL_COUNT if self._config.follows_placer_tokens else 0):
+            if self._client.keychain and self._client.keychain.has_token_majority:
+                return
+            await asyncio.sleep(_VOTE_POLL_INTERVAL_S)
+
+    def _check_own_token(self) -> None:
+        if self._client.keychain and self._client.keychain.is_token_refused:
+            raise HttpError(503, "most placers refuse the gateway's token; install its current files")
+
     def _get_config(self) -> ServerConfig:
+        self._check_own_token()  # a client's token may be valid, so 401 would be wrong
         return self._client.keychain.get_config() if self._client.keychain else self._config
 
     async def _follow_epochs(self) -> None:
@@ -83,7 +98,7 @@ class Gateway:
                 web.post(f"{prefix}/readings", as_producer(self._require_epoch(ingest.post_readings))),
                 web.post(f"{prefix}/watermark", as_producer(self._require_epoch(ingest.post_watermark))),
                 web.get(STREAM_PATH, as_reader(self._require_epoch(self._stream_results)), allow_head=False),
-                web.get(ARCHIVE_PATH, as_reader(self._outputs.forward_request), allow_head=False),
+                web.get(ARCHIVE_PATH, as_reader(self._forward_request), allow_head=False),
                 web.get("/healthz", self._get_health),
                 web.get("/metrics", self._get_metrics),
             ]
@@ -91,7 +106,16 @@ class Gateway:
         return application
 
     async def _stream_results(self, request: web.Request) -> web.StreamResponse:
-        return await self._outputs.forward_request(request, self._epoch_number)
+        return await self._forward_request(request, self._epoch_number)
+
+    async def _forward_request(self, request: web.Request, epoch_number: int = 0) -> web.StreamResponse:
+        def check_access() -> None:
+            with suppress(HttpError):
+                if Role.READER in find_request_roles(self._config, request):
+                    return
+            raise ConnectionAbortedError("the reader's token is no longer accepted")
+
+        return await self._outputs.forward_request(request, epoch_number, check_access)
 
     def _require_epoch(self, handler: Handler) -> Handler:
         async def handle_if_ready(request: web.Request) -> web.StreamResponse:
@@ -111,6 +135,7 @@ class Gateway:
         self._metrics.responses.labels(response.status).inc()
 
     async def _get_health(self, request: web.Request) -> web.Response:
+        self._check_own_token()
         self._check_epoch()
         if self._client.is_cut_off:
             raise HttpError(503, f"the gateway is cut off: most relays of epoch {self._epoch_number} do not answer")

@@ -8,6 +8,7 @@ Workers run users' code, so nothing that a worker receives may be usable at anot
 - A placer's signing key is derived from its token, so it outlives any restart, restore or change of members. It signs
   each epoch that it sends, and an epoch from any other node needs such a signature.
 - A worker accepts the tokens that a majority of the placers accept, because its own file may have missed a rotation.
+- A server whose own token a majority of the placers refuse cannot learn their tokens, so its HTTP port accepts none.
 """
 
 import hashlib
@@ -30,6 +31,9 @@ from ridethrough.transport.node import ProtocolError
 logger = logging.getLogger(__name__)
 
 _PLACER_AUDIENCE = "placers"  # they trust each other, and a client may know one under any name
+# `Refusal` has no error code, so these reasons are part of the protocol.
+INVALID_TOKEN_REASON = "the token is not valid for this cluster"
+RETIRED_TOKEN_REASON = "the token is no longer valid for this cluster"
 
 
 class Sender(NamedTuple):
@@ -85,6 +89,7 @@ class Keychain:
         self._grants: dict[str, Grant] = {}  # by placer address, oldest first
         self._granted_keys: set[bytes] = set()  # without those that a majority of the placers have retired
         self._granted_tokens: dict[str, set[tuple[Role, str]]] = {}  # roles and digests, by placer address
+        self._refusing_addresses: set[str] = set()  # of the placers whose latest answer refused this node's token
         self._file_digests = config.token_digests if isinstance(config, ServerConfig) else {}
         self._certificate: Certificate | None = None
         self._epoch_signature = (b"", b"")  # the last digest that was signed, and its signature
@@ -132,7 +137,7 @@ class Keychain:
         elif hello.proof is not None and not hello.token:
             roles, incarnation = self.verify_proof(hello.proof, audience, b"")
         if not roles:
-            raise ProtocolError("the token is not valid for this cluster")
+            raise ProtocolError(INVALID_TOKEN_REASON)
         if hello.role is not None and hello.role not in roles:
             raise ProtocolError(f"the token does not have the {hello.role} role")
         return Sender(roles, incarnation)
@@ -151,9 +156,35 @@ class Keychain:
         return Grant(self._configured_keys, Certificate(digest, signature), token_digests)
 
     def get_config(self) -> ServerConfig:
-        """Return the configuration with the `token_digests` that are accepted now."""
+        """Return the configuration with the `token_digests` that HTTP accepts now.
+
+        Links ignore `is_token_refused`: placers that refused each other for that reason could never recover.
+        """
         assert isinstance(self._config, ServerConfig)
-        return self._config
+        return replace(self._config, token_digests={}) if self.is_token_refused else self._config
+
+    @property
+    def is_token_refused(self) -> bool:
+        """Whether this node follows the placers' tokens, and a majority of them last refused its own."""
+        placer_count = len(self.placer_addresses) + (self._role is Role.PLACER)  # a placer's set omits itself
+        return 2 * len(self._refusing_addresses & self.placer_addresses) > placer_count
+
+    @property
+    def has_token_majority(self) -> bool:
+        """Whether a majority of the placers have given the same answer: a refusal, or one set of tokens."""
+        answer_counts = Counter(frozenset(tokens) for tokens in self._granted_tokens.values())
+        return self.is_token_refused or 2 * max(answer_counts.values(), default=0) > len(self.placer_addresses)
+
+    def record_refusal(self, address: str | None, reason: str) -> None:
+        """Record a `Refusal` from `address`. It counts until that placer's next `Grant`."""
+        if self._follows_placers and reason in (INVALID_TOKEN_REASON, RETIRED_TOKEN_REASON):
+            self._refusing_addresses |= self.placer_addresses & {address}
+
+    def copy_token_votes(self, previous: "Keychain") -> None:
+        """Adopt the placers' answers to `previous`, so that a reconnection does not restore the file's tokens."""
+        self._granted_tokens = previous._granted_tokens.copy()
+        self._refusing_addresses = previous._refusing_addresses.copy()
+        self._config = previous._config
 
     def find_roles(self, token_digest: str) -> frozenset[Role]:
         assert isinstance(self._config, ServerConfig)
@@ -163,6 +194,7 @@ class Keychain:
         """Also forget the keys of placers outside `connected_addresses`: a rotation may have retired them."""
         if address is None or address not in self.placer_addresses:
             raise ProtocolError(f"{address} is not a placer, so it may not send keys")
+        self._refusing_addresses.discard(address)
         others = {key: item for key, item in self._grants.items() if key in connected_addresses and key != address}
         grants = self._grants = others | {address: grant}
         vote_counts = Counter(key for item in grants.values() for key in item.placer_keys)

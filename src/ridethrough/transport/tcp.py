@@ -23,7 +23,7 @@ from ridethrough.process.resolver import resolve_host
 from ridethrough.transport import framing
 from ridethrough.transport.clock import FleetClock, SynchronizedNode
 from ridethrough.transport.compression import DeltaCodec
-from ridethrough.transport.keychain import Keychain, get_token_digest
+from ridethrough.transport.keychain import RETIRED_TOKEN_REASON, Keychain, get_token_digest
 from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
 from ridethrough.transport.messages import (
     SELF_IDENTIFYING_MESSAGES,
@@ -223,6 +223,7 @@ class TcpLink(asyncio.Protocol):
                     continue
                 if type(message) is Refusal:
                     logger.warning("%s refused the link: %s", self.address, message.reason)
+                    self.network.keychain.record_refusal(self.address, message.reason)
                 elif type(message) is Compressed:
                     message = self._reader.decode_message(self._codec.expand_message(message))
                 self._verify_origin(message)
@@ -246,7 +247,7 @@ class TcpLink(asyncio.Protocol):
     def recheck_token(self) -> None:
         """Close an accepted link whose token has lost a role since its `Hello`."""
         if self._peer_roles and not self._peer_roles <= self.network.keychain.find_roles(self._peer_token_digest):
-            self._refuse_peer("the token is no longer valid for this cluster")
+            self._refuse_peer(RETIRED_TOKEN_REASON)
 
     def _check_overflow(self, queued_bytes: int) -> bool:
         if queued_bytes <= MAX_QUEUED_BYTES:

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import os
 import signal
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import aiohttp
 import msgspec
@@ -77,8 +77,13 @@ class OutputProxy:
                         signal.pidfd_send_signal(descriptor, signal.SIGKILL)
                 await asyncio.sleep(_PROBE_INTERVAL_S)
 
-    async def forward_request(self, request: web.Request, epoch_number: int = 0) -> web.StreamResponse:
-        """The output process answers once it has the epoch `epoch_number`."""
+    async def forward_request(
+        self, request: web.Request, epoch_number: int = 0, check_access: Callable[[], None] = lambda: None
+    ) -> web.StreamResponse:
+        """The output process answers once it has the epoch `epoch_number`.
+
+        `check_access` runs before each chunk, and aborts the response by raising ConnectionError.
+        """
         # aiohttp would omit the bytes that are not UTF-8, which could make the id valid.
         event_id = request.headers.get("Last-Event-ID", "").encode(errors="replace").decode()
         headers = {EPOCH_HEADER: str(epoch_number), "Last-Event-ID": event_id}
@@ -90,7 +95,7 @@ class OutputProxy:
             headers = {name: response.headers[name] for name in STREAM_HEADERS if name in response.headers}
             if not response.ok:
                 raise HttpError(response.status, await response.text())
-            return await send_chunks(request, headers, _read_chunks(response), WRITE_TIMEOUT_S)
+            return await send_chunks(request, headers, _read_chunks(response, check_access), WRITE_TIMEOUT_S)
 
     async def fetch_metrics(self) -> bytes:
         """Return the output process's metrics, or nothing if it does not answer. Add its errors to the gateway's."""
@@ -105,9 +110,10 @@ class OutputProxy:
         return body
 
 
-async def _read_chunks(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
+async def _read_chunks(response: aiohttp.ClientResponse, check_access: Callable[[], None]) -> AsyncIterator[bytes]:
     with contextlib.suppress(aiohttp.ClientError):
         async for chunk in response.content.iter_any():
+            check_access()
             yield chunk
         return
     raise ConnectionResetError("the output process aborted its response")
