@@ -7,10 +7,9 @@
 **Cause:** The deadline came from the newest archived result, which preceded the update.
 
 **Fix:** `/results` uses the deployed pipeline's deadline.
-
-**Still open:** `ridethrough archive` reads only the directory, and lists that gap until the first result after the update. The gateway would
-have to write each new deadline to the archive; that was not tried.
+The gateway also stores each new deadline in the archive, in a table that earlier releases ignore. `ridethrough archive` uses the
+longer of that and the newest result's.
 
 **Tests:**
 
-- `tests/gateway/sinks/test_archive.py::test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due` (`command` is expected to fail)
+- `tests/gateway/sinks/test_archive.py::test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due`

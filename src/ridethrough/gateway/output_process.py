@@ -115,6 +115,8 @@ class _OutputServer:
         async for record in self._client.watch_epochs(probes_relays=True):
             layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
             self._hub.deadlines_ms = {name: layout.deadline_ms for name, layout in layouts.items()}
+            if self._archive is not None:
+                self._archive.update_deadlines(self._hub.deadlines_ms)
             self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
             previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
             if absent_names and absent_names != previous_names:
@@ -177,12 +179,12 @@ def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> list[
     if config.kafka is None:
         return []
     require_extra("confluent_kafka", "kafka")
-    from ridethrough.gateway.kafka.clients import build_properties, create_consumer
+    from ridethrough.gateway.kafka.clients import build_properties, check_properties, create_consumer
     from ridethrough.gateway.kafka.sink import KafkaSink
 
     properties = build_properties(config.kafka, config.allow_plaintext, metrics)
     if config.kafka.inputs:
-        create_consumer(properties).close()  # reports an invalid property at the start
+        check_properties(create_consumer, properties)
     topic_outputs: dict[str, set[OutputKey]] = {}
     for output in config.kafka.outputs:
         topic_outputs.setdefault(output.topic, set()).add((output.pipeline, output.output))

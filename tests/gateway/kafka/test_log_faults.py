@@ -24,6 +24,7 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import EncodedResult
 from ridethrough.gateway.streams import StreamTable
+from ridethrough.model.errors import RidethroughError
 from tests.gateway.encoding import encode_json
 from tests.gateway.pipelines import make_pipeline, make_rows
 from tests.gateway.processes import TIMEOUT_S
@@ -225,6 +226,71 @@ async def test_a_new_sink_writes_the_archived_results_although_another_output_ha
         await wait_until(lambda: not sink.pending_count)
     values = [message.value() for message in kafka.read_messages(topic)]
     assert values == [result.data for result in messages + results[2:]]
+
+
+def create_window_result(start_ms, output="root"):
+    data = json.dumps({"pipeline": "grid", "output": output, "window_start_ms": start_ms}).encode()
+    return EncodedResult("grid", output, start_ms, start_ms + 1000, 1.0, data)
+
+
+@pytest.mark.parametrize("written_count", [0, 2])
+async def test_a_new_sink_writes_an_old_backlog_without_a_recent_message_or_a_new_result(
+    kafka, tmp_path, written_count
+):
+    """The predecessor reaches no broker. `written_count` of its results are in the topic nevertheless."""
+    kafka.create_topic(topic := f"backlog{written_count}")
+    now_ms, producer, properties = time.time_ns() // 10**6, kafka.create_producer(), create_properties(kafka)
+    unqueued, *results = (create_window_result(now_ms - hours * HOUR_MS) for hours in range(7, 2, -1))
+    write_results(tmp_path, [unqueued, *results, create_window_result(now_ms - 3 * HOUR_MS, "added")], now_ms)
+    sink = KafkaSink(topic, [("grid", "root")], properties | {"bootstrap.servers": ""}, GatewayMetrics(), str(tmp_path))
+    for result in results:
+        sink.enqueue_result(result)
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: any(tmp_path.glob("kafka-*.json")))
+    for result in results[:written_count]:
+        producer.produce(topic, result.data, "grid/root", timestamp=result.window_end_ms)
+    assert producer.flush(TIMEOUT_S) == 0
+    sink = KafkaSink(topic, [("grid", "root"), ("grid", "added")], properties, GatewayMetrics(), str(tmp_path))
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: not any(tmp_path.glob("kafka-*.json")))
+    assert [message.value() for message in kafka.read_messages(topic)] == [result.data for result in results]
+
+
+async def test_a_sink_that_read_its_topic_without_a_result_repeats_no_older_window(kafka, tmp_path):
+    """With a long deadline, a new subscription delivers a window that ended long ago."""
+    kafka.create_topic("idle")
+    now_ms, producer = time.time_ns() // 10**6, kafka.create_producer()
+    results = [create_window_result(now_ms - age_ms) for age_ms in (900_000, 9000, 8000, 7000)]
+    write_results(tmp_path, results[:3], now_ms)
+    for result in results[:2]:
+        producer.produce("idle", result.data, "grid/root", timestamp=result.window_end_ms)
+    assert producer.flush(TIMEOUT_S) == 0
+    sink = KafkaSink("idle", [("grid", "root")], create_properties(kafka), GatewayMetrics(), str(tmp_path))
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: b"%d}" % results[2].window_start_ms in kafka.read_messages("idle")[-1].value())
+        for result in (results[0], results[3]):
+            sink.enqueue_result(result)
+        await wait_until(lambda: not sink.pending_count)
+    assert [message.value() for message in kafka.read_messages("idle")] == [result.data for result in results]
+
+
+async def test_no_client_is_created_while_a_broker_advertises_a_remote_host(kafka, monkeypatch):
+    def record_client(properties):
+        bootstrap_servers.append(properties["bootstrap.servers"])
+
+    bootstrap_servers, checked_hosts = [], []
+    monkeypatch.setattr("ridethrough.gateway.kafka.clients._is_local_host", checked_hosts.append)  # returns None
+    for name in ("clients.Consumer", "clients.Producer", "topics.AdminClient"):
+        monkeypatch.setattr(f"ridethrough.gateway.kafka.{name}", record_client)
+    properties = build_properties(KafkaConfig(brokers=tuple(kafka.addresses)), False, GatewayMetrics())
+    sink, pipeline = KafkaSink("remote", [("grid", "root")], properties, GatewayMetrics()), RecordingPipeline()
+    sink.enqueue_result(create_window_result(HOUR_MS))
+    with pytest.raises(RidethroughError, match=r"set security\.protocol"):
+        await sink.write_results()
+    config = KafkaInput(topic="remote", pipeline="grid")
+    async with run_adapter(partial(read_topic, config, pipeline, properties, GatewayMetrics())):
+        await wait_until(lambda: "unavailable" in pipeline.problems.values())
+    assert not any(bootstrap_servers) and set(checked_hosts) == {"127.0.0.1"}
 
 
 def count_free_thread_keys():

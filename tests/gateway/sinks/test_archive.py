@@ -17,6 +17,7 @@ from ridethrough.gateway.sinks.archive import (
     ArchiveWriter,
     EncodedResult,
     ResultQuery,
+    find_deadline_ms,
     list_outputs,
     parse_time,
     read_pages,
@@ -24,6 +25,7 @@ from ridethrough.gateway.sinks.archive import (
 from ridethrough.gateway.sinks.archive_reports import ArchiveReport
 from ridethrough.gateway.sinks.archive_sink import ArchiveSink
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from tests.polling import wait_until
 
 START_MS = 1_800_000_000_000  # 2027-01-15T08:00:00Z
 PAST_MS = 1_700_000_100_000  # 2023-11-14T22:15:00Z
@@ -205,24 +207,24 @@ def test_a_gap_has_only_the_windows_that_are_due(tmp_path, until_ms, fields, now
         assert [(gap.start_ms - START_MS, gap.end_ms - START_MS) for gap in gaps] == expected
 
 
-@pytest.mark.parametrize(
-    "known_deadline_ms",
-    [
-        pytest.param(20_000, id="gateway"),
-        pytest.param(
-            None,
-            id="command",
-            marks=pytest.mark.xfail(reason="W90: only results record the deadline", raises=AssertionError, strict=True),
-        ),
-    ],
-)
-def test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due(tmp_path, known_deadline_ms):
+@pytest.mark.parametrize("known_deadline_ms", [20_000, None], ids=["gateway", "command"])
+async def test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due(tmp_path, known_deadline_ms):
+    def list_gap_ends(now_ms):
+        report = ArchiveReport(tmp_path, ResultQuery("grid", "root"), 1, START_MS + now_ms, known_deadline_ms)
+        return [entry.end_ms - START_MS for entry in report.generate_entries() if entry.is_gap]
+
     result = make_result(0)
     write_results(
         tmp_path, [result._replace(data=json.dumps(json.loads(result.data) | {"deadline_ms": 1000}).encode())]
     )
-    report = ArchiveReport(tmp_path, ResultQuery("grid", "root"), 1, START_MS + 12_000, known_deadline_ms)
-    assert not any(entry.is_gap for entry in report.generate_entries())
+    sink = ArchiveSink(ArchiveConfig(data_directory=str(tmp_path)), GatewayMetrics(), lambda: None)
+    writing = asyncio.create_task(sink.write_results())
+    for deadline_ms in () if known_deadline_ms else (1000, 20_000):
+        sink.update_deadlines({"grid": deadline_ms, "other": 60_000})
+        await wait_until(lambda expected=deadline_ms: find_deadline_ms(tmp_path, "grid") == expected, timeout=30)
+    assert (list_gap_ends(12_000), list_gap_ends(23_000)) == ([], [3000])
+    sink.request_stop()
+    await writing
 
 
 def test_the_command_names_the_archived_outputs_when_given_another(tmp_path):

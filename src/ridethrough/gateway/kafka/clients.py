@@ -3,6 +3,7 @@
 import ipaddress
 import logging
 import socket
+from collections.abc import Callable
 from itertools import chain
 from typing import Any
 
@@ -10,6 +11,7 @@ import psutil
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
 
 from ridethrough.gateway.config import MEBIBYTE, KafkaConfig
+from ridethrough.gateway.kafka.bootstrap import fetch_advertised_hosts
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.config import split_address
 from ridethrough.model.errors import InvalidInputError
@@ -28,7 +30,7 @@ def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: Gatewa
         metrics.errors.labels(PROTOCOL).inc()
         logger.warning("Kafka client error", extra={"error": error.str()})
 
-    # Without this property, librdkafka uses plaintext, which `list_partitions` confines to this host.
+    # Without this property, librdkafka uses plaintext, which `check_advertised_hosts` confines to this host.
     protocol = {"security.protocol": "plaintext" if allow_plaintext else "ssl"}
     if not allow_plaintext and all(is_loopback(split_address(broker)[0]) for broker in config.brokers):
         protocol = {}
@@ -78,6 +80,11 @@ def create_producer(properties: dict[str, Any]) -> Producer:
         raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
 
 
+def check_properties(create_client: Callable[[dict[str, Any]], object], properties: dict[str, Any]) -> None:
+    """Raise InvalidInputError for an invalid property, without connecting to a broker."""
+    create_client(properties | {"bootstrap.servers": ""})
+
+
 def _is_local_host(host: str) -> bool:
     """A broker advertises its machine's name by default. librdkafka may connect to any address of that name."""
     try:
@@ -89,13 +96,27 @@ def _is_local_host(host: str) -> bool:
     return not remote
 
 
-def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:
-    """Return the broker that leads each partition, or -1. Blocks, and raises KafkaException."""
-    cluster = consumer.list_topics(topic, REQUEST_TIMEOUT_S)
-    for host in () if "security.protocol" in properties else {str(entry.host) for entry in cluster.brokers.values()}:
+def _check_hosts(hosts: set[str]) -> None:
+    for host in hosts:
         if not _is_local_host(host):
             reason = f"a broker advertises the remote host {host!r}; set security.protocol in kafka.properties"
             raise KafkaException(KafkaError(KafkaError._INVALID_ARG, reason))
+
+
+def check_advertised_hosts(properties: dict[str, Any]) -> None:
+    """Raise KafkaException unless `security.protocol` is set or every broker is on this host. Blocks.
+
+    Call it before creating a client: each one sends requests of its own to the brokers that it learns of.
+    """
+    if "security.protocol" not in properties:
+        _check_hosts(fetch_advertised_hosts(properties["bootstrap.servers"], REQUEST_TIMEOUT_S))
+
+
+def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:
+    """Return the broker that leads each partition, or -1. Blocks, and raises KafkaException."""
+    cluster = consumer.list_topics(topic, REQUEST_TIMEOUT_S)
+    if "security.protocol" not in properties:
+        _check_hosts({str(entry.host) for entry in cluster.brokers.values()})
     metadata = cluster.topics[topic]
     if metadata.error is not None:
         raise KafkaException(metadata.error)

@@ -20,7 +20,13 @@ from confluent_kafka import KafkaError, KafkaException, Message, TopicPartition
 
 from ridethrough.gateway.config import KafkaInput
 from ridethrough.gateway.ingest import PipelineInput
-from ridethrough.gateway.kafka.clients import PROTOCOL, REQUEST_TIMEOUT_S, create_consumer, list_partitions
+from ridethrough.gateway.kafka.clients import (
+    PROTOCOL,
+    REQUEST_TIMEOUT_S,
+    check_advertised_hosts,
+    create_consumer,
+    list_partitions,
+)
 from ridethrough.gateway.kafka.offsets import EARLIEST_TIMESTAMP, LATEST_TIMESTAMP, OffsetClient
 from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -106,11 +112,8 @@ class PartitionSet:
         self._handle_client_error, self._refusal_time = properties["error_cb"], -math.inf
         properties = properties | {"error_cb": self._record_client_error}
         self._properties, self._consumer_properties = properties, properties | reporting
-        self._consumer = create_consumer(self._consumer_properties)
-        # A client runs one call at a time, so a query to a paused broker would stop the reading of every partition.
-        self._query_client = create_consumer(properties)
+        self._has_clients = False
         self._offset_clients: dict[int, OffsetClient] = {}  # by broker
-        self._topic_monitor = TopicMonitor(config.topic, properties)
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         self._needs_positions = asyncio.Event()
         self._positions: dict[int, tuple[_Cursor, int]] = {}  # to assign, each with the end of the gap before it
@@ -127,9 +130,26 @@ class PartitionSet:
         self._unstable_offsets: dict[int, int] = {}
         self._blocked: dict[int, str] = {}  # the reason, by partition; -1 stands for the whole topic
 
+    async def open_clients(self) -> None:
+        """Wait until `check_advertised_hosts` passes. Call this first."""
+        while not self._has_clients:
+            try:
+                await self._run_call(check_advertised_hosts, self._properties)
+            except KafkaException as error:
+                self._metrics.errors.labels(PROTOCOL).inc()
+                self._report_error(-1, error.args[0])
+                await asyncio.sleep(_METADATA_INTERVAL_S)
+                continue
+            self._consumer = create_consumer(self._consumer_properties)
+            # A client runs one call at a time, so a query to a paused broker would stop the reading of every partition.
+            self._query_client = create_consumer(self._properties)
+            self._topic_monitor, self._has_clients = TopicMonitor(self._config.topic, self._properties), True
+
     async def close(self) -> None:
         self._set_blocked({})
         await asyncio.to_thread(self._executor.shutdown)
+        if not self._has_clients:
+            return
         closers = [self._consumer.close, self._query_client.close, self._topic_monitor.close]
         closers += [client.close for client in self._offset_clients.values()]
         # A closed client holds one of the process's 1,024 thread-local keys until it is deallocated. Its error callback

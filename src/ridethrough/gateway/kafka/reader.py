@@ -42,6 +42,7 @@ async def read_topic(
     partitions = PartitionSet(config, pipeline, properties, metrics)
     reader = _MessageReader(config, pipeline, partitions, metrics)
     try:
+        await partitions.open_clients()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(partitions.discover_partitions())
             while True:

@@ -14,9 +14,12 @@ import msgspec
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
 from ridethrough.gateway.config import MEBIBYTE
+from ridethrough.gateway.kafka.backlog import BacklogRecord
 from ridethrough.gateway.kafka.clients import (
     PROTOCOL,
     REQUEST_TIMEOUT_S,
+    check_advertised_hosts,
+    check_properties,
     create_consumer,
     create_producer,
     list_partitions,
@@ -26,7 +29,7 @@ from ridethrough.gateway.kafka.offsets import LATEST_TIMESTAMP
 from ridethrough.gateway.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey
-from ridethrough.gateway.sinks.archive import EncodedResult, ResultQuery, find_previous_window, read_pages
+from ridethrough.gateway.sinks.archive import EncodedResult, ResultQuery, find_previous_window, list_outputs, read_pages
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.layout import MAX_LEAD_MS
 
@@ -53,7 +56,7 @@ class KafkaSink:
 
     A result stays queued until the broker has acknowledged it. Before a new producer writes, the sink waits for its
     predecessor's requests, reads the end of the topic, and omits the windows that are already there. The first one also
-    writes the archived results that a previous process had queued.
+    writes the archived results that a previous process had queued, even if no new result arrives.
     """
 
     name = PROTOCOL
@@ -67,15 +70,20 @@ class KafkaSink:
         archive_directory: str | None = None,
     ) -> None:
         self._archive_directory = archive_directory  # until its unwritten results have been queued
+        self._backlog = BacklogRecord(archive_directory, topic, outputs) if archive_directory else None
+        self._backlog_starts: dict[OutputKey, int] | None = None  # a previous process's; None until loaded
         self._topic = topic
         self._outputs = outputs
         self._properties = properties
         self._metrics = metrics
-        self._idle_producer: Producer | None = create_producer(properties)  # reports an invalid property at the start
+        check_properties(create_producer, properties)
         self._producer: Producer | None = None
         self._pending: dict[_WindowKey, EncodedResult] = {}
         self._pending_bytes = 0
         self._written: set[_WindowKey] = set()  # before the current producer started
+        self._read_since_ms = 0  # `_written` has at least the windows that end at or after this time
+        self._needs_read = False  # a queued window ends before that
+        self._last_start_ms = 0  # of the latest acknowledged window
         self._failure: object = None
         self._wakeup = asyncio.Event()
         self._is_stopping = False
@@ -94,7 +102,11 @@ class KafkaSink:
         self._pending_bytes += len(result.data)
         if self._pending_bytes > MAX_PENDING_BYTES:
             self._remove_result(key, "the queue is full")
-        elif self._producer is not None and self._failure is None:
+            return
+        if key.window_start_ms > self._last_start_ms + MAX_LEAD_MS:  # the topic's last message may not be recent
+            self._save_backlog()
+        self._needs_read |= result.window_end_ms < self._read_since_ms
+        if self._producer is not None and self._failure is None and not self._needs_read:
             self._send_result(self._producer, key)
         self._wakeup.set()
 
@@ -103,15 +115,35 @@ class KafkaSink:
         self._wakeup.set()
 
     async def write_results(self) -> None:
-        producer, self._idle_producer = self._idle_producer or create_producer(self._properties), None
-        while not (self._pending or self._is_stopping):
+        if self._backlog_starts is None:
+            self._backlog_starts = await self._backlog.load_starts() if self._backlog else {}
+        has_archived_results = await self._has_archived_results()
+        while not (self._pending or self._is_stopping or has_archived_results):
             self._wakeup.clear()
             await self._wakeup.wait()
-        if not self._pending:
+        if self._is_stopping and not self._pending:
             return
-        monitor = TopicMonitor(self._topic, self._properties)
+        self._save_backlog()
+        try:
+            await asyncio.to_thread(check_advertised_hosts, self._properties)
+            await self._run_producer()
+        except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
+            raise RidethroughError(f"cannot write Kafka topic {self._topic}: {error.__cause__ or error}") from None
+
+    async def _has_archived_results(self) -> bool:
+        """Whether the archive has results of the outputs that have not yet been compared with the topic."""
+        if self._archive_directory and not self._pending:
+            with suppress(RidethroughError, TimeoutError):  # the recovery for the first new result reports it
+                listing = asyncio.to_thread(list_outputs, self._archive_directory)
+                return not set(await asyncio.wait_for(listing, REQUEST_TIMEOUT_S)).isdisjoint(self._outputs)
+        return False
+
+    async def _run_producer(self) -> None:
+        producer, monitor = create_producer(self._properties), TopicMonitor(self._topic, self._properties)
         try:
             await self._omit_written_windows()
+            while self._needs_read:
+                await self._omit_written_windows()
             self._producer, self._failure = producer, None
             for key in list(self._pending):
                 self._send_result(producer, key)
@@ -119,22 +151,32 @@ class KafkaSink:
             if self._failure is not None:
                 raise KafkaException(self._failure)
             await asyncio.to_thread(producer.flush, _FLUSH_TIMEOUT_S)
-        except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
-            raise RidethroughError(f"cannot write Kafka topic {self._topic}: {error.__cause__ or error}") from None
+            self._delete_backlog()
         finally:
             self._producer = None
+            self._save_backlog()
             producer.purge(blocking=False)
             await asyncio.to_thread(monitor.close)
 
+    def _save_backlog(self) -> None:
+        if self._backlog and self._pending and self._backlog_starts is not None and self._backlog.needs_write:
+            self._backlog.save_start(min(key.window_start_ms for key in self._pending))
+
+    def _delete_backlog(self) -> None:
+        if self._backlog and not self._pending:
+            self._backlog.delete_file()
+
     async def _poll_producer(self, producer: Producer, monitor: TopicMonitor) -> None:
-        """Run the delivery callbacks until a stop or a failure, and report a result that stays queued."""
+        """Run the delivery callbacks until a stop, a failure or `_needs_read`. Report a result that stays queued."""
         oldest_key, report_time = None, 0.0
-        while not self._is_stopping and self._failure is None:
+        while not self._is_stopping and self._failure is None and not self._needs_read:
             producer.poll(0)
+            self._delete_backlog()
             if monitor.detect_recreation():
                 self._failure = "it was deleted and created again"
             if (key := next(iter(self._pending), None)) != oldest_key or time.monotonic() >= report_time:
                 if key is not None and key == oldest_key:
+                    self._save_backlog()
                     self._metrics.errors.labels(PROTOCOL).inc()
                     fields = {"topic": self._topic, "timeout_s": _STALL_TIMEOUT_S, "queued_results": len(self._pending)}
                     logger.error("Kafka has not acknowledged the oldest queued result", extra=fields)
@@ -142,11 +184,11 @@ class KafkaSink:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _omit_written_windows(self) -> None:
-        if not self._pending:
-            return
-        since_ms = min(key.window_start_ms for key in self._pending)
+        self._needs_read = False
         try:
             await wait_for_earlier_writes(self._topic, await asyncio.to_thread(self._probe_leaders), self._properties)
+            since_ms = min((key.window_start_ms for key in self._pending), default=time.time_ns() // 10**6)
+            self._read_since_ms, self._needs_read = since_ms - MAX_LEAD_MS, False
             last_ms = await asyncio.to_thread(self._find_last_window, since_ms) if self._archive_directory else since_ms
             self._written = await asyncio.to_thread(self._read_windows, last_ms - MAX_LEAD_MS)
             if self._archive_directory:
@@ -157,6 +199,9 @@ class KafkaSink:
                 raise
             fields = {"topic": self._topic, "error": error.args[0].str()}
             logger.warning("cannot read the output topic to omit the windows that it has", extra=fields)
+            if self._archive_directory and self._backlog_starts:
+                await self._queue_results_from(self._archive_directory, self._backlog_starts)
+        self._backlog_starts = {}
         for key in self._written & self._pending.keys():
             self._remove_result(key)
 
@@ -182,21 +227,37 @@ class KafkaSink:
     async def _queue_archived_results(self, directory: str, last_ms: int, until_ms: int) -> None:
         """Put the archived results after each output's last written window at the front of the queue.
 
-        For an output that has no recent message, those are the results from `last_ms`.
+        For an output that has no recent message, those are the results from its recorded backlog, or else `last_ms`.
         """
+        backlog_starts = self._backlog_starts or {}
         searched_ms, limit_ms = last_ms - MAX_LEAD_MS, until_ms - _MAX_RECOVERY_MS
 
         def list_unresolved_outputs() -> set[OutputKey]:
             absent = set(self._outputs) - {(key.pipeline, key.output) for key in self._written}
             windows = {output: find_previous_window(directory, ResultQuery(*output, last_ms)) for output in absent}
-            return {output for output, window in windows.items() if window and window[1] > limit_ms}
+            recent = {output for output, window in windows.items() if window and window[1] > limit_ms}
+            return recent | (absent & backlog_starts.keys())
+
+        try:
+            outputs = await asyncio.wait_for(asyncio.to_thread(list_unresolved_outputs), _READ_TIMEOUT_S)
+        except (RidethroughError, TimeoutError) as error:
+            self._report_archive_error(error)
+            return
+        search_limit_ms = min([limit_ms, *backlog_starts.values()])
+        self._written |= await asyncio.to_thread(self._find_older_windows, outputs, searched_ms, search_limit_ms)
+        starts = {output: min(backlog_starts.get(output, last_ms), last_ms) for output in self._outputs}
+        for key in sorted(self._written, key=lambda key: key.window_start_ms):
+            if (output := (key.pipeline, key.output)) in starts:
+                starts[output] = key.window_start_ms
+        await self._queue_results_from(directory, starts)
+
+    async def _queue_results_from(self, directory: str, starts: dict[OutputKey, int]) -> None:
+        """Queue each output's archived results that end after its time in `starts`, except those in `_written`."""
 
         def read_results() -> dict[_WindowKey, EncodedResult]:
             results, byte_count = {}, 0
-            written = sorted(self._written, key=lambda key: key.window_start_ms)
-            last_starts = {(key.pipeline, key.output): key.window_start_ms for key in written}
-            for output in self._outputs:
-                query = ResultQuery(*output, last_starts.get(output, last_ms))
+            for output, start_ms in starts.items():
+                query = ResultQuery(*output, start_ms)
                 for result in chain.from_iterable(read_pages(directory, query)):
                     if (byte_count := byte_count + len(result.data)) > MAX_PENDING_BYTES // 2:
                         self._metrics.sink_results.labels(PROTOCOL, "lost").inc()
@@ -205,15 +266,16 @@ class KafkaSink:
             return results
 
         try:
-            outputs = await asyncio.wait_for(asyncio.to_thread(list_unresolved_outputs), _READ_TIMEOUT_S)
-            self._written |= await asyncio.to_thread(self._find_older_windows, outputs, searched_ms, limit_ms)
             queued = await asyncio.wait_for(asyncio.to_thread(read_results), _READ_TIMEOUT_S) | self._pending
         except (RidethroughError, TimeoutError) as error:
-            self._metrics.errors.labels("archive").inc()
-            logger.error("cannot read the archived results that Kafka lacks", extra={"error": repr(error)})
+            self._report_archive_error(error)
             return
         self._pending = dict(sorted(queued.items(), key=lambda entry: entry[0].window_start_ms))
         self._pending_bytes = sum(len(result.data) for result in queued.values())
+
+    def _report_archive_error(self, error: Exception) -> None:
+        self._metrics.errors.labels("archive").inc()
+        logger.error("cannot read the archived results that Kafka lacks", extra={"error": repr(error)})
 
     def _list_used_partitions(self, partition_count: int) -> set[int]:
         """The default partitioner is the CRC-32 of the key."""
@@ -289,6 +351,7 @@ class KafkaSink:
         if error is not None and error.code() not in _PERMANENT_ERRORS:
             self._failure = self._failure or error
         elif key in self._pending:
+            self._last_start_ms = key.window_start_ms
             self._remove_result(key, error)
 
     def _remove_result(self, key: _WindowKey, error: object = None) -> None:

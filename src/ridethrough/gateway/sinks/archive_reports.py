@@ -7,7 +7,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from ridethrough.gateway.sinks.archive import MAX_TIME_MS, EncodedResult, ResultQuery, find_previous_window, read_pages
+from ridethrough.gateway.sinks.archive import (
+    MAX_TIME_MS,
+    EncodedResult,
+    ResultQuery,
+    find_deadline_ms,
+    find_previous_window,
+    read_pages,
+)
 
 _ASSUMED_DEADLINE_MS = 10_000  # for a result that was archived before 0.2.2
 
@@ -36,7 +43,7 @@ class ArchiveReport:
         now_ms: int,
         deadline_ms: int | None = None,
     ) -> None:
-        """`deadline_ms` is the pipeline's current one. It defaults to that of the newest archived result."""
+        """`deadline_ms` is the pipeline's current one; by default the longer of the stored and the newest result's."""
         self._deadline_ms = deadline_ms
         self._directory, self._query, self._coverage_below, self._now_ms = directory, query, coverage_below, now_ms
 
@@ -68,7 +75,10 @@ class ArchiveReport:
         start_ms, end_ms = find_previous_window(self._directory, self._query._replace(since_ms=MAX_TIME_MS)) or (0, 0)
         if end_ms < self._query.until_ms:
             for page in read_pages(self._directory, self._query._replace(since_ms=start_ms, until_ms=end_ms)):
-                deadline_ms = self._deadline_ms or msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms
+                deadline_ms = self._deadline_ms or max(
+                    find_deadline_ms(self._directory, self._query.pipeline),
+                    msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms,
+                )
                 return max(end_ms, self._now_ms - deadline_ms)
         return end_ms
 

@@ -45,6 +45,7 @@ class ArchiveSink:
         self._batch_bytes = _MAX_BATCH_BYTES
         self._pending: deque[EncodedResult] = deque()
         self._pending_bytes = 0
+        self._deadlines_ms: dict[str, int] = {}  # by deployed pipeline
         self._unpublished: deque[EncodedResult] = deque()  # a suffix of `_pending`
         self._is_behind = False  # the last write failed, or the current one has timed out
         self._clock_offset: float | None = None  # the first known fleet time minus the monotonic time
@@ -78,6 +79,12 @@ class ArchiveSink:
         self._pending.append(result)
         self._pending_bytes += len(result.data)
         self._wakeup.set()
+
+    def update_deadlines(self, deadlines_ms: dict[str, int]) -> None:
+        """Store `deadlines_ms` without waiting for a result, so that a query knows when the next one is due."""
+        if deadlines_ms != self._deadlines_ms:
+            self._deadlines_ms = deadlines_ms
+            self._wakeup.set()
 
     def request_stop(self) -> None:
         self._stop.set()
@@ -123,7 +130,7 @@ class ArchiveSink:
 
         def append_results() -> int:
             try:
-                return self._open_writer().append_results(results, now_ms)
+                return self._open_writer().append_results(results, now_ms, self._deadlines_ms)
             except RidethroughError:
                 self._close_writer()  # the next attempt opens or creates the file that is then at the path
                 raise

@@ -1,0 +1,17 @@
+# V13: plaintext requests to a remote Kafka broker that the gateway refuses
+
+**Found by:** A lead from reading the code, reproduced on real processes by the gateway's developer.
+
+**Symptom:** A loopback broker advertised an address in another network namespace. The gateway refused to read or write, but
+in 10 s sent 188 unencrypted requests there, 63 of them with a topic's name.
+
+**Cause:** Each librdkafka client sends requests of its own to the brokers that it learns of, and all were created before the check.
+
+**Failed attempt:** A check with one short-lived librdkafka client still sent 69 requests.
+
+**Fix:** Before it creates a client, the gateway sends one Metadata request over a plain socket to the configured broker. The
+same run then sent nothing to the other address.
+
+**Limit:** Clients that are already running follow a broker that is advertised later.
+
+**Test:** `tests/gateway/kafka/test_log_faults.py::test_no_client_is_created_while_a_broker_advertises_a_remote_host`
