@@ -28,10 +28,3 @@ random order, `wait` took at most 8.8 s.
 
 A raised etcd election timeout does stay raised until all placers restart together, as the manual says. It reaches at most 1.6 s
 by default, which delays a commit after the Raft leader's loss. It was left alone, because lowering it needs a new generation.
-
-## The gateway
-
-Only read from the code of 0.2.2:
-
-- The Kafka output recovers no archived result if the topic has no message from the last hour, and starts its recovery only with a new result.
-- A topic's monitor starts before the check for an advertised remote broker, so it may request metadata there in plaintext.
