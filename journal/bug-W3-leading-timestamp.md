@@ -20,11 +20,21 @@ had irregular readings in batches.
 Cost: an irregular batch whose last reading alone seals a window delays it. Without wrong timestamps, those senders' covered
 windows fell from 11,159 to 11,154.
 
-Still open: a wrong timestamp that arrives when a correct one could have. Take readings at 0 and 100 ms, and one of 1,200 ms that
-arrives at 1,200 ms. They come from a source that paused, or from a stalled sender whose third timestamp is wrong. The producer's
-input is the same until the next reading, which the paused source may never send. So sealing truncates one sender's window, and
-waiting loses the other's. The same holds for a wrong timestamp that continues the previous interval exactly, and for one whose
-next reading is later than that wait. Those readings are refused as `late`.
+A stalled sender can also resume with a wrong timestamp that arrives exactly when a correct one would have. That looks like the
+end of a source's pause, but in either case the sender is active again, so its next reading tells them apart. A jump over
+expected readings of the open window therefore waits for that reading, for two of the earlier intervals plus the allowed lateness.
+
+Cost: after such a pause, the window is sealed one reading later. That wait ends at 80% of the deadline, or after half of the
+remaining time. Irregular sources jump in many windows, so theirs ends at 35%, and leaves time for slow operators and a failover.
+
+**Still open.** No fix is possible if the next reading comes after the result is due. Take readings at 0, 100 and 200 ms, and one of
+1,200 ms that arrives at 1,200 ms, with the result due at 1,900 ms. In one run the source paused and sends nothing more, and its window
+must be covered with 3 readings. In the other, the sender stalled, the fourth timestamp is wrong, and seven more readings of the window
+arrive at 1,950 ms. Every process has the same input in both runs until after the result.
+
+Two cases could be narrowed only by delaying correct senders, so they remain too. One is a next reading that comes after the waits
+above. The other is a wrong timestamp that continues the previous interval exactly, as the sealing reading of every regular source
+does. In all three, the omitted readings are refused as `late`, so the sender learns of them.
 
 **Tests:**
 
@@ -34,4 +44,7 @@ next reading is later than that wait. Those readings are refused as `late`.
 - `tests/client/producer/test_sealer.py::test_a_jump_that_nothing_refutes_seals_before_the_deadline_or_on_close`
 - `tests/client/producer/test_sealer.py::test_a_timestamp_that_leads_by_one_interval_truncates_no_window`
 - `tests/client/producer/test_sealer.py::test_a_leading_timestamp_at_any_position_truncates_no_window`
-- `tests/client/producer/test_sealer.py::test_a_leading_timestamp_that_arrives_as_late_as_it_leads_truncates_no_window` (expected to fail)
+- `tests/client/producer/test_sealer.py::test_a_leading_timestamp_that_arrives_as_late_as_it_leads_truncates_no_window`
+- `tests/client/producer/test_sealer.py::test_a_stalled_sender_that_resumes_with_a_wrong_timestamp_truncates_no_window`
+- `tests/client/producer/test_sealer.py::test_a_source_that_resumes_after_a_pause_seals_its_window_in_time`
+- `tests/client/producer/test_sealer.py::test_a_wrong_timestamp_whose_next_reading_follows_the_result_truncates_no_window` (expected to fail)

@@ -407,7 +407,35 @@ def test_a_refuted_jump_seals_nothing_while_its_sender_continues_or_on_close():
     assert sealer.take_sealed() == {}
 
 
-@pytest.mark.xfail(reason="W3: such a timestamp looks like the end of a pause", raises=AssertionError, strict=True)
 def test_a_leading_timestamp_that_arrives_as_late_as_it_leads_truncates_no_window():
     arrivals = [(0, 0), (100, 100), (1200, 1200), *((1250, offset) for offset in range(300, 1200, 100))]
     assert run_sender(arrivals)[0] == 9
+
+
+@pytest.mark.parametrize("resume_ms", [1100, 1300, 1500, 1700])
+def test_a_stalled_sender_that_resumes_with_a_wrong_timestamp_truncates_no_window(resume_ms):
+    backlog = [(resume_ms + 50, offset) for offset in range(300, resume_ms, 100)]
+    assert run_sender([(0, 0), (100, 100), (200, 200), (resume_ms, resume_ms), *backlog, (1790, 1790)])[0] == 10
+
+
+@pytest.mark.parametrize(
+    ("offsets", "seal_ms"),
+    [
+        ((0, 100, 200, 1200, 1300), 1300),
+        ((0, 100, 200, 1200), 1500),
+        ((0, 100, 200, 1700), 1800),
+        ((0, 100, 200, 1850), 1850),
+        ((0, 30, 200, 1200), 1350),
+        ((0, 30, 200, 1500), 1500),
+    ],
+)
+def test_a_source_that_resumes_after_a_pause_seals_its_window_in_time(offsets, seal_ms):
+    count, time_ms = run_sender([(offset, offset) for offset in offsets])
+    assert count == 3 and seal_ms <= time_ms <= seal_ms + 10
+
+
+@pytest.mark.xfail(reason="W3: until the result is due, this is a paused source", raises=AssertionError, strict=True)
+def test_a_wrong_timestamp_whose_next_reading_follows_the_result_truncates_no_window():
+    backlog = [(1950, offset) for offset in range(300, 1200, 100)]
+    covered = run_sender([(0, 0), (100, 100), (200, 200), (1200, 1200), *backlog])
+    assert covered is None or covered[0] == 10

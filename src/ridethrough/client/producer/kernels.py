@@ -25,6 +25,7 @@ NEVER = np.iinfo(np.int64).max
 MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, so that differing copies of it can be united
 MAX_INSERTION_DISTANCE = 64  # a reading that precedes more is DEFERRED to one merge, so no order takes quadratic time
 MIN_STRAY_LEAD_NS = 400_000_000  # a smaller lead is an ordinary clock error
+IRREGULAR_WAIT_SHARE, MAX_IRREGULAR_WAIT_NS = 0.35, 35 * 10**8  # of the deadline, after a window's end
 MIN_JUMP_NS = 50_000_000  # by which a timestamp must outpace the clock to need confirmation; less is delivery jitter
 INTERVAL_TOLERANCE_NS = 2_000_000  # within which a timestamp continues a regular series
 PREFETCH_DISTANCE = 16  # in loop iterations; segments are too far apart for the hardware's prefetcher
@@ -291,6 +292,20 @@ def _find_confirmation_time(log: LogArrays, window_end: int, lead: int, lag: int
 
 
 @compile_inline
+def _find_resumption_timeout(log: LogArrays, window_end: int, interval: int, is_regular: bool, now: int) -> int:
+    """Return until when a prompt jump waits for the next reading, which tells a source's pause from a sender's stall.
+
+    Irregular sources jump often, so they wait no longer than a leaf waits for any copy.
+    """
+    if is_regular:
+        limit = min(window_end + int(MAX_WAIT_SHARE * log.deadline_ns), now + (window_end + log.deadline_ns - now) // 2)
+    else:
+        limit = window_end + min(int(IRREGULAR_WAIT_SHARE * log.deadline_ns), MAX_IRREGULAR_WAIT_NS)
+    timeout_time: int = min(now + 2 * interval + log.lateness_ns, limit)
+    return timeout_time
+
+
+@compile_inline
 def _refute_jump(log: LogArrays, series: int, pending: int, newest: int, now: int) -> None:
     """Handle a call whose `newest` timestamp precedes the jump to `pending`, so that one of the two is out of order.
 
@@ -332,12 +347,18 @@ def _defer_jump(log: LogArrays, series: int, newest: int, now: int) -> int:
         lead = lag_decrease
     else:
         return newest
+    own_end, timeout_time = min((previous // log.window_ns + 1) * log.window_ns, sealed_end), 0
+    if is_long and previous + usual_interval < own_end and interval > max(log.lateness_ns, MIN_JUMP_NS):
+        earlier_interval = earlier - _find_previous_time(log, series, earlier)
+        is_regular = 4 * abs(usual_interval - earlier_interval) <= usual_interval
+        timeout_time = _find_resumption_timeout(log, own_end, usual_interval, is_regular, now)
     if lead <= max(log.lateness_ns, MIN_JUMP_NS):
-        return newest
-    own_end = min((previous // log.window_ns + 1) * log.window_ns, sealed_end)
+        if timeout_time <= max(now, newest):
+            return newest
+        lead = 0
     oldest_end = ((previous - log.lateness_ns) // log.window_ns + 1) * log.window_ns
     jumps[series, PENDING_JUMP], jumps[series, IS_REFUTED] = newest, 0
-    jumps[series, CONFIRMATION_TIME] = max(_find_confirmation_time(log, own_end, lead, lag, now), newest)
+    jumps[series, CONFIRMATION_TIME] = max(_find_confirmation_time(log, own_end, lead, lag, now), newest, timeout_time)
     if oldest_end < own_end and oldest_end + log.deadline_ns > now:
         jumps[series, EARLIER_SEAL_TIME] = max(_find_confirmation_time(log, oldest_end, lead, lag, now), newest)
     return previous
