@@ -277,6 +277,19 @@ def test_a_window_whose_tail_was_refused_as_future_is_whole_only_after_a_retry(r
     assert list_covered_counts(sealed) == ([10] if is_resent else [])
 
 
+@pytest.mark.parametrize("call_size", [1, 4])
+@pytest.mark.parametrize("omitted_ms", [None, 6000, 7000, 8000, 9000])
+def test_a_window_is_whole_only_if_each_future_reading_is_sent_again(omitted_ms, call_size):
+    sealer, offsets = Sealer(window_ms=10_000), list(range(0, 10_000, 1000))
+    for start in 2 * list(range(0, 10, call_size)):
+        call = offsets[start : start + call_size]
+        sealer.send_readings([0] * len(call), call, [1] * len(call), wall_time=START + 0.5)
+    retry = [offset for offset in offsets[6:] if offset != omitted_ms]
+    assert sealer.send_readings([0] * len(retry), retry, [1] * len(retry), wall_time=START + 9).accepted == len(retry)
+    sealer.advance_watermark(int(to_nanoseconds(10_000)), np.arange(1), START + 10.5)
+    assert list_covered_counts(sealer.collect_sealed(START + 10.5)[0]) == ([] if omitted_ms else [10])
+
+
 def test_one_refused_future_timestamp_leaves_its_window_whole():
     sealer = Sealer(window_ms=10_000)
     assert sealer.send_readings([0, 0], [0, 7777], [1, 1], wall_time=START).future == 1

@@ -167,10 +167,11 @@ class ReadingLog:
         starts = self.arrays.first_observed[sources].max(axis=1, initial=0, where=is_expected)
         return np.where(is_expected.any(axis=1), starts, NEVER)
 
-    def has_reading(self, series: int, timestamp: int) -> bool:
+    def has_readings(self, series: int, timestamps: IntArray) -> bool:
         """Folded readings are not found."""
         header = self.arrays.headers[series]
-        return timestamp in self.arrays.times[2 * header[HEAD] : 2 * header[END] : 2]
+        times = self.arrays.times[2 * header[HEAD] : 2 * header[END] : 2]
+        return len(times) > 0 and bool((times.take(times.searchsorted(timestamps), mode="clip") == timestamps).all())
 
     def find_newest_times(self, sources: IndexArray) -> IntArray:
         """Return the newest timestamp that each of `sources` has had, or 0."""

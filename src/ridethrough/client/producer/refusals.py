@@ -12,12 +12,14 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray
 
 MAX_RANGE_COUNT = 1_000_000
+MAX_TIMESTAMP_BYTES = 128 << 20
 
 
 class _RefusedRange(NamedTuple):
     first_ns: int
     last_ns: int
     is_stray: bool
+    timestamps: bytearray  # int64, possibly repeated
 
 
 class RefusalTable:
@@ -25,10 +27,11 @@ class RefusalTable:
         self._window_ns = window_ns
         self._metric_count = metric_count
         self._ranges: dict[int, dict[int, _RefusedRange]] = {}  # by window and series
+        self._byte_count = 0  # of their timestamps
 
     @property
     def is_full(self) -> bool:
-        return sum(map(len, self._ranges.values())) >= MAX_RANGE_COUNT
+        return sum(map(len, self._ranges.values())) >= MAX_RANGE_COUNT or self._byte_count >= MAX_TIMESTAMP_BYTES
 
     def reorder_metrics(self, order: IntArray) -> None:
         shifts = (order.argsort() - np.arange(len(order))).tolist()
@@ -42,25 +45,35 @@ class RefusalTable:
         firsts = np.flatnonzero(np.diff(series, prepend=-1) | np.diff(windows, prepend=-1))
         lasts = np.append(firsts[1:], len(series)) - 1
         columns = windows[firsts], series[firsts], timestamps[firsts], timestamps[lasts], is_distant[firsts]
-        for window, key, first_ns, last_ns, is_stray in zip(*(column.tolist() for column in columns), strict=True):
+        data = timestamps.astype(np.int64).tobytes()
+        chunks = (data[8 * first : 8 * last + 8] for first, last in zip(firsts.tolist(), lasts.tolist(), strict=True))
+        for chunk, window, key, first_ns, last_ns, is_stray in zip(
+            chunks, *map(np.ndarray.tolist, columns), strict=True
+        ):
             ranges = self._ranges.setdefault(window, {})
             if known := ranges.get(key):
                 first_ns, last_ns = min(first_ns, known.first_ns), max(last_ns, known.last_ns)
                 is_stray &= known.is_stray
-            ranges[key] = _RefusedRange(first_ns, last_ns, is_stray and first_ns == last_ns)
+            recorded = known.timestamps if known else bytearray()
+            if not recorded.endswith(chunk):  # a retry that is refused again
+                recorded += chunk
+                self._byte_count += len(chunk)
+            ranges[key] = _RefusedRange(first_ns, last_ns, is_stray and first_ns == last_ns, recorded)
 
     def mark_truncated(
-        self, window: int, sources: IntArray, has_reading: Callable[[int, int], bool], now_ns: int
+        self, window: int, sources: IntArray, has_readings: Callable[[int, IntArray], bool], now_ns: int
     ) -> BoolArray:
         """Mark the `sources` that lack a refused reading. A window that is sealed before a timestamp has no stray."""
         is_truncated = np.zeros(len(sources), dtype=np.bool_)
         ranges = self._ranges.get(window, {})
         for row, source in enumerate(sources.tolist() if ranges else ()):
             for series in range(source * self._metric_count, (source + 1) * self._metric_count):
-                if (refused := ranges.pop(series, None)) and not (refused.is_stray and refused.last_ns <= now_ns):
-                    is_resent = has_reading(series, refused.first_ns) and has_reading(series, refused.last_ns)
-                    is_truncated[row] |= not is_resent
+                if refused := ranges.pop(series, None):
+                    self._byte_count -= len(refused.timestamps)
+                    if not (refused.is_stray and refused.last_ns <= now_ns):
+                        is_truncated[row] |= not has_readings(series, np.frombuffer(refused.timestamps, np.int64))
         return is_truncated
 
     def discard_windows(self, first_open_window: int) -> None:
-        self._ranges = {window: ranges for window, ranges in self._ranges.items() if window >= first_open_window}
+        for window in [window for window in self._ranges if window < first_open_window]:
+            self._byte_count -= sum(len(refused.timestamps) for refused in self._ranges.pop(window).values())

@@ -399,7 +399,7 @@ class WindowSealer:
     def _remove_window(self, window: int, sources: IntArray, wall_time: float) -> SealedWindow:
         start_ns = window * self._window_ns
         earliest = self._find_expiry(wall_time)
-        is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_reading, int(wall_time * 1e9))
+        is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_readings, int(wall_time * 1e9))
         is_resumed = self._overdue.mark_resumed(window, sources) & (self._log.arrays.oldest_times[sources] > start_ns)
         is_reopened = self._overdue.mark_new_since(sources, start_ns) & (self._first_watermarks[sources] > start_ns)
         if is_reopened.any():
