@@ -49,6 +49,20 @@ def test_an_upgrade_restarts_every_service_and_waits_for_each_gateway(site):
         assert steps[index - 2] == "updating ridethrough-gateway" and steps[index + 1] == "wait --windows 2"
 
 
+def test_a_roll_out_checks_every_gateway_of_a_host(site):
+    site.hosts_file["gateways"] += [{"host": "gateway.example"}] * 2
+    site.configure_hosts()
+    steps = run_commands(site, "roll_out")
+    indices = [index for index, step in enumerate(steps) if step.startswith("https://gateway.example:")]
+    assert len({steps[index] for index in indices}) == 3
+    assert steps[indices[-1] + 1] == "wait --windows 2"
+
+
+def test_adding_machines_restarts_other_hosts_only_through_a_roll_out():
+    [row] = [line for line in GUIDE.splitlines() if line.startswith("| Add machines")]
+    assert re.findall(r"`install_host` each (\w+) host", row) == ["new"] and "`roll_out`" in row
+
+
 @pytest.mark.parametrize("heading", ["Change the placers", "Back up and restore"])
 def test_a_placers_installation_restarts_no_other_service(site, heading):
     section = GUIDE.partition(f"## {heading}\n")[2]

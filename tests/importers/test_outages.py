@@ -125,6 +125,24 @@ def test_drained_restarts_and_the_time_before_a_cluster_was_added_are_neither_fa
     ]
 
 
+def test_a_graceful_stop_is_neither_a_failure_nor_uptime(tmp_path):
+    changes = [
+        ("start", []),
+        ("leave: east", ["east"]),
+        ("failure: west", ["east", "west"]),
+        ("join: east", ["west"]),
+        ("leave: east/1", ["west"]),
+    ]
+    entries = [
+        {"epoch": index, "committed_ms": index * 10_000, "cause": cause, "down_clusters": names}
+        for index, (cause, names) in enumerate(changes)
+    ]
+    (tmp_path / "history.json").write_text(json.dumps(entries))
+    log = read_epoch_history(tmp_path / "history.json", INVENTORY)
+    assert log.outages == [Outage("west", 20, math.inf)]
+    assert [outage for outage in log.unobserved if outage.start >= 0] == [Outage("east", 10, 30)]
+
+
 def test_a_gap_between_two_exports_is_no_uptime(tmp_path):
     chain = [(1, "", "a"), (2, "a", "b"), (7, "f", "g"), (1008, "g", "h")]
     entries = [

@@ -41,7 +41,7 @@ class OutageLog:
     ignored_headers: list[str] = field(default_factory=list)
     unobserved: list[Outage] = field(
         default_factory=list
-    )  # neither uptime nor a failure: not added, drained or unlogged
+    )  # neither uptime nor a failure: not added, drained, stopped gracefully or unlogged
 
 
 class _HistoryEntry(msgspec.Struct):
@@ -98,7 +98,9 @@ def read_epoch_history(path: Path, inventory: Inventory) -> OutageLog:
     for entry in entries:
         timestamp = max(timestamp, entry.committed_ms / 1000)  # the clocks of successive leaders may disagree
         outages += [Outage(name, starts.pop(name), timestamp) for name in starts.keys() - entry.down_clusters]
-        planned |= {(name, timestamp) for name in entry.drained_clusters - starts.keys()}
+        is_graceful = entry.cause.partition(":")[0] == CauseKind.LEAVE
+        stopped = entry.down_clusters if is_graceful else entry.drained_clusters
+        planned |= {(name, timestamp) for name in stopped - starts.keys()}
         starts = dict.fromkeys(entry.down_clusters, timestamp) | starts
         added_times = dict.fromkeys(entry.added_clusters, timestamp) | added_times
     outages += [Outage(name, start, math.inf) for name, start in starts.items()]
