@@ -15,15 +15,31 @@ producer has closed. The leaf asks it for a row, which a live one sends even if 
 window of a split, and a sender that returns from the crashed producer. Cost: with producers of 0.2.1, which do not answer, the
 window after a handover can be lost.
 
-**Still open,** also for a producer that is paused or cut off beyond the leaf's timeout: the source was redundant;
-or its sender returns after the leaf last heard from the crashed producer for a whole
-window; or a crashed producer's successor has no late first reading and declares no gap.
+A successor's own watermark no longer excuses a crashed predecessor. Its copy needs that producer's report if its first reading is
+at least one mean interval late, or is neither replayed nor preceded by a watermark at the window's start. A closing producer sends
+`Batch.is_last`, so it is not taken for crashed. A producer also claims its second window (W97), and a leaf tells the producers whom
+it requires, for the leaf that replaces it. Cost: a predecessor of 0.2.2 that closes without unsealed readings can cost such a successor's first
+two windows.
 
-For a redundant source, the information does not survive. Take two runs in which producer B crashes 600 ms into a window. In one,
-the source skips its reading at 400 ms. In the other, that reading reaches B alone. A gets the same readings in both, and B has
-sent nothing of that window. Every surviving process has the same state, so the leaf either covers both or neither.
+In 2,400 random schedules on a virtual clock, a sender moved among three producers, each reading went to one, and one producer crashed
+in half of them. Schedules with a wrong result fell from 130 to 4, in each of which the leaf had never compared the crashed
+producer's copies with the survivor's. Those without a crash lost no more windows in total.
 
-**Attempt:** Requiring every silent producer, as for a split source, passed the expected failure. It also failed all 28 cases of a
+**Still open,** also for a producer that is paused or cut off beyond the leaf's timeout. In each case, two runs differ only in what the
+crashed processes knew, and a promise requires the window in one of them.
+
+1. **The source was redundant.** Take two runs in which producer B crashes 600 ms into a window. In one,
+   the source skips its reading at 400 ms. In the other, that reading reaches B alone. A gets the same readings in both, and B has
+   sent nothing of that window. Every surviving process has the same state, so the leaf either covers both or neither.
+   Covering neither breaks the promise that two redundant gateways lose nothing when one fails. The same holds if the leaf has not yet
+   been able to compare the two producers' copies: they may be redundant.
+2. **The leaf fails together with the producer,** or has just moved. The new leaf gets one copy that starts 500 ms into the window.
+   In one run, the sender had failed over from the crashed producer. In the other, the source had been silent and only the worker failed,
+   which must lose no window. No survivor has heard of a second producer. A `rate` exposes the first run as `below_rate` or `incomplete`.
+3. **A successor seems to replay the window:** it declares no gap, and its first reading is old or follows a watermark at the window's
+   start, and is not late. In one run it has every reading; in the other, the crashed producer had a further one. A replay must count.
+
+**Attempt for the first:** Requiring every silent producer, as for a split source, passed the expected failure. It also failed all 28 cases of a
 redundant producer's crash, each of which must lose no window, so it was reverted.
 
 The only other way is to store each reading's identity outside B before B confirms it. That was not built. The leaf alone does not
@@ -35,4 +51,9 @@ suffice, since a power domain takes gateways and workers together. C37.118 has n
 - `tests/worker/test_split_sources.py::test_a_redundant_producer_that_crashes_again_after_its_restart_loses_no_window`
 - `tests/worker/test_split_sources.py::test_a_crash_in_the_second_split_window_does_not_cover_the_other_part`
 - `tests/worker/test_split_sources.py::test_a_sender_that_returns_from_a_crashed_producer_in_the_next_window_does_not_cover_it`
-- `tests/worker/test_split_sources.py::test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window`
+- `tests/worker/test_split_sources.py::test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window` (expected to fail)
+- `tests/worker/test_unreported_parts.py::test_a_successor_s_watermark_does_not_cover_the_window_of_a_crash`
+- `tests/worker/test_unreported_parts.py::test_a_successor_that_replays_the_window_of_a_crash_covers_it`
+- `tests/worker/test_unreported_parts.py::test_a_successor_with_a_late_first_reading_covers_the_window_after_a_close`
+- `tests/worker/test_unreported_parts.py::test_a_sender_that_moves_from_a_crashed_producer_does_not_cover_that_window`
+- `tests/worker/test_unreported_parts.py::test_a_sender_that_moves_from_a_producer_that_crashes_with_its_leaf_does_not_cover_that_window` (expected to fail)

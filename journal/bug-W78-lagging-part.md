@@ -18,9 +18,23 @@ readings, which show whether it is redundant. After a split into sealed parts, a
 among three producers had 231 of 342 windows covered, and 273 before; the last rule causes all but one of those losses. A
 redundant producer that lags beyond the deadline causes raw readings of a quarter of the sources in each window.
 
-**Still open:** The first windows of a part that lags by more than a window. Their results leave before any producer has a
-reading of that part, so nothing in the system differs from an unsplit source. Waiting until the deadline for every source would
-narrow this, but leave no time for a failover. It lasts until the leaf has compared one window, which takes up to four more if the source was redundant. Also open is a part that stalls
-from before the window's start until after the result, in a source that has not recently had two sealed parts. W84 covers the other stalls.
+**Fix for a part that begins and ends while the leaf is down:** No leaf has seen that producer's claim, so the first replayed copy
+was delivered. After an epoch that replaces an upstream leaf's failed worker, a subscriber now holds its results for 35% of the deadline,
+at most 1 s and never beyond the release time. The leaf does not wait, so the replay keeps all of its time. W109 passes the correction on
+at once. Cost: the results of that interval are up to that much later. A producer that gets the epoch later still counts as cut off (W71).
+
+**Still open, and impossible to fix:** A part of which no producer has a reading when the result leaves. Take two runs in which producer
+A gets the same readings. In one, those are all. In the other, further ones are on their way to B. Every process has the same state, and the
+first run's window must be covered on time. That applies to:
+
+- the first windows of a part that lags by more than a window, until the leaf has compared one, which takes up to four more if the source
+  was redundant and the lag exceeds a window and 70% of the deadline;
+- a part that stalls from before the window's start until after the result, in a source that has not recently had two sealed parts. Its
+  twin run is a sender that has moved to A for good. W84 covers the other stalls;
+- a new part whose claim has not reached the leaf yet, where only B's state differs. A tester's random senders had 2 such results
+  in 3,684, both just after a pause of every worker.
+
+Waiting until the deadline for every source would narrow this, but leave no time for a failover or an operator. B cannot refuse the late
+part either: a third run, in which B is the source's only producer and lags, looks the same to B.
 
 **Tests:** `tests/worker/test_lagging_parts.py`

@@ -5,9 +5,6 @@ repeats gets a bug's ID.
 
 ## Open
 
-- On c35791f, the promise check failed in three of three runs with faults on crowded cores, mostly with the triggers of known
-  issues. Unexplained are a closed producer's omitted reading of a second metric, a split source with 19 of 20 readings, both
-  before any fault, and a sum that did not match as a paused producer resumed.
 - A source stays uncovered for at least two windows after its sender moves, if the previous producer keeps advancing its watermark.
 - `wait` can succeed while a single placer refuses changes for lack of relays, and `placers proceed` does not survive its restart.
 - On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
@@ -15,6 +12,8 @@ repeats gets a bug's ID.
 - On crowded cores, five small pipelines on one gateway once lost 23 s of windows, perhaps by shedding.
 
 ## Ruled out
+
+The promise check's entries on c35791f are [explained](promise-check-entries.md).
 
 Monitors were said to redial refusing workers about 100 times a second after a site's power loss. In a repeat on real processes,
 a monitor's attempts backed off from 20 ms, doubling. While the refusals lasted 10 s, a process with several clients settled at 5

@@ -76,6 +76,7 @@ class DataPlane:
         self.clock_step = 0.0  # of fleet time
         self.queue, self.delivered, self.workers = deque(), [], {}
         self._subscribers, self._networks, self._replies = [], {}, deque()
+        self._undelivered = []  # to producers that have been removed from `producers`, and so acknowledge nothing
         self._filter_message, self._subscriber = filter_message, RootSubscriber()
         for identity in list_identities(self.state.specification.inventory):
             self.workers[identity.address] = worker = self._create_node(WorkerCore, identity, [])
@@ -102,8 +103,16 @@ class DataPlane:
         fields |= {"number": self.record.epoch.number + 1, "operator_slots": np.array(slots, np.int32)}
         self.record = replace_epoch_fields(self.record, fallback_slots=fallback_slots, **fields)
         for node in self._list_nodes():
-            for message in (encode_update(self.record, None), self._catalog):
-                node.handle_message(RecordingLink(), message, self.now)
+            self.send_epoch(node)
+
+    def send_epoch(self, node):
+        for message in (encode_update(self.record, None), self._catalog):
+            node.handle_message(RecordingLink(), message, self.now)
+
+    def disconnect_worker(self, slot):
+        """Stop the worker, and silently drop every later message to it."""
+        worker = self.workers.pop(self.record.epoch.get_address(slot))
+        worker.handle_message = lambda link, message, now: None
 
     def update_pipeline(self, pipeline):
         """Deploy another version, with every operator in slot 0."""
@@ -127,6 +136,8 @@ class DataPlane:
 
     def run_at(self, seconds):
         self.now = Instant(seconds, WINDOW + seconds + self.clock_step)
+        self.queue.extend(self._undelivered)
+        self._undelivered = []
         while True:
             next_time = min([node.advance(self.now) for node in self._list_nodes()])
             if not (self.queue or self._replies or next_time < seconds):
@@ -137,6 +148,8 @@ class DataPlane:
                 link, message = self.queue.popleft()
                 if self._subscriber in (link.receiver, link.reverse.receiver):
                     link.receiver.handle_message(link.reverse, message, self.now)
+                elif isinstance(link.receiver, ProducerCore) and link.receiver not in self.producers:
+                    self._undelivered.append((link, message))
                 elif link.receiver is not None and (message := self._filter_message(message)) is not None:
                     self.delivered.append(message)
                     link.receiver.handle_message(link.reverse, message, self.now)

@@ -77,3 +77,25 @@ def test_a_redundant_producer_that_lags_loses_no_window(lag_ticks, deadline_ms, 
 @pytest.mark.xfail(reason="W78: no producer has a reading of the other part yet", raises=AssertionError, strict=True)
 def test_a_window_includes_a_part_whose_first_reading_arrives_after_the_result():
     assert run_sender(ROUTES["alternating"], 30, 5000)[0] in (None, 1023)
+
+
+@pytest.mark.parametrize("replay_delay_steps", [1, 10, 30])
+def test_a_window_includes_a_part_that_begins_and_ends_while_its_leaf_is_down(replay_delay_steps):
+    """The leaf's worker fails at 3.3 s, and is replaced at 4.2 s. Producer 1 gets that epoch later than producer 0."""
+    plane = DataPlane(make_pipeline(1, 1), worker_count=2, producer_count=2)
+    results, producers = plane.add_subscriber().add_subscription("root").results, list(plane.producers)
+    plane.assign_operators([0] * 3)
+    for step in range(600):
+        plane.run_at(step / 100)
+        if step == 330:
+            plane.disconnect_worker(0)
+        elif step == 420:
+            plane.producers.pop()
+            plane.assign_operators([1] * 3, incarnations=plane.record.epoch.incarnations * [0, 1])
+        elif step == 420 + replay_delay_steps:
+            plane.producers.append(producers[1])
+            plane.send_epoch(producers[1])
+        if step % 10 == 5:
+            columns = np.zeros(1, int), np.array([WINDOW * 10**9 + step * 10**7]), np.array([2.0 ** (step // 10 % 10)])
+            producers[350 < step < 370].sealer.add_readings(*columns, 0, plane.now.wall, True)
+    assert [(result.metrics["value"].sum, result.on_time) for result in results] == [(1023, True)] * 4

@@ -312,6 +312,7 @@ class Batch(DataMessage, frozen=True):
     required_peers: PeerSources = ()
     unverified: BitMap | None = None  # moved sources whose rows seem to lack readings that an unknown producer may have
     handover: Handover | None = None
+    is_last: bool = False  # the producer is closing, and has sent all of its rows
 
 
 class CopyConflict(DataMessage, frozen=True):
@@ -327,6 +328,8 @@ class CopyConflict(DataMessage, frozen=True):
     awaited_sources: BitMap | None = None  # each needs a row, even an empty one, once it is not LAGGING in `window`
     peers: PeerSources | None = None  # the recent producers of the receiver's sources; replaces the sender's last list
     required_peers: PeerSources = ()  # those with readings of `window` that the receiver may lack
+    final_sources: BitMap | None = None  # redundant ones that need their last row now, even if they are LAGGING
+    predecessors: PeerSources = ()  # like `required_peers`, but only for a RESUMED row
 
 
 class Stage(IntEnum):

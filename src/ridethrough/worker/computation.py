@@ -40,8 +40,16 @@ class _OperatorState:
     silent_leaves: BitMap | None = None  # as annotations
 
 
+def _is_correction(previous: Summary, summary: Summary) -> bool:
+    """Whether `summary` withdraws a source of `previous`, or has other readings of the same sources."""
+    if len(summary.covered) != len(previous.covered):
+        return not previous.covered <= summary.covered
+    previous_counts, counts = ([moments[0] for moments in item.moments] for item in (previous, summary))
+    return summary.covered != previous.covered or counts != previous_counts
+
+
 class Computation:
-    """An operator emits at once when its stage rises, and otherwise one interval after a change."""
+    """An operator emits at once when its stage rises or an input is corrected, and otherwise after an interval."""
 
     def __init__(
         self,
@@ -177,7 +185,9 @@ class Computation:
                 if summary is not previous and len(summary.covered) >= retained_count:
                     self._leaf_summaries[index] = summary
                     if index in self.assignment.operators:
-                        self._mark_changed(index)
+                        state = self._mark_changed(index)
+                        if previous is not None and _is_correction(previous, summary):
+                            state.emit_time = -math.inf
             self._batch_count = self._readings.batch_count
 
     def _set_input(self, consumer: int, partial: Partial) -> None:
@@ -186,6 +196,8 @@ class Computation:
             state = self._mark_changed(consumer)
             if previous is not None:
                 state.stage_counts[previous.stage] -= previous.operator_count
+                if _is_correction(previous.summary, partial.summary):
+                    state.emit_time = -math.inf
             state.inputs[partial.operator] = self._share_source_means(partial)
             state.stage_counts[partial.stage] += partial.operator_count
             # Hashing every payload again for each arriving one would stall the worker.

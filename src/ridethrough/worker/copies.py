@@ -5,6 +5,10 @@ cannot win by arriving first. Until that time, every copy also waits for the sou
 declared rate is no upper limit. It is incomplete until they report if they probably have readings that it lacks: if it
 is RESUMED or REOPENED, if a second producer has claimed a source that had only one, or if the source was split in the
 previous window.
+
+No source is covered while one of its copies waits. It also waits for the last row of a producer whose copy is LAGGING.
+If the source is redundant, that producer is finally told to hand its readings over, and to refuse further ones. A
+timeout discards a copy only if its producer has not acknowledged the request.
 """
 
 import math
@@ -31,12 +35,13 @@ from ridethrough.operators.moments import (
 from ridethrough.transport.batches import decode_raw_readings, unpack_rows
 from ridethrough.transport.messages import Batch, CopyConflict, PeerSources
 from ridethrough.transport.node import ProtocolError
-from ridethrough.worker.copy_table import Comparison, CopyTable, SourceBatch
-from ridethrough.worker.peers import PeerReporter
+from ridethrough.worker.copy_table import Comparison, CopyTable, SourceBatch, Waits
+from ridethrough.worker.peers import PeerReport, PeerReporter
 from ridethrough.worker.source_history import SourceHistory
 
 CONTESTED_WAIT_FACTOR = 2  # times `Batch.merge_delay`, until which a contested copy waits for a silent producer
 LATE_WAIT_SHARE = 0.3  # of `Batch.merge_delay`, for which even a late copy waits for other producers
+MIN_WAIT_SHARE = 0.15  # the same for any wait, so that a healthy producer can answer even if the result is then late
 
 
 def decode_batch(batch: Batch, layout: Layout) -> SourceBatch:
@@ -69,6 +74,14 @@ class _HeldBackBatch(NamedTuple):
     batch: SourceBatch
 
 
+class _LagWait(NamedTuple):
+    """Sources that a LAGGING row blocks. The times are in Unix seconds."""
+
+    request_time: float  # at which the redundant ones are listed in `CopyConflict.final_sources`
+    timeout_time: float
+    sources: BitMap
+
+
 def _mark_rows(rows: SourceRows, sources: BitMap) -> BoolArray:
     return np.isin(rows["source"], convert_bitmap(sources), assume_unique=True)
 
@@ -95,6 +108,7 @@ class CopySelector:
         self._merge_time = 0.0  # the Unix time at which all of `_waiting` is merged, so that no copy is first
         self._waiting_sources = BitMap()  # that have had a row in `_waiting`
         self._held_back: list[_HeldBackBatch] = []
+        self._reviews: list[tuple[float, BitMap]] = []  # Unix times, for sources that are held back without a timeout
         self._reported: dict[int, BitMap] = {}  # by producer: the sources that it has sent or released
         self._conflicts: dict[int, BitMap] = {}  # by producer: the sources to list in its next `CopyConflict`
         self._shared: dict[int, BitMap] = {}  # the same for its `shared_sources`
@@ -103,23 +117,33 @@ class CopySelector:
         self._required_peers: dict[int, BitMap] = {}  # the same for those that are incomplete without its report
         self._merge_delay = self._min_merge_time = 0.0
         self._merged = BitMap()
+        self._pending = BitMap()  # the merged sources that are not covered because a further copy waits
+        self._abandoned = BitMap()  # whose copies are held back for good, because their leaf has moved away
         self._selected_sources = BitMap()
         self._united = BitMap()
+        self._unresolved = BitMap()  # whose copies differ, and are not united
         self._uncompared = BitMap()  # the sources whose selected row may not reflect `_table`
         self._reply_timeouts: list[tuple[float, BitMap]] = []  # Unix times, for requests about redundant sources
         self._timed_out = BitMap()
+        self._acknowledged: dict[int, BitMap] = {}  # by producer: the `CopyConflict.sources` that it has received
+        self._acknowledged_final: dict[int, BitMap] = {}  # the same for `final_sources`
         self._lagging: dict[int, BitMap] = {}  # by producer: the sources that have had a LAGGING row, or are overdue
         self._finished: dict[int, BitMap] = {}  # the same for other rows, which are valid in any order of arrival
         self._awaited: dict[int, BitMap] = {}  # by producer: the `awaited_sources` of its next `CopyConflict`
         self._overdue = BitMap()  # divided in the previous window, and without a producer's report in time
-        self._blocked = BitMap()  # by a LAGGING row, before `_lag_timeout_time`
+        self._final: dict[int, BitMap] = {}  # by producer: the `final_sources` of its next `CopyConflict`
+        self._blocked = BitMap()  # by a LAGGING row
+        self._lag_waits: list[_LagWait] = []
+        self._lag_timed_out = BitMap()
         self._lag_timeout_time = layout.get_wait_limit(window)
 
     @property
     def next_merge_time(self) -> float:
-        times = [time for time, _ in self._reply_timeouts] + ([self._merge_time] if self._waiting else [])
+        times = [time for time, _ in self._reply_timeouts + self._reviews] + (
+            [self._merge_time] if self._waiting else []
+        )
         times += [min(item.request_time, item.timeout_time) for item in self._held_back]
-        times += [self._lag_timeout_time] if self._blocked else []
+        times += [min(item[:2]) for item in self._lag_waits if item.sources.intersect(self._blocked)]
         return -math.inf if self._uncompared else min(times, default=math.inf)
 
     def add_claims(self, producer: int, sources: BitMap) -> None:
@@ -139,6 +163,12 @@ class CopySelector:
             for peer, sources in entries:
                 table.setdefault(peer, BitMap()).update(sources)
 
+    def record_acknowledgement(self, producer: int, conflict: CopyConflict) -> None:
+        """`producer` is running, so no timeout may discard the rows that it still owes."""
+        self._acknowledged.setdefault(producer, BitMap()).update(conflict.sources)
+        if conflict.final_sources:
+            self._acknowledged_final.setdefault(producer, BitMap()).update(conflict.final_sources)
+
     def delay_merge(self, sources: BitMap, merge_delay: float, wall_time: float) -> None:
         """Let the rows of `sources` wait for producers that began to receive them while their leaf was down."""
         self._waiting_sources |= sources
@@ -152,7 +182,9 @@ class CopySelector:
             raise ProtocolError(f"a batch lists a source twice, or one outside 0 to {self._layout.source_count - 1}")
         is_sealed = rows["flags"] & UNSEALED == 0
         self.received |= sources if is_sealed.all() else _create_bitmap(rows["source"][is_sealed])
-        self._history.record_rows(batch.producer, self._window, sources)
+        is_empty_reply = (rows["flags"] & (UNSEALED | LAGGING) == UNSEALED) & (rows["fingerprint"] == 0)
+        sent = _create_bitmap(rows["source"][~is_empty_reply]) if is_empty_reply.any() else sources
+        self._history.record_rows(batch.producer, self._window, sent)
         if (rows["flags"] & (UNSEALED | HAS_RAW) == UNSEALED | HAS_RAW).any():
             self._history.record_close(batch.producer, self._window)
         self._record_lag(batch, sources)
@@ -175,7 +207,9 @@ class CopySelector:
                 is_resumed |= _mark_rows(rows, diverted)
             if required := _unite_sources(self._find_unreported(self._required_peers, awaited)):
                 is_resumed |= _mark_rows(rows, required)
-            is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & INCOMPLETE == 0)
+            # Incomplete copies wait too, because their union can be complete.
+            is_awaited = _mark_rows(rows, awaited) & (rows["flags"] & PARTIAL == 0)
+            is_awaited &= has_readings | (rows["flags"] & INCOMPLETE == 0)
             # After a move, the other producers may get the epoch much later.
             wait_share = 1 if self._find_unreported(self._peers, awaited) else LATE_WAIT_SHARE
             timeout_time = max(merge_time, self._find_timeout(wall_time, wait_share * merge_delay))
@@ -183,13 +217,16 @@ class CopySelector:
             request_time = (wall_time + timeout_time) / 2 if timeout_time > merge_time else math.inf
             is_contested = (rows["flags"] & CONTESTED > 0) | _mark_rows(rows, self._history.contested & awaited)
             if is_contested.any():
+                is_contested &= _mark_rows(rows, self._find_open_sources(awaited))
                 is_contested &= ~_mark_rows(rows, self._history.find_reliable(batch.producer, awaited))
-            contested_time = min(end_time + CONTESTED_WAIT_FACTOR * merge_delay, self._lag_timeout_time)
+            contested_time = self._find_contested_time(merge_delay)
             for is_included, time in ((~is_contested, timeout_time), (is_contested, max(timeout_time, contested_time))):
                 continued = batch.take_rows((is_awaited & ~is_resumed & is_included).nonzero()[0])
                 self._hold_back(continued, request_time, time)
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
             self._hold_back(resumed, request_time, math.inf)
+            if len(resumed.rows):
+                self._reviews.append((timeout_time, _create_bitmap(resumed.rows["source"])))
             partial_rows = resumed.rows.copy()
             partial_rows["flags"] |= INCOMPLETE | PARTIAL
             self._merge_batch(resumed._replace(rows=partial_rows))
@@ -200,6 +237,10 @@ class CopySelector:
         return sources
 
     def merge_due(self, wall_time: float) -> None:
+        if due := [sources for time, sources in self._reviews if time <= wall_time]:
+            self._reviews = [entry for entry in self._reviews if entry[0] > wall_time]
+            self._review_copies(BitMap.union(BitMap(), *due))
+        self._extend_timeouts(wall_time)
         if expired := [item.sources for item in self._held_back if item.timeout_time <= wall_time]:
             self._expire_copies(BitMap.union(BitMap(), *expired))
         if self._merge_time <= wall_time:
@@ -213,10 +254,12 @@ class CopySelector:
                 self._held_back[index] = item._replace(request_time=math.inf)
         while self._reply_timeouts and self._reply_timeouts[0][0] <= wall_time:
             sources = self._reply_timeouts.pop(0)[1]
-            self._timed_out |= sources
+            self._timed_out |= sources - self._find_departed(sources)
             self._uncompared |= sources
-        if self._blocked and wall_time >= self._lag_timeout_time:
-            self._uncompared, self._blocked = self._uncompared | self._blocked, BitMap()
+        self._advance_lag_waits(wall_time)
+        pending = self._find_pending_sources() & self._merged
+        self._uncompared |= (pending - self._pending - (self._unresolved - self._timed_out)) | (self._pending - pending)
+        self._pending = pending
         if self._uncompared:
             self._compare_copies(wall_time)
 
@@ -226,7 +269,7 @@ class CopySelector:
             (producer, CopyConflict(self._layout.schema_digest, window, BitMap(), BitMap(), required_peers=required))
             for producer, window, required in self._peer_reporter.list_later_requirements()
         ]
-        reports = {producer: (peers, required) for producer, peers, required in self._peer_reporter.take_reports()}
+        reports = dict(self._peer_reporter.take_reports(self._reported))
         for producer in reports:
             self._conflicts.setdefault(producer, BitMap())
         while self._conflicts:
@@ -235,8 +278,11 @@ class CopySelector:
             parts = tuple((count, split & sources & self._united) for count, split in splits)
             split, transient = BitMap.union(BitMap(), *(part for _, part in parts)), sources - self._history.contested
             shared, awaited = self._shared.pop(producer, None), self._awaited.pop(producer, None)
-            digest, peers = self._layout.schema_digest, reports.get(producer, (None, ()))
-            message = CopyConflict(digest, self._window, sources, split, transient, parts, shared, awaited, *peers)
+            message = CopyConflict(
+                *(self._layout.schema_digest, self._window, sources, split, transient, parts, shared, awaited),
+                final_sources=self._final.pop(producer, None),
+                **reports.get(producer, PeerReport())._asdict(),
+            )
             conflicts.append((producer, message))
         return conflicts
 
@@ -244,8 +290,61 @@ class CopySelector:
         self._history.forget_differences(self._window + 1 - self._layout.conflict_window_count)
 
     def _find_timeout(self, wall_time: float, delay: float) -> float:
-        """Return the Unix time after `delay`, or after half of the time that remains for the result."""
-        return wall_time + min(delay, (self._layout.get_release_time(self._window) - wall_time) / 2)
+        """Return the Unix time after `delay`, or after half of the time that remains, but at least MIN_WAIT_SHARE."""
+        remaining = self._layout.get_release_time(self._window) - wall_time
+        return wall_time + min(delay, max(remaining / 2, MIN_WAIT_SHARE * self._merge_delay))
+
+    def _find_contested_time(self, merge_delay: float) -> float:
+        end_time = (self._window + 1) * self._layout.window_ms / 1000
+        return min(end_time + CONTESTED_WAIT_FACTOR * merge_delay, self._lag_timeout_time)
+
+    def _find_pending_sources(self) -> BitMap:
+        """Return the sources with a row that is not in `_table`. One that has no timeout is there as PARTIAL."""
+        held_back = (entry.sources for entry in self._held_back if entry.timeout_time < math.inf)
+        waiting = (_create_bitmap(batch.rows["source"]) for batch in self._waiting)
+        return BitMap.union(self._abandoned, BitMap(), *held_back, *waiting)
+
+    def _find_departed(self, sources: BitMap) -> BitMap:
+        """Return the `sources` whose producers now report to another worker, so that no wait for them times out."""
+        if not self._history.departed_leaves:
+            return BitMap()
+        candidates = convert_bitmap(sources)
+        indices, leaves = self._layout.find_edges(candidates)
+        return _create_bitmap(candidates[indices[np.isin(leaves, list(self._history.departed_leaves))]])
+
+    def _find_lagging(self, sources: BitMap) -> dict[int, BitMap]:
+        """Return, by producer, the `sources` of which it has not sent its last row."""
+        return {
+            producer: (flagged & sources) - self._finished.get(producer, BitMap())
+            for producer, flagged in self._lagging.items()
+            if not self._history.is_closed(producer)
+        }
+
+    def _start_lag_wait(self, sources: BitMap, wall_time: float) -> None:
+        request_time = self._find_timeout(wall_time, LATE_WAIT_SHARE * self._merge_delay)
+        request_time = max(request_time, self._find_contested_time(self._merge_delay))
+        timeout_time = max(self._lag_timeout_time, request_time + MIN_WAIT_SHARE * self._merge_delay)
+        self._lag_waits.append(_LagWait(request_time, timeout_time, sources))
+
+    def _advance_lag_waits(self, wall_time: float) -> None:
+        entries, self._lag_waits = self._lag_waits, []
+        for entry in entries:
+            if entry.request_time <= wall_time:
+                lagging = self._find_lagging(entry.sources & self._blocked & self._history.redundant)
+                for producer, sources in lagging.items():
+                    if sources:
+                        self._final.setdefault(producer, BitMap()).update(sources)
+                        self._conflicts.setdefault(producer, BitMap())
+                # This worker may have stalled past both times.
+                timeout_time = max(entry.timeout_time, wall_time + MIN_WAIT_SHARE * self._merge_delay)
+                self._lag_waits.append(_LagWait(math.inf, timeout_time, entry.sources))
+            elif entry.timeout_time <= wall_time:
+                self._lag_timed_out |= entry.sources - self._find_departed(entry.sources)
+                for producer, sources in self._find_lagging(entry.sources).items():
+                    self._lag_timed_out -= sources & self._acknowledged_final.get(producer, BitMap())
+                self._uncompared |= entry.sources & self._blocked
+            else:
+                self._lag_waits.append(entry)
 
     def _find_recently_divided(self, requires_union: bool = False) -> BitMap:
         return self._history.find_divided(
@@ -264,6 +363,26 @@ class CopySelector:
 
     def _find_awaited_sources(self, sources: BitMap) -> BitMap:
         return _unite_sources(self._find_awaited_producers(sources))
+
+    def _find_open_sources(self, sources: BitMap) -> BitMap:
+        """Return the `sources` that await a producer that may still have readings to send."""
+        awaited = self._find_awaited_producers(sources)
+        return _unite_sources({key: share for key, share in awaited.items() if not self._history.has_ended(key)})
+
+    def _review_copies(self, sources: BitMap) -> None:
+        """End the wait of `sources` for producers that have ended, and ask the required ones for their rows."""
+        required = self._find_unreported(self._required_peers, sources)
+        for peer, share in required.items():  # it may have released them at the previous worker
+            self._request_last_rows(peer, share)
+        ended = sources - self._find_open_sources(sources) - _unite_sources(required)
+        entries, self._held_back = self._held_back, []
+        for entry in entries:
+            if entry.timeout_time < math.inf or not entry.sources.intersect(ended):
+                self._held_back.append(entry)
+                continue
+            is_ended = _mark_rows(entry.batch.rows, entry.sources & ended)
+            self._hold_back(entry.batch.take_rows((~is_ended).nonzero()[0]), *entry[:2])
+            self._hold_back(entry.batch.take_rows(is_ended.nonzero()[0]), math.inf, -math.inf)
 
     def _record_lag(self, batch: SourceBatch, sources: BitMap) -> None:
         flags, rows = batch.rows["flags"], batch.rows
@@ -293,16 +412,31 @@ class CopySelector:
                 continue
             is_awaited = _mark_rows(entry.batch.rows, self._find_awaited_sources(entry.sources))
             self._hold_back(entry.batch.take_rows(is_awaited.nonzero()[0]), *entry[:2])
-            self._schedule_merge(entry.batch.take_rows((~is_awaited).nonzero()[0]))
+            self._schedule_merge(released := entry.batch.take_rows((~is_awaited).nonzero()[0]))
+            self._abandoned -= _create_bitmap(released.rows["source"]) if self._abandoned else BitMap()
+
+    def _extend_timeouts(self, wall_time: float) -> None:
+        """A late copy's wait is short, so it ends only for a producer that has been silent for `_merge_delay`."""
+        entries, self._held_back, history = self._held_back, [], self._history
+        for entry in entries:
+            running, timeout_time = BitMap(), wall_time
+            is_due = self._merge_time < entry.timeout_time <= wall_time
+            for producer, sources in self._find_awaited_producers(entry.sources).items() if is_due else ():
+                silence_time = history.batch_times.get(producer, -math.inf) + self._merge_delay
+                if silence_time > wall_time and not history.is_closed(producer):
+                    self._request_last_rows(producer, sources)
+                    running, timeout_time = running | sources, max(timeout_time, silence_time)
+            if not running:
+                self._held_back.append(entry)
+                continue
+            is_running = _mark_rows(entry.batch.rows, running)
+            self._hold_back(entry.batch.take_rows(is_running.nonzero()[0]), math.inf, timeout_time)
+            self._hold_back(entry.batch.take_rows((~is_running).nonzero()[0]), *entry[:2])
 
     def _expire_copies(self, sources: BitMap) -> None:
         """Merge all held back copies of `sources` that have a timeout, so that the earliest does not win."""
-        if self._history.departed_leaves:  # the awaited producers now report to another worker
-            candidates = convert_bitmap(sources)
-            indices, leaves = self._layout.find_edges(candidates)
-            departed = _create_bitmap(candidates[indices[np.isin(leaves, list(self._history.departed_leaves))]])
-        else:
-            departed = BitMap()
+        departed = self._find_departed(sources)
+        self._abandoned |= departed
         divided = sources & self._history.find_divided(range(self._window - 1, self._window))
         for producer, awaited in self._history.find_awaited_sources(self._window, divided, self._reported).items():
             self._lagging.setdefault(producer, BitMap()).update(awaited)
@@ -366,22 +500,22 @@ class CopySelector:
         recent_windows = range(self._window + 1 - self._layout.conflict_window_count, self._window)
         for count, split in self._history.list_splits(recent_windows):
             np.maximum.at(part_counts, sources.searchsorted(convert_bitmap(split & self._uncompared)), count)
-        lagging = {
-            producer: (flagged & self._uncompared) - self._finished.get(producer, BitMap())
-            for producer, flagged in self._lagging.items()
-            if not self._history.is_closed(producer)
-        }
-        all_lagging, has_time = _unite_sources(lagging), wall_time < self._lag_timeout_time
+        lagging = self._find_lagging(self._uncompared)
+        all_lagging = _unite_sources(lagging)
         unverified = self._overdue | self._find_recently_divided(requires_union=True)
-        unverified |= all_lagging - self._history.redundant if has_time else BitMap()
-        comparison = self._table.compare_copies(self._uncompared, part_counts, self._timed_out, all_lagging, unverified)
+        awaited = all_lagging - self._lag_timed_out
+        waits = Waits(self._timed_out, self._acknowledged, all_lagging, awaited, unverified, self._pending)
+        comparison = self._table.compare_copies(self._uncompared, part_counts, waits)
         blocked = _create_bitmap(sources[comparison.is_blocked])
-        for producer, producer_sources in lagging.items() if has_time else ():
-            self._request_last_rows(producer, (producer_sources & blocked) - self._blocked)
-        self._blocked = (self._blocked - self._uncompared) | blocked if has_time else BitMap()
+        if added := blocked - self._blocked:
+            self._start_lag_wait(added, wall_time)
+            for producer, producer_sources in lagging.items():
+                self._request_last_rows(producer, producer_sources & added)
+        self._blocked = (self._blocked - self._uncompared) | blocked
         changed = BitMap.union(BitMap(), *(_create_bitmap(batch.rows["source"]) for batch in comparison.changes))
         self._select_rows(comparison.changes, changed)
         self._history.redundant |= _create_bitmap(sources[comparison.is_redundant])
+        self._unresolved -= self._uncompared
         self._uncompared = _create_bitmap(sources[comparison.is_deferred])
         if comparison.differs.any():
             self._record_differences(sources, comparison, wall_time)
@@ -390,6 +524,7 @@ class CopySelector:
         history, united = self._history, _create_bitmap(sources[comparison.is_united])
         unresolved = _create_bitmap(sources[comparison.differs]) - united
         self._united = (self._united | united) - unresolved
+        self._unresolved |= unresolved
         history.redundant -= _create_bitmap(sources[comparison.is_united & ~comparison.is_redundant])
         history.record_divided(
             _create_bitmap(sources[comparison.differs & ~comparison.is_redundant]), self._window, united

@@ -2,10 +2,10 @@
 
 Equal copies count once. Copies whose fingerprints differ are united from raw readings. Until then, or without raw
 readings, the source is incomplete. A PARTIAL copy only adds to a sealed copy of another producer. While a producer's
-copy is LAGGING, the source is incomplete unless that producer's readings are redundant.
+copy is LAGGING, the source is incomplete, unless the wait has timed out and that copy adds no reading.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -70,6 +70,17 @@ class _Copies(NamedTuple):
         return _Copies(*(column[indices] for column in self))
 
 
+class Waits(NamedTuple):
+    """The state of a leaf's waits for other producers. Each bitmap holds sources."""
+
+    timed_out: BitMap  # redundant, and not united in time; the largest copy counts if it has exactly the declared rate
+    acknowledged: Mapping[int, BitMap]  # by producer: it has received the request for their raw readings
+    lagging: BitMap  # with a LAGGING copy; they wait at least while that copy adds readings to the sealed ones
+    awaited: BitMap  # the `lagging` ones that wait in any case
+    unverified: BitMap  # these also wait, if they are `lagging`, while that producer has no reading
+    pending: BitMap  # with a further copy that is not in the table yet
+
+
 class Comparison(NamedTuple):
     """The arrays have an element for each compared source, in ascending order."""
 
@@ -121,22 +132,13 @@ class CopyTable:
     def add_batch(self, batch: SourceBatch, is_selected: bool) -> None:
         self._unindexed.append((batch, is_selected))
 
-    def compare_copies(
-        self, sources: BitMap, min_part_counts: IntArray, timed_out: BitMap, lagging: BitMap, unverified: BitMap
-    ) -> Comparison:
-        """Choose the rows of `sources`.
-
-        Those in `timed_out` are redundant and have had no union in time. They ignore an unrequested PARTIAL copy, and
-        use their largest copy if it has exactly the declared rate. Those in `lagging` wait for a producer if its
-        readings add to the sealed copies, or if they are also in `unverified` and none of its readings has come.
-        """
+    def compare_copies(self, sources: BitMap, min_part_counts: IntArray, waits: Waits) -> Comparison:
+        """Choose the rows of `sources`."""
         source_array = convert_bitmap(sources)
         copies = self._find_copies(source_array)
         previous_positions = copies.positions
-        if timed_out:
-            is_ignored = copies.flags & (UNSEALED | HAS_RAW) == UNSEALED
-            is_ignored |= copies.flags & (PARTIAL | HAS_RAW | moments.CONTESTED) == PARTIAL
-            copies = copies.take_copies(~(is_ignored & np.isin(copies.sources, convert_bitmap(timed_out))))
+        if waits.timed_out:
+            copies = copies.take_copies(~self._mark_abandoned(copies, source_array, waits))
         copies = _drop_superseded(copies)
         groups = source_array.searchsorted(copies.sources)
 
@@ -176,11 +178,14 @@ class CopyTable:
         is_largest = copies.reading_counts == largest_sizes[groups]
         is_at_rate = is_largest & (copies.flags & AT_RATE > 0)
         has_full_copy = (count_copies(is_largest) == 1) & (count_copies(is_at_rate) == 1) & ~is_united
-        has_full_copy &= np.isin(source_array, convert_bitmap(timed_out))
+        has_full_copy &= np.isin(source_array, convert_bitmap(waits.timed_out))
         is_split, is_chosen = differs & ~has_full_copy, ~differs | has_full_copy
         choices[groups[is_at_rate]] = is_at_rate.nonzero()[0]
         is_conflicting = ~(is_chosen | is_united) | (whole_counts < min_part_counts) | is_excessive
-        is_blocked = np.isin(source_array, convert_bitmap(lagging & unverified)) & (producer_counts < 2)
+        is_conflicting |= np.isin(source_array, convert_bitmap(waits.pending))
+        is_blocked = np.isin(source_array, convert_bitmap(waits.lagging & waits.unverified)) & (producer_counts < 2)
+        is_awaited = np.isin(source_array, convert_bitmap(waits.awaited))
+        is_blocked |= is_awaited
         union_sizes, changes = np.zeros_like(sizes), []
         if is_united.any():
             union = self._unite_copies(copies.take_copies(is_united[groups]))
@@ -190,7 +195,8 @@ class CopyTable:
             is_split[is_united] = 2 * added_counts > (sizes - largest_sizes)[is_united]
             sealed_sizes = np.maximum.reduceat(copies.reading_counts * (copies.flags & PARTIAL == 0), first_copies)
             is_extended = (union_sizes > sealed_sizes)[is_united]
-            is_blocked[is_united] = is_extended & np.isin(source_array[is_united], convert_bitmap(lagging))
+            is_extended &= np.isin(source_array[is_united], convert_bitmap(waits.lagging))
+            is_blocked[is_united] = is_extended | is_awaited[is_united]
             changes.append(union.take_rows((~(is_conflicting | is_blocked)[is_united]).nonzero()[0]))
         is_blocked &= uses_partial
         is_conflicting |= is_blocked
@@ -217,6 +223,19 @@ class CopyTable:
             {incarnations[index]: asked_sources[rows] for index, rows in _group_indices(holders[is_asked])},
             {incarnations[index]: lacking.sources[rows] for index, rows in _group_indices(lacking.producers)},
         )
+
+    def _mark_abandoned(self, copies: _Copies, sources: IndexArray, waits: Waits) -> BoolArray:
+        """Mark the PARTIAL copies whose producers have fallen silent, and that a sealed copy may contain."""
+        is_abandoned: BoolArray = copies.flags & (UNSEALED | HAS_RAW) == UNSEALED
+        is_abandoned |= copies.flags & (PARTIAL | HAS_RAW | moments.CONTESTED) == PARTIAL
+        is_abandoned &= np.isin(copies.sources, convert_bitmap(waits.timed_out))
+        groups, sealed_sizes = sources.searchsorted(copies.sources), np.zeros(len(sources), dtype=np.int64)
+        np.maximum.at(sealed_sizes, groups, copies.reading_counts * (copies.flags & PARTIAL == 0))
+        is_abandoned &= copies.reading_counts < sealed_sizes[groups]
+        for producer, acknowledged in waits.acknowledged.items():
+            is_own = copies.producers == self._producers.get(producer, -1)
+            is_abandoned &= ~(is_own & np.isin(copies.sources, convert_bitmap(acknowledged)))
+        return is_abandoned
 
     def _find_copies(self, sources: IndexArray) -> _Copies:
         if self._unindexed:

@@ -18,8 +18,10 @@ from ridethrough.model.layout import Layout
 from ridethrough.transport.backlog import Backlog
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
+from ridethrough.transport.delivery.peer import Frame
 from ridethrough.transport.messages import (
     Batch,
+    CopyConflict,
     DeliveryMessage,
     Handover,
     Message,
@@ -86,7 +88,7 @@ def _list_leaves(assignments: list[Assignment], schema_digest: bytes) -> set[int
 
 class Dataflow:
     def __init__(self, incarnation: int, network: Network, operators: OperatorHost) -> None:
-        self.endpoint = Endpoint(network, self.handle_message)
+        self.endpoint = Endpoint(network, self.handle_message, self._record_acknowledgement)
         self._incarnation = incarnation
         self._epoch = 0
         self._draining_epochs: deque[int] = deque(maxlen=MAX_DRAINING_EPOCHS)  # their numbers may have gaps
@@ -272,6 +274,12 @@ class Dataflow:
         for producer, conflict in self._get_readings(layout, window).copies.take_conflicts():
             expiry = now.monotonic + layout.get_deadline(window) - now.wall
             self.endpoint.send(producer, conflict, now.monotonic, expiry)
+
+    def _record_acknowledgement(self, frame: Frame, now: float) -> None:
+        if isinstance(conflict := frame.message, CopyConflict) and isinstance(frame.destination, int):
+            readings = self._readings.get((conflict.schema_digest, conflict.window))
+            if readings is not None:
+                readings.copies.record_acknowledgement(frame.destination, conflict)
 
     def _recompute_window(self, assignment: Assignment, window: int, now: Instant) -> None:
         if not assignment.is_draining:

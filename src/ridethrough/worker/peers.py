@@ -1,11 +1,24 @@
 """Tells a window's producers of each other, so that their replays can tell a new worker whom to wait for. No I/O."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from ridethrough.transport.messages import PeerSources
 from ridethrough.worker.source_history import SourceHistory
+
+
+class PeerReport(NamedTuple):
+    """Fields of `CopyConflict`."""
+
+    peers: PeerSources | None = None
+    required_peers: PeerSources = ()
+    predecessors: PeerSources = ()
+
+
+def _list_shares(table: Mapping[int, BitMap]) -> PeerSources:
+    return tuple((peer, table[peer]) for peer in sorted(table) if table[peer])
 
 
 class PeerReporter:
@@ -15,7 +28,7 @@ class PeerReporter:
         self._changed: set[int] = set()  # the producers whose peers may have changed
         self._held: dict[int, BitMap] = {}  # by producer: the sources of which it has readings
         self._lacking: dict[int, BitMap] = {}  # by producer: those whose union exceeds its sealed copy
-        self._required: dict[int, PeerSources] = {}  # as last reported
+        self._required: dict[int, tuple[PeerSources, PeerSources]] = {}  # as last reported, with the predecessors
 
     def record_readings(self, producer: int, sources: BitMap) -> None:
         self._held.setdefault(producer, BitMap()).update(sources)
@@ -32,22 +45,31 @@ class PeerReporter:
             for window, required in self._history.record_successor(producer, self._window, held):
                 yield producer, window, required
 
-    def take_reports(self) -> Iterator[tuple[int, PeerSources, PeerSources]]:
-        """Yield each producer whose `CopyConflict.peers` or `required_peers` have changed, with both."""
+    def take_reports(self, reported: Mapping[int, BitMap]) -> Iterator[tuple[int, PeerReport]]:
+        """Yield each producer whose report has changed. `reported` has the sources that each has sent or released."""
         history, changed, self._changed = self._history, self._changed, set()
         tables = {producer: history.find_peers(producer, self._window) for producer in changed}
         for peer in {peer for peers in tables.values() for peer in peers} - changed:
             tables[peer] = history.find_peers(peer, self._window)
         for producer, table in sorted(tables.items()):
-            optional = history.redundant - self._lacking.get(producer, BitMap()) if table else BitMap()
-            held = ((peer, self._held.get(peer, BitMap()) - optional) for peer in sorted(table))
-            shares = (
-                (peer, table[peer] & (sources | history.get_replayable_sources(peer, self._window)))
-                for peer, sources in held
-            )
-            required = tuple((peer, sources) for peer, sources in shares if sources)
+            required = self._find_required(producer, table, reported) if table else ((), ())
             peers = tuple((peer, table[peer]) for peer in sorted(table) if not history.is_closed(peer))
             has_changed = history.record_peers(producer, self._window, peers)
-            if has_changed or required != self._required.get(producer, ()):
+            if has_changed or required != self._required.get(producer, ((), ())):
                 self._required[producer] = required
-                yield producer, peers, required
+                yield producer, PeerReport(peers, *required)
+
+    def _find_required(
+        self, producer: int, table: Mapping[int, BitMap], reported: Mapping[int, BitMap]
+    ) -> tuple[PeerSources, PeerSources]:
+        """Return the `required_peers` and `predecessors` of `producer`. `table` has what it shares with each peer."""
+        history, window = self._history, self._window
+        optional = history.redundant - self._lacking.get(producer, BitMap())
+        divided = history.find_divided(range(window - 1, window))
+        taken_over = history.find_taken_over(producer, window, self._held.get(producer, BitMap())) - history.redundant
+        required, predecessors = {}, {}
+        for peer, shared in table.items():
+            held = self._held.get(peer, BitMap()) - optional | history.get_replayable_sources(peer, window)
+            unreported = BitMap() if history.is_closed(peer) else shared - reported.get(peer, BitMap())
+            required[peer], predecessors[peer] = shared & held | unreported & divided, unreported & taken_over
+        return _list_shares(required), _list_shares(predecessors)

@@ -61,8 +61,10 @@ class WindowReadings:
         sources = self.copies.add_batch(decoded, batch.merge_delay, batch.released, wall_time)
         if batch.handover is not None:
             self._history.record_replayable(batch.incarnation, batch.window, sources)
+        if batch.is_last:
+            self._history.record_last_batch(batch.incarnation, batch.window)
         self._producers.add(batch.incarnation)
-        self._history.record_sources(batch.incarnation, sources)
+        self._history.record_sources(batch.incarnation, sources, wall_time)
 
     def summarize_groups(self, groups: LeafGroups) -> dict[int, Summary]:
         """Return the summary of each group that has a source. An unchanged summary usually stays the same object."""

@@ -22,10 +22,12 @@ class SourceHistory:
         self._united: dict[int, BitMap] = {}  # the same, if their union has shown that
         self._lacking: dict[int, dict[int, BitMap]] = {}  # by window and producer: its copy was less than the union
         self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
+        self._ended: dict[int, set[int]] = {}  # by window: the producers that have sent `Batch.is_last`
         self._replayable: dict[int, dict[int, BitMap]] = {}  # by window and closed producer; see `record_replayable`
         self._successors: dict[int, dict[int, BitMap]] = {}  # by window and producer; see `record_successor`
         self._peers: dict[int, tuple[int, PeerSources]] = {}  # by producer: its last report, with the window
         self._carried: dict[int, BitMap] = {}  # by producer
+        self.batch_times: dict[int, float] = {}  # by producer: the Unix time of its latest batch
         self._sent: dict[int, dict[int, BitMap]] = {}  # by window and producer: the sources that had a row
         self._claimed: dict[int, dict[int, BitMap]] = {}  # the same for `Batch.claimed`
 
@@ -61,6 +63,14 @@ class SourceHistory:
 
     def record_close(self, producer: int, window: int) -> None:
         self._closed.setdefault(window, set()).add(producer)
+
+    def record_last_batch(self, producer: int, window: int) -> None:
+        self.record_close(producer, window)
+        self._ended.setdefault(window, set()).add(producer)
+
+    def has_ended(self, producer: int) -> bool:
+        """Whether `producer` has closed and sent all of its rows, so that its silence hides no reading."""
+        return any(producer in producers for producers in self._ended.values())
 
     def record_replayable(self, producer: int, window: int, sources: BitMap) -> None:
         """Workers replay these rows of the closed `producer`, so a new leaf can require them of a redundant source."""
@@ -110,12 +120,10 @@ class SourceHistory:
         return taken_over & sources
 
     def find_diverted(self, producer: int, window: int, sources: BitMap) -> BitMap:
-        """Return the `sources` that are not redundant, that only `producer` has sent, and that another claims."""
-        claims = (claimed for other, claimed in self._claimed.get(window, {}).items() if other != producer)
+        """Return the `sources` that are not redundant, that `producer` has just sent, and that a new one claims."""
+        others = ((other, claimed) for other, claimed in self._claimed.get(window, {}).items() if other != producer)
+        claims = (claimed - self.get_sent_sources(other, window - 1) for other, claimed in others)
         diverted = (BitMap.union(BitMap(), *claims) & sources) - self.redundant
-        for recent in range(window - RECENT_WINDOW_COUNT, window):
-            for other, sent in self._sent.get(recent, {}).items():
-                diverted = diverted if other == producer else diverted - sent
         return diverted & self.get_sent_sources(producer, window - 1)
 
     def record_rows(self, producer: int, window: int, sources: BitMap) -> None:
@@ -166,6 +174,7 @@ class SourceHistory:
             self._united,
             self._lacking,
             self._closed,
+            self._ended,
             self._replayable,
         ):
             while table and (oldest := next(iter(table))) < last_window:
@@ -177,10 +186,12 @@ class SourceHistory:
             remaining = (sources for item in self._differences.values() for sources in item.values())
             self.contested = BitMap.union(BitMap(), *remaining)
 
-    def record_sources(self, producer: int, sources: BitMap) -> None:
+    def record_sources(self, producer: int, sources: BitMap, wall_time: float) -> None:
         self._carried[producer] = self._carried.pop(producer, BitMap()) | sources
+        self.batch_times[producer] = wall_time
         if len(self._carried) > MAX_PRODUCER_COUNT:
-            del self._carried[next(iter(self._carried))]
+            oldest = next(iter(self._carried))
+            del self._carried[oldest], self.batch_times[oldest]
 
     def find_unreachable_sources(self, heard_producers: Collection[int]) -> BitMap:
         """Return the sources that have had a producer, but none among `heard_producers`."""

@@ -95,6 +95,7 @@ class ProducerCore:
         for snapshot in self.sealer.copy_unsealed_readings(now.wall):
             self._router.add_window(snapshot, now)
         self._router.send_windows(now)
+        self._router.report_close(now)
         return self._router.create_delivery_check(now, is_snapshot=True)
 
     def check_delivery(self, now: Instant) -> DeliveryCheck:
@@ -106,13 +107,7 @@ class ProducerCore:
         if isinstance(message, DeliveryMessage):
             self._endpoint.handle_message(link, message, now)
         elif isinstance(message, CopyConflict):
-            sources = self._router.record_conflict(message, self._endpoint.get_sender(link), now)
-            self.sealer.record_request(message.window, sources)
-            if message.awaited_sources:
-                awaited = self._router.find_awaited_sources(message, self._endpoint.get_sender(link), now)
-                self.sealer.record_awaited(message.window, awaited)
-                sources = np.append(sources, awaited)
-            self.sealer.record_combined(message.window, self._router.exclude_split_sources(message.window, sources))
+            self._handle_conflict(message, self._endpoint.get_sender(link), now)
         else:
             had_error = self.follower.error is not None
             self.follower.handle_message(link, message, now)
@@ -170,6 +165,17 @@ class ProducerCore:
     @property
     def _has_pending_replies(self) -> bool:
         return self.sealer.has_awaited_sources or self.sealer.has_stale_sources
+
+    def _handle_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> None:
+        window, requested = conflict.window, self._router.record_conflict(conflict, sender, now)
+        awaited = self._router.convert_listed_sources(conflict, conflict.awaited_sources, sender, now)
+        final = self._router.convert_listed_sources(conflict, conflict.final_sources, sender, now)
+        self.sealer.record_request(window, requested)
+        self.sealer.record_awaited(window, awaited)
+        sources = np.concatenate([requested, awaited, final])
+        self.sealer.record_combined(window, self._router.exclude_split_sources(window, sources))
+        for snapshot in self.sealer.copy_final_readings(window, final, now.wall) if len(final) else ():
+            self._router.add_window(snapshot, now)
 
     def _report_overdue_sources(self, layout: Layout, now: Instant) -> None:
         window_seconds, delay = layout.window_ms / 1000, SILENCE_SHARE * layout.deadline_ms / 1000
@@ -229,8 +235,10 @@ class ProducerCore:
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 
-    def _replace_sealer(self, view: PipelineView, now: Instant) -> None:
+    def _replace_sealer(self, view: PipelineView, now: Instant, predecessor: WindowSealer | None = None) -> None:
         self.sealer = WindowSealer(view.layout, *self._time_limits, self.counters)
+        if predecessor is not None and predecessor.layout.window_ms == view.layout.window_ms:
+            self.sealer.inherit_readings(predecessor)
         self._sealer_start_time = now.monotonic
         self.sealer.set_sources(view.layout, view.catalog, self._pipeline_indices, now.wall)
         self._discard_windows(math.inf, now)
@@ -253,8 +261,8 @@ class ProducerCore:
             self._replace_sealer(view, now)
         elif _get_row_format(previous.layout) != _get_row_format(layout):
             previous_sealer = self.sealer
-            self.counters.unsealed += previous_sealer.count_buffered_readings()
-            self._replace_sealer(view, now)
+            self._replace_sealer(view, now, previous_sealer)
+            self.counters.unsealed += previous_sealer.count_buffered_readings() - self.sealer.count_buffered_readings()
             self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
             if previous.layout.metrics != layout.metrics:

@@ -3,7 +3,7 @@
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.client.producer.kernels import EVENT_TIME, NEVER, LogArrays
+from ridethrough.client.producer.kernels import ACCEPTED, EVENT_TIME, NEVER, LogArrays, OutcomeArray
 from ridethrough.client.producer.reading_log import extend_array
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
@@ -22,6 +22,9 @@ class OverdueSources:
         self._claimed_windows = NO_INDICES
         self._released_windows = NO_INDICES
         self._first_arrivals = NO_INDICES  # the fleet's time in nanoseconds
+        self._claim_times = NO_INDICES  # the same, when the oldest unsealed window last needed a claim
+        self._later_claims: dict[int, BitMap] = {}  # by window, for those that follow a source's oldest unsealed one
+        self._pending_claims: dict[int, BitMap] = {}  # the same, until `take_claims`
         self.has_claims = False  # whether `take_claims` may return any
         self._requested_sources: dict[int, BitMap] = {}  # by window: those whose unsealed readings a leaf has asked for
         self._pending_requests: dict[int, BitMap] = {}  # the same, until `take_requests`
@@ -35,6 +38,7 @@ class OverdueSources:
         self._claimed_windows = extend_array(self._claimed_windows, source_count)
         self._released_windows = extend_array(self._released_windows, source_count)
         self._first_arrivals = extend_array(self._first_arrivals, source_count, NEVER)
+        self._claim_times = extend_array(self._claim_times, source_count)
 
     def record_window(self, window: int, sources: IntArray, has_expired: bool) -> None:
         self._last_windows[sources] = window
@@ -48,7 +52,7 @@ class OverdueSources:
         add_sources(self._continued_sources, sources, windows)
 
     def discard_windows(self, first_open_window: int) -> None:
-        for table in (self._continued_sources, self._requested_sources, self.awaited_sources):
+        for table in (self._continued_sources, self._requested_sources, self.awaited_sources, self._later_claims):
             for window in [window for window in table if window < first_open_window]:
                 del table[window]
 
@@ -82,16 +86,44 @@ class OverdueSources:
     def record_arrival(self, sources: IntArray, log: LogArrays, now_ns: int) -> None:
         if len(unclaimed := self._find_unclaimed(sources, log)):
             np.minimum.at(self._first_arrivals, unclaimed, now_ns)
+            self._claim_times[unclaimed] = now_ns
             self.has_claims = True
+
+    def record_later_readings(
+        self, sources: IndexArray, timestamps: IntArray, outcomes: OutcomeArray, changed: IntArray, log: LogArrays
+    ) -> None:
+        """Claim the windows after a source's oldest unsealed one, unless its last row makes its leaf wait in them."""
+        if (
+            not len(changed)
+            or self._sent_windows[changed].min() + RECENT_WINDOW_COUNT >= timestamps.max() // log.window_ns
+        ):
+            return
+        is_accepted = outcomes == ACCEPTED
+        sources, windows = sources[is_accepted], timestamps[is_accepted] // log.window_ns
+        is_later = windows > np.maximum(
+            self._sent_windows[sources] + RECENT_WINDOW_COUNT, log.oldest_times[sources] // log.window_ns
+        )
+        claims: dict[int, BitMap] = {}
+        add_sources(claims, sources[is_later], windows[is_later])
+        for window, claimed in claims.items():
+            if added := claimed - self._later_claims.setdefault(window, BitMap()):
+                self._later_claims[window] |= added
+                self._pending_claims.setdefault(window, BitMap()).update(added)
+                self.has_claims = True
 
     def mark_new_since(self, sources: IntArray, time_ns: int) -> BoolArray:
         return self._first_arrivals[sources] > time_ns
 
-    def mark_resumed(self, window: int, sources: IntArray) -> BoolArray:
-        is_resumed = self._last_windows[sources] < window - 1
-        if is_resumed.any() and (continued := self._continued_sources.get(window)):
-            is_resumed &= ~np.isin(sources, convert_bitmap(continued))
-        return is_resumed
+    def mark_interrupted(self, window: int, sources: IntArray) -> BoolArray:
+        return self._last_windows[sources] < window - 1
+
+    def mark_continued(self, window: int, sources: IntArray) -> BoolArray:
+        return np.isin(sources, convert_bitmap(self._continued_sources.get(window, BitMap())))
+
+    def mark_replayed(self, sources: IntArray, log: LogArrays) -> BoolArray:
+        """Mark the `sources` whose oldest reading was older than the allowed lateness when its window was claimed."""
+        is_replayed: BoolArray = log.oldest_times[sources] + log.lateness_ns < self._claim_times[sources]
+        return is_replayed
 
     def _find_unclaimed(self, sources: IntArray, log: LogArrays) -> IntArray:
         oldest_times = log.oldest_times[sources]
@@ -105,12 +137,22 @@ class OverdueSources:
     def take_claims(self, log: LogArrays) -> dict[int, IntArray]:
         """Return, by window and only once, the sources with unsealed readings that their leaves do not expect."""
         sources, self.has_claims = self._find_unclaimed(np.flatnonzero(log.oldest_times != NEVER), log), False
-        return self.claim_sources(sources, log)
+        claims, self._pending_claims = self._pending_claims, {}
+        return self._claim_oldest_windows(sources, claims, log)
 
-    def claim_sources(self, sources: IntArray, log: LogArrays) -> dict[int, IntArray]:
+    def renew_claims(self, sources: IntArray, log: LogArrays) -> dict[int, IntArray]:
+        renewed = BitMap(convert_sources(sources))
+        claims = {window: claimed & renewed for window, claimed in self._later_claims.items()}
+        return self._claim_oldest_windows(sources, claims, log)
+
+    def _claim_oldest_windows(
+        self, sources: IntArray, claims: dict[int, BitMap], log: LogArrays
+    ) -> dict[int, IntArray]:
+        """Return `claims` with the oldest unsealed window of each of `sources`."""
         windows = log.oldest_times[sources] // log.window_ns
         self._claimed_windows[sources] = windows
-        return {window: sources[windows == window] for window in np.unique(windows).tolist()}
+        add_sources(claims, sources, windows)
+        return {window: convert_bitmap(claims[window]).astype(np.int64) for window in sorted(claims) if claims[window]}
 
     def list_released(self, window: int, log: LogArrays) -> IntArray:
         """Return the sources that had readings in a recent window, and have none since, up to the end of `window`."""

@@ -12,7 +12,7 @@ PeerMap = dict[int, BitMap]  # by a producer's incarnation
 Sender = str | int | None
 
 
-def _unite_maps(maps: list[PeerMap]) -> PeerMap:
+def unite_maps(maps: list[PeerMap]) -> PeerMap:
     united: PeerMap = {}
     for peers in maps:
         for peer, sources in peers.items():
@@ -60,15 +60,15 @@ class PeerTable:
             else:
                 del self._current[sender]
         for reports in self._required.values():  # a worker's later report lists only its remaining sources
-            required = {peer: shared & moved for peer, shared in _unite_maps(list(reports.values())).items()}
-            reports[None] = _unite_maps([required, reports.get(None, {})])
-        self._inherited, self._last_inherited_window = _unite_maps(maps), current_window + 1
+            required = {peer: shared & moved for peer, shared in unite_maps(list(reports.values())).items()}
+            reports[None] = unite_maps([required, reports.get(None, {})])
+        self._inherited, self._last_inherited_window = unite_maps(maps), current_window + 1
 
     def list_peers(self, window: int) -> tuple[PeerMap, PeerMap]:
         """Return `Batch.peers` and `Batch.required_peers` for all sources."""
         if window > self._last_inherited_window:
             return {}, self._required.get(window, {}).get(None, {})
-        return self._inherited, _unite_maps(list(self._required.get(window, {}).values()))
+        return self._inherited, unite_maps(list(self._required.get(window, {}).values()))
 
     def find_unverified(self, window: int, rows: SourceRows) -> BitMap:
         """Return the sources of `rows` for `Batch.unverified`."""

@@ -97,8 +97,27 @@ class ReadingLog:
             oldest_times=extend_array(arrays.oldest_times, source_count, NEVER),
         )
 
+    def extend_metrics(self, count: int) -> None:
+        """Append `count` expected metrics without readings."""
+        arrays, shape = self.arrays, self.arrays.first_observed.shape
+
+        def pad_series(array: NDArray[Any], fill_value: int = 0) -> NDArray[Any]:
+            padded = np.full((shape[0], shape[1] + count, *array.shape[1:]), fill_value, array.dtype)
+            padded[:, : shape[1]] = array.reshape(*shape, *array.shape[1:])
+            return padded.reshape(-1, *array.shape[1:])
+
+        self.arrays = arrays._replace(
+            headers=pad_series(arrays.headers),
+            history=pad_series(arrays.history),
+            folded=pad_series(arrays.folded),
+            jumps=pad_series(arrays.jumps),
+            is_expected=pad_series(arrays.is_expected, True),
+            is_angle=np.pad(arrays.is_angle, (0, count)),
+            first_observed=np.pad(arrays.first_observed, ((0, 0), (0, count)), constant_values=NEVER),
+        )
+
     def reorder_metrics(self, order: IntArray) -> None:
-        """`order` has the previous index of each metric."""
+        """`order` has the previous index of each metric. The readings of any other metric are dropped."""
         arrays = self.arrays
         series = self._list_series(np.arange(len(arrays.sealed_until)))[:, order].ravel()
         self.arrays = arrays._replace(

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.client.producer.peers import PeerTable, convert_share, select_sources
+from ridethrough.client.producer.peers import PeerTable, convert_share, select_sources, unite_maps
 from ridethrough.client.producer.reading_log import extend_array
 from ridethrough.client.producer.receivers import find_backups, find_receivers
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
@@ -29,6 +29,7 @@ from ridethrough.operators.moments import (
     HAS_RAW,
     INCOMPLETE,
     PARTIAL,
+    RESUMED,
     SPLIT_FLAGS,
     SourceRows,
     encode_part_counts,
@@ -62,6 +63,7 @@ class Router:
         self._part_counts = NO_INDICES  # by source, while it is SPLIT
         self._shared_ends = NO_INDICES  # by source: the window after the last one that another producer has claimed
         self._peers = PeerTable()
+        self._predecessors = PeerTable()  # its required peers are required only for RESUMED rows
         self._route_digests = NO_INDICES
         self._last_conflict_end = 0
         self._retained: list[RetainedWindow] = []
@@ -98,7 +100,8 @@ class Router:
         moved = np.flatnonzero(is_moved)
         if len(rerouted := moved[previous_digests[moved] != 0]):
             current_window = int(now.wall * 1000 // view.layout.window_ms)
-            self._peers.record_move(rerouted, current_window, view.layout.find_first_open_window(now.wall))
+            for table in (self._peers, self._predecessors):
+                table.record_move(rerouted, current_window, view.layout.find_first_open_window(now.wall))
         # A replayed copy could otherwise reach the new worker before the other producer's claim.
         np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
         self.replay_pacer, self._idle_replays = WindowPacer(), deque()
@@ -163,11 +166,12 @@ class Router:
         self._last_conflict_end = max(self._last_conflict_end, end)
         find_own_indices = partial(self._find_routed_sources, sender)
         if conflict.peers is not None or conflict.required_peers:
-            peers, required = (
+            peers, required, predecessors = (
                 {peer: BitMap(convert_sources(find_own_indices(sources))) for peer, sources in entries}
-                for entries in (conflict.peers or (), conflict.required_peers)
+                for entries in (conflict.peers or (), conflict.required_peers, conflict.predecessors)
             )
             self._peers.record_peers(sender, conflict.window, None if conflict.peers is None else peers, required)
+            self._predecessors.record_peers(sender, conflict.window, None, predecessors)
         if conflict.shared_sources:
             np.maximum.at(self._shared_ends, find_own_indices(conflict.shared_sources), conflict.window + 1)
         if not conflict.sources:
@@ -188,9 +192,12 @@ class Router:
                 self._send_times.setdefault(retained, now.monotonic + RETRY_INTERVAL)
         return requested
 
-    def find_awaited_sources(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
-        if conflict.awaited_sources and self._is_current(conflict, now):
-            return self._find_routed_sources(sender, conflict.awaited_sources)
+    def convert_listed_sources(
+        self, conflict: CopyConflict, sources: BitMap | None, sender: str | int | None, now: Instant
+    ) -> IntArray:
+        """Return those of `sources`, a field of `conflict`, that this epoch routes to `sender`."""
+        if sources and self._is_current(conflict, now):
+            return self._find_routed_sources(sender, sources)
         return NO_INDICES
 
     def exclude_split_sources(self, window: int, sources: IntArray) -> IntArray:
@@ -205,6 +212,7 @@ class Router:
         )
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
         self._peers.discard_windows(first_open_window)
+        self._predecessors.discard_windows(first_open_window)
         while self._idle_replays and self._idle_replays[0].sealed.window < first_open_window:
             self._idle_replays.popleft()
         self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
@@ -243,6 +251,12 @@ class Router:
         """Send an empty batch to each worker that has none of `window`, so that it knows that this producer is up."""
         for address in [address for address, last_window in self._last_windows.items() if last_window < window]:
             self._send_batch(address, self._create_batch(window, b""), now)
+
+    def report_close(self, now: Instant) -> None:
+        """Tell each worker of an observed source that this producer has sent its last rows."""
+        window = int(now.wall * 1000 // self._view.layout.window_ms)
+        for address in list(self._last_windows):
+            self._send_batch(address, replace(self._create_batch(window, b""), is_last=True), now)
 
     def update_links(self, sources: IntArray, now: Instant) -> None:
         """Keep links to exactly the workers of `sources`, so that a window never waits for a connection."""
@@ -372,6 +386,9 @@ class Router:
         # Both terms are non-decreasing, so a batch ends at a new destination or at the size target.
         bounds = [*find_run_starts(slots + byte_offsets // TARGET_BATCH_BYTES).tolist(), len(rows)]
         peers, required_peers = self._peers.list_peers(sealed.window)
+        if predecessors := self._predecessors.list_peers(sealed.window)[1]:
+            resumed = BitMap(convert_sources(sealed.rows["source"][sealed.rows["flags"] & RESUMED > 0]))
+            required_peers = unite_maps([required_peers, {peer: item & resumed for peer, item in predecessors.items()}])
         unverified = self._peers.find_unverified(sealed.window, sealed.rows)
         for start, stop in pairwise(bounds):
             raw = None

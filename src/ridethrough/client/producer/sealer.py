@@ -10,6 +10,7 @@ it asked for and that is not LAGGING, further readings are late. After any other
 reading causes a new copy.
 """
 
+import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +36,7 @@ from ridethrough.model.layout import MAX_LEAD_MS, Catalog, Layout
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators.moments import (
     COMPLETENESS_FLAGS,
+    CONTESTED,
     HAS_RAW,
     INCOMPLETE,
     IS_EXPECTED,
@@ -181,6 +183,18 @@ class WindowSealer:
         """Return, by source, the time before which a sealer that replaces this one would lack readings."""
         return np.maximum(self._log.find_newest_times(np.arange(len(self._gap_ends))) + 1, self._gap_ends)
 
+    def inherit_readings(self, previous: "WindowSealer") -> None:
+        """Take the unsealed readings of the metrics that remain, which another producer's copies may lack.
+
+        `previous` has the same `window_ms`. Call this before `set_sources`, and `inherit_windows` after it.
+        """
+        added = [metric for metric in self.layout.metrics if metric not in previous.layout.metrics]
+        metrics, self._log = [*previous.layout.metrics, *added], copy.copy(previous._log)
+        self._log.extend_metrics(len(added))
+        self._log.reorder_metrics(np.array([metrics.index(metric) for metric in self.layout.metrics]))
+        self._log.arrays = self._log.arrays._replace(is_angle=self.layout.is_angle)
+        self._buffered_count = previous._buffered_count
+
     def inherit_windows(self, previous: "WindowSealer") -> None:
         """Keep closed what `previous` has sealed, and cover no window of which it had readings."""
         self.invalidate_windows(previous.find_input_ends())
@@ -212,6 +226,7 @@ class WindowSealer:
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
         outcomes, changed = self._log.insert_readings(sources, metrics, timestamps, values, time_limits)
         self._overdue.record_arrival(changed, self._log.arrays, now_ns)
+        self._overdue.record_later_readings(sources, timestamps, outcomes, changed, self._log.arrays)
         self._snapshots.record_readings(sources, timestamps, outcomes)
         self._buffered_count += len(sources)
         if not np.count_nonzero(outcomes):
@@ -247,7 +262,8 @@ class WindowSealer:
         if not is_forwarded:
             np.minimum.at(self._first_watermarks, sources, timestamps)
         next_windows = np.broadcast_to(-(-timestamps // self._window_ns), len(sources))
-        is_prompt = next_windows * self._window_ns + self._log.arrays.lateness_ns >= int(wall_time * 1e9)
+        start_times, lateness_ns = next_windows * self._window_ns, self._log.arrays.lateness_ns
+        is_prompt = (start_times + lateness_ns >= int(wall_time * 1e9)) & (start_times - lateness_ns <= timestamps)
         self._overdue.record_continuation(sources[is_prompt], next_windows[is_prompt])
         self._log.record_observation(sources, timestamps)
         self._log.seal_until(sources, timestamps)
@@ -283,7 +299,7 @@ class WindowSealer:
 
     def renew_claims(self, sources: IntArray) -> dict[int, IntArray]:
         """Like `collect_claims`, for all of `sources` that have unsealed readings."""
-        return self._overdue.claim_sources(sources[self._log.arrays.oldest_times[sources] != NEVER], self._log.arrays)
+        return self._overdue.renew_claims(sources[self._log.arrays.oldest_times[sources] != NEVER], self._log.arrays)
 
     def record_request(self, window: int, sources: IntArray) -> None:
         """A leaf has asked for the readings of `sources`, which `copy_requested_readings` returns if unsealed."""
@@ -306,7 +322,7 @@ class WindowSealer:
 
     def copy_requested_readings(self, wall_time: float) -> list[SealedWindow]:
         requests = self._overdue.take_requests().items()
-        return [copy for window, sources in requests for copy in self._copy_window(window, sources, HAS_RAW, wall_time)]
+        return [item for window, sources in requests for item in self._copy_window(window, sources, HAS_RAW, wall_time)]
 
     def copy_awaited_readings(self, wall_time: float) -> list[SealedWindow]:
         """Return a row for each awaited source that no longer lags. The others' first readings count as requested."""
@@ -317,6 +333,11 @@ class WindowSealer:
             self._overdue.record_awaited(window, lagging := sources[is_lagging])
             self.record_request(window, lagging[self._log.find_newest_times(lagging) >= window * self._window_ns])
         return copies
+
+    def copy_final_readings(self, window: int, sources: IntArray, wall_time: float) -> list[SealedWindow]:
+        """Return the last rows of those of `sources` that have not sealed `window`, even if they are lagging."""
+        sources = sources[self._log.arrays.sealed_until[sources] < (window + 1) * self._window_ns]
+        return self._copy_window(window, sources, HAS_RAW, wall_time, has_empty_rows=True, is_final=True)
 
     def describe_unsealed_readings(self, window: int, wall_time: float) -> list[SealedWindow]:
         """Return UNSEALED rows, without raw readings, of the sources that have not sealed `window` and may never."""
@@ -344,7 +365,13 @@ class WindowSealer:
         return rows
 
     def _copy_window(
-        self, window: int, sources: IntArray, flags: int, wall_time: float, has_empty_rows: bool = False
+        self,
+        window: int,
+        sources: IntArray,
+        flags: int,
+        wall_time: float,
+        has_empty_rows: bool = False,
+        is_final: bool = False,
     ) -> list[SealedWindow]:
         """Return at most one snapshot, whose PARTIAL rows also have `flags`.
 
@@ -352,6 +379,8 @@ class WindowSealer:
         """
         end_ns = (window + 1) * self._window_ns
         is_lagging = self._log.mark_lagging(sources, end_ns, int(wall_time * 1e9))
+        if is_final:
+            is_lagging &= ~self._snapshots.mark_combined(window, sources)
         if end_ns <= wall_time * 1e9:
             self._snapshots.record_report(window, sources[~is_lagging])
         is_copied = (self._log.arrays.oldest_times[sources] < end_ns) | is_lagging | has_empty_rows
@@ -400,7 +429,7 @@ class WindowSealer:
         start_ns = window * self._window_ns
         earliest = self._find_expiry(wall_time)
         is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_readings, int(wall_time * 1e9))
-        is_resumed = self._overdue.mark_resumed(window, sources) & (self._log.arrays.oldest_times[sources] > start_ns)
+        is_resumed = self._mark_resumed(window, sources)
         is_reopened = self._overdue.mark_new_since(sources, start_ns) & (self._first_watermarks[sources] > start_ns)
         if is_reopened.any():
             is_reopened &= self._log.mark_late_starts(sources, start_ns)
@@ -410,8 +439,8 @@ class WindowSealer:
         is_whole = (np.maximum(observed_times, self._gap_ends[sources]) <= start_ns) & (start_ns >= earliest)
         is_whole &= ~is_truncated
         rows = self._create_rows(sources, reduced, totals)
-        rows["flags"][is_resumed & ~self._has_own_watermarks[sources]] |= RESUMED
-        rows["flags"][is_reopened & (rows["flags"] & RESUMED == 0)] |= REOPENED
+        rows["flags"][is_resumed] |= RESUMED
+        rows["flags"][is_reopened & (~is_resumed | self._has_own_watermarks[sources])] |= REOPENED
         self._overdue.record_window(window, sources[totals > 0], has_expired=start_ns < earliest)
         self._overdue.record_arrival(sources, self._log.arrays, int(wall_time * 1e9))
         is_sent = (totals > 0) & (start_ns >= earliest)
@@ -419,13 +448,30 @@ class WindowSealer:
         self._counters.incomplete_source_windows += int(
             np.count_nonzero(rows["flags"][is_sent & is_whole] & INCOMPLETE)
         )
-        is_partial = ~is_whole & (rows["flags"] & HAS_RAW > 0)  # another producer's copy may lack these readings
-        rows["flags"][is_partial] = INCOMPLETE | PARTIAL | HAS_RAW
-        # A row without readings tells the leaf why the source is missing, and conflicts with no other producer's copy.
-        if len(empty := (~is_whole & ~is_partial | (reduced.counts.max(axis=1) > MAX_WINDOW_READINGS)).nonzero()[0]):
-            rows["flags"][empty], rows["fingerprint"][empty], rows["counts"][empty] = INCOMPLETE, 0, 0
+        # Another producer's copy may lack these readings. CONTESTED without HAS_RAW says that they have been reduced.
+        if len(partial := (~is_whole | (reduced.counts.max(axis=1) > MAX_WINDOW_READINGS)).nonzero()[0]):
+            rows["flags"][partial] = (
+                INCOMPLETE | PARTIAL | np.where(rows["flags"][partial] & HAS_RAW, HAS_RAW, CONTESTED)
+            )
+            rows["counts"][partial] = np.minimum(reduced.counts[partial], MAX_WINDOW_READINGS)
         starts = compute_offsets(reduced.raw_counts)[:-1]
         return SealedWindow(window, rows if is_sent.all() else rows[is_sent], reduced.readings, starts[is_sent])
+
+    def _mark_resumed(self, window: int, sources: IntArray) -> BoolArray:
+        """Mark the `sources` whose first readings of `window` may have gone to another producer.
+
+        An application's own watermark refutes that only if the first reading is not late, and either the watermark
+        came at the window's start or that reading is replayed.
+        """
+        start_ns, arrays = window * self._window_ns, self._log.arrays
+        is_new = self._overdue.mark_interrupted(window, sources) & (arrays.oldest_times[sources] > start_ns)
+        if not is_new.any():
+            return is_new
+        is_resumed = is_new & ~self._overdue.mark_continued(window, sources)
+        if len(indices := (is_new & self._has_own_watermarks[sources]).nonzero()[0]):
+            is_resumed[indices] &= ~self._overdue.mark_replayed(sources[indices], arrays)
+            is_resumed[indices] |= self._log.mark_late_starts(sources[indices], start_ns)
+        return is_resumed
 
     def _create_rows(self, sources: IntArray, reduced: ReducedWindow, totals: IntArray) -> SourceRows:
         rows = create_rows(sources, reduced.counts, reduced.moments, self.layout.is_angle)

@@ -7,9 +7,11 @@ for a partial does not depend on the number of subscriptions.
 import math
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from ridethrough.client.follower import EpochFollower
+from ridethrough.client.subscriber.delivery import find_failed_leaves
 from ridethrough.client.subscriber.output_links import OutputLinks
 from ridethrough.client.subscriber.subscription import Subscription
 from ridethrough.model.data.result import PipelineView
@@ -59,6 +61,8 @@ class SubscriberCore:
             previous_view = self.follower.view
             self.follower.handle_message(link, message, now)
             if self.follower.view is not None and self.follower.view is not previous_view:
+                if previous_view is not None:
+                    self._wait_for_replays(previous_view, self.follower.view, now.wall)
                 self._adopt_view(self.follower.view, now)
 
     def handle_close(self, link: Link, now: Instant) -> None:
@@ -85,6 +89,18 @@ class SubscriberCore:
         self._invalidate_publishers()
         for sender, partials in self._backlog.take_messages():
             self._accept_partials(sender, partials, now)
+
+    def _wait_for_replays(self, previous: PipelineView, view: PipelineView, wall_time: float) -> None:
+        """Delay the outputs that are downstream of a failed leaf."""
+        if len(leaves := find_failed_leaves(previous, view)):
+            layout, is_included = previous.layout, np.ones(len(previous.layout.levels), np.bool_)
+            outputs = {subscription.output for subscription in self.subscriptions} & layout.outputs.keys()
+            outputs = {
+                name for name in outputs if layout.find_upstream(layout.outputs[name], is_included)[leaves].any()
+            }
+            for subscription in self.subscriptions:
+                if subscription.output in outputs:
+                    subscription.wait_for_replays(view, wall_time)
 
     def _invalidate_publishers(self) -> None:
         self._link_update_time, self._subscriptions_by_operator = -math.inf, None

@@ -11,11 +11,15 @@ from functools import cached_property
 import numpy as np
 from pyroaring import BitMap
 
+from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import OutputScope, PipelineView, Result
 from ridethrough.model.data.summary import Provenance
+from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.transport.messages import Partial, Stage
 
 _NO_PROVENANCE = Provenance()
+# Of the deadline, and in seconds: how long after a leaf's failure its sources' producers may take to replay.
+REPLAY_WAIT_SHARE, MAX_REPLAY_WAIT = 0.35, 1.0
 
 
 def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
@@ -26,6 +30,16 @@ def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
     is_upstream = layout.find_upstream(output, np.ones(len(layout.levels), np.bool_))
     is_tree = np.diff(layout.input_offsets)[is_upstream].sum() < is_upstream.sum()
     return not (is_tree and layout.leaf_sizes[is_upstream].sum() == len(scope.sources))
+
+
+def find_failed_leaves(previous: PipelineView, view: PipelineView) -> IntArray:
+    """Return the leaves of `previous` whose workers the epoch of `view` no longer has."""
+    slots = previous.record.epoch.operator_slots[previous.deployment.operators]
+    leaves = ((previous.layout.leaf_sizes > 0) & (slots != UNASSIGNED)).nonzero()[0]
+    failed: IntArray = leaves[
+        ~np.isin(previous.record.epoch.incarnations[slots[leaves]], view.record.epoch.incarnations)
+    ]
+    return failed
 
 
 @dataclass
@@ -89,6 +103,16 @@ class ResultSelector:
         self._state_end: int | None = None  # of the last delivered result
         self._scope: OutputScope | None = None
         self._has_overlap = False
+        self._replay_end_times: dict[int, float] = {}  # in Unix seconds, by the first epoch whose results wait
+
+    def wait_for_replays(self, view: PipelineView, wall_time: float) -> None:
+        """Delay the results of `view` and later epochs, because it replaces the worker of an upstream leaf.
+
+        That worker may have missed a second producer's claim, so the first replayed copy can lack readings.
+        """
+        self._replay_end_times = {epoch: time for epoch, time in self._replay_end_times.items() if time > wall_time}
+        delay = min(REPLAY_WAIT_SHARE * view.layout.deadline_ms / 1000, MAX_REPLAY_WAIT)
+        self._replay_end_times[view.record.epoch.number] = wall_time + delay
 
     def restart_windows(self, window_ms: int) -> None:
         """Continue with windows of another length, from the first that starts after the last result's."""
@@ -157,9 +181,11 @@ class ResultSelector:
         state_end = candidate.provenance.max_last_window
         if state_end is not None and self._state_end is not None and state_end < self._state_end:
             return layout.get_release_time(window)  # the operator is evaluating it again, on the newer state
+        replay_times = (time for number, time in self._replay_end_times.items() if number <= epoch.number)
+        release_time = min(max(replay_times, default=-math.inf), layout.get_release_time(window))
         if self._last_window is not None and window > self._last_window + 1 and not self._has_restarted_windows:
-            return layout.get_release_time(window - 1)  # a replay may still deliver the previous window
-        return -math.inf
+            return max(release_time, layout.get_release_time(window - 1))  # a replay may still deliver that window
+        return release_time
 
     def _create_result(self, window: int, candidate: _Candidate, wall_time: float) -> Result:
         view = candidate.view

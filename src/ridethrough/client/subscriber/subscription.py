@@ -60,6 +60,9 @@ class Subscription:
             if fallback_slot not in (slot, UNASSIGNED):
                 self.spare_addresses = {epoch.get_address(fallback_slot)}
 
+    def wait_for_replays(self, view: PipelineView, wall_time: float) -> None:
+        self._selector.wait_for_replays(view, wall_time)
+
     def expire_publishers(self, now: float) -> float:
         """Remove the publishers of the epochs that have drained, and return the next expiry."""
         self._publishers = {key: value for key, value in self._publishers.items() if value.expiry > now}
