@@ -28,6 +28,17 @@ async def test_member_with_a_full_disk_rejoins_when_space_returns(cluster, monke
         await cluster.crash(3, 4)
 
 
+async def test_a_sole_member_completes_a_write_after_a_stall_of_8_seconds(single_member):
+    store, process = single_member.open_store(timeout=30), single_member.find_process(0)
+    generation = store.generation
+    process.suspend()
+    write = asyncio.create_task(store.put("key", b"value"))
+    await asyncio.sleep(8)
+    process.resume()
+    await write
+    assert (await store.get("key"), single_member.supervisors[0].report.generation) == (b"value", generation)
+
+
 async def force_elections(cluster):
     """With slow disks a leader occasionally lasts and commits, and then the timeout rightly stays as it is."""
     while True:

@@ -7,27 +7,40 @@ import random
 import pytest
 
 from ridethrough.store.base import StoreUnavailableError
-from ridethrough.store.etcd.membership import format_unused_url
 from tests.polling import wait_until
-from tests.store.cluster import EtcdCluster, Writer, resume_processes
+from tests.store.cluster import EtcdCluster, Writer, resume_processes, write_wrapper
 
 pytestmark = pytest.mark.cluster
 
+HANGING_ETCD = '[ "$1" = --version ] || exec sleep 600; exec etcd'
 
-async def wait_for_all_voters(cluster, crashed_indices=()):
-    """A join or a new generation gives an absent member an unused peer URL, which only that member restores."""
 
-    def get_peer_urls(member):
-        unused = [format_unused_url(member.id)], [format_unused_url(member.placer_index)]
-        is_replaced = member.placer_index in crashed_indices and member.peer_urls in unused
-        return [cluster.members[member.placer_index].peer_url] if is_replaced else member.peer_urls
+async def describe_voters(cluster):
+    return sorted((member.name, member.peer_urls, member.is_learner) for member in await cluster.list_members())
 
+
+def list_expected_voters(cluster):
+    return [(member.name, [member.peer_url], False) for member in cluster.members]
+
+
+async def assert_all_members_vote(cluster):
+    assert await describe_voters(cluster) == list_expected_voters(cluster)
+
+
+async def wait_for_all_voters(cluster):
     async def has_expected_members():
-        actual[:] = sorted((item.name, get_peer_urls(item), item.is_learner) for item in await cluster.list_members())
-        return actual == [(member.name, [member.peer_url], False) for member in cluster.members]
+        actual[:] = await describe_voters(cluster)
+        return actual == list_expected_voters(cluster)
 
     actual = []
     await wait_until(has_expected_members, lambda: (actual, cluster.describe_members()))
+
+
+async def compact_log(cluster):
+    """A paused member's socket buffers up to 512 appends. etcd keeps the 5,000 entries before its last snapshot."""
+    store = cluster.open_store(timeout=20)
+    for _ in range(140):
+        await asyncio.gather(*(store.put("filler", b"") for _ in range(50)))
 
 
 async def test_rolling_restart_gives_every_member_a_new_identity(cluster):
@@ -66,25 +79,42 @@ async def test_member_rejoins_from_a_snapshot_while_a_peer_is_paused(cluster):
         await cluster.restart(4)
         cluster.find_process(1).resume()
         await cluster.crash(2, 3)
-    await wait_for_all_voters(cluster, crashed_indices=(2, 3))
+    await assert_all_members_vote(cluster)
     await cluster.restart(2, 3)
     await wait_for_all_voters(cluster)
 
 
-@pytest.mark.xfail(reason="R19: the survivors lose their quorum and found a generation", raises=AssertionError)
-async def test_a_member_that_missed_a_join_and_a_snapshot_completes_the_quorum(cluster):
-    store = cluster.open_store(timeout=20)
+@pytest.mark.parametrize("leader_index", [0, 4], ids=["snapshot", "unknown_leader"])
+async def test_a_member_that_missed_a_join_completes_the_quorum(cluster, leader_index):
+    """The leader must dial member 1 to send a snapshot, and to send anything if member 1 has never heard of it."""
+    await cluster.move_leadership(0)
+    generation, paused_process = cluster.supervisors[0].report.generation, cluster.find_process(1)
+    paused_process.suspend()
+    await cluster.crash(4)
+    await compact_log(cluster)
+    await cluster.restart(4)
+    await cluster.move_leadership(leader_index)
+    await cluster.crash(2, 3)
+    resume_processes([paused_process])
+    async with Writer(cluster):
+        assert cluster.supervisors[0].report.generation == generation
+    await assert_all_members_vote(cluster)
+
+
+async def test_a_paused_member_regains_its_peer_url_if_the_joining_placer_crashes(cluster):
     await cluster.move_leadership(0)
     cluster.find_process(1).suspend()
     await cluster.crash(4)
-    for _ in range(115):
-        await asyncio.gather(*(store.put("filler", b"") for _ in range(50)))
-    await cluster.restart(4)
-    generation = cluster.supervisors[0].report.generation
-    await cluster.crash(2, 3)
-    cluster.find_process(1).resume()
-    async with Writer(cluster):
-        assert cluster.supervisors[0].report.generation == generation
+    cluster.config_options["executable"] = write_wrapper(cluster.directory, HANGING_ETCD)
+    cluster.start(4)
+
+    async def has_peer_url():
+        return any(member.peer_urls == [cluster.members[1].peer_url] for member in await cluster.list_members())
+
+    await wait_until(lambda: cluster.find_process(4))
+    assert not await has_peer_url()
+    await cluster.crash(4)
+    await wait_until(has_peer_url)
 
 
 async def test_two_members_rejoin_together_with_a_voter_for_every_placer(cluster):

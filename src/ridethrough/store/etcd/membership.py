@@ -2,6 +2,9 @@
 
 A placer joins under a new identity: it adds a learner, catches up, is promoted, and only then removes its previous
 identity. So the voters are never fewer than the placers. Every step starts from the member list and can be repeated.
+
+Absent members have unused peer URLs only while a learner starts. A leader dials that URL to send a snapshot, and to send
+anything to a member that has missed the leader's own join, so such a member could not complete a quorum.
 """
 
 import re
@@ -17,9 +20,13 @@ def format_member_name(index: int) -> str:
     return f"placer-{index}"
 
 
-def format_unused_url(identifier: int) -> str:
-    """A starting etcd queries every member in turn, and waits on a silent one. This URL refuses at once."""
-    return f"unix://absent-{identifier:x}:0"
+def format_unused_url(identifier: int, original_url: str = "") -> str:
+    """A starting etcd queries every member in turn, and waits on a silent one. This URL refuses at once.
+
+    It encodes `original_url`, so that any placer can restore that.
+    """
+    suffix = f"-{original_url.encode().hex()}" if original_url else ""
+    return f"unix://absent-{identifier:x}{suffix}:0"
 
 
 class LearnerRemovedError(Exception):
@@ -37,6 +44,12 @@ class RaftMember(msgspec.Struct, frozen=True):
     def placer_index(self) -> int:
         match = re.fullmatch(r"placer-(\d+)", self.name)
         return int(match[1]) if match else -1
+
+    @property
+    def original_url(self) -> str:
+        """The peer URL before a join replaced it. Empty if the member's identity will never run again."""
+        match = re.fullmatch(r"unix://absent-[0-9a-f]+(?:-([0-9a-f]+))?:0", self.peer_urls[0])
+        return bytes.fromhex(match[1] or "").decode() if match else self.peer_urls[0]
 
 
 class Membership:
@@ -61,7 +74,8 @@ class Membership:
             if member.is_learner:
                 await self.remove_member(member)
                 continue
-            url = member.peer_urls[0] if member.peer_urls[0] in live_urls else format_unused_url(member.id)
+            if (url := member.peer_urls[0]) not in live_urls:
+                url = format_unused_url(member.id, "" if member.original_url == peer_url else member.original_url)
             await self.move_member(member, url)
             cluster[f"{member.id:x}"] = url
         response = await self._call_method("cluster/member/add", {"peerURLs": [peer_url], "isLearner": True})
@@ -71,11 +85,19 @@ class Membership:
         members = await self.list_members()
         if (learner := next((member for member in members if member.id == member_id), None)) is None:
             raise LearnerRemovedError(f"another placer has removed the learner {member_id:x}")
+        await self.restore_peer_urls(members)
         if learner.is_learner:
             await self._call_method("cluster/member/promote", {"ID": member_id})
         for member in members:
             if member.placer_index == index and member.id != member_id:
                 await self.remove_member(member)
+
+    async def restore_peer_urls(self, members: list[RaftMember]) -> None:
+        """Undo the moves of `add_learner`. A learner that has not started yet then exits."""
+        used_urls = {url for member in members for url in member.peer_urls}
+        for member in members:
+            if member.original_url and member.original_url not in used_urls:
+                await self.move_member(member, member.original_url)
 
     async def move_member(self, member: RaftMember, peer_url: str) -> None:
         if member.peer_urls != [peer_url]:

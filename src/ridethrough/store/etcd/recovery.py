@@ -61,6 +61,9 @@ class ClusterView:
             for index, report in self.reports.items()
         )
 
+    def has_joiner(self) -> bool:
+        return any(report.state == "learner" for report in self.reports.values())
+
     def find_invitation(self) -> StoreReport | None:
         """Return the report of a peer that is founding a generation with the local placer."""
         return next((report for report in self.reports.values() if _is_founder(self.local, report)), None)

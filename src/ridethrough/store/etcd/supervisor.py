@@ -43,6 +43,8 @@ _JOIN_ANNOUNCEMENT_PERIOD = 0.2  # for a report to reach the other joining place
 _LOSS_CONFIRMATION_PERIOD = 0.3  # longer than the reports need to show a change
 # In election timeouts. A member restarts if it has no quorum for that long, although it hears a majority of placers.
 _CALL_TIMEOUT, _QUORUM_TIMEOUT = 10, 50
+# A sole voter is usually waiting for its disk. A restart would fail its pending writes, and write 128 MB to that disk.
+_SOLE_VOTER_TIMEOUT = 300
 _ELECTION_TIMEOUT_FACTOR = 4
 _MAX_ELECTION_TIMEOUT_MS = 5000
 _MIN_TRANSFER_INTERVAL, _MAX_TRANSFER_INTERVAL = 0.25, 60.0
@@ -238,7 +240,9 @@ class EtcdSupervisor:
             timer.record_view(view, now)
             if now - timer.viable_time > _LOSS_CONFIRMATION_PERIOD:
                 return "its generation has lost the quorum"
-            max_seconds = (1 + self._quorum_timeout_count) * _QUORUM_TIMEOUT * timeout_ms / 1000
+            is_sole_voter = view.is_majority(1) and self.report.state == "voter"
+            quorum_timeout = _SOLE_VOTER_TIMEOUT if is_sole_voter else _QUORUM_TIMEOUT
+            max_seconds = (1 + self._quorum_timeout_count) * quorum_timeout * timeout_ms / 1000
             # etcd sends no heartbeat while it syncs its log, so no leader lasts if the disks are too slow.
             can_raise = timer.suspects_disks and timeout_ms * _ELECTION_TIMEOUT_FACTOR <= _MAX_ELECTION_TIMEOUT_MS
             if (seconds := max(now - timer.quorum_time, can_raise * timer.outage_seconds)) > max_seconds:
@@ -295,6 +299,8 @@ class EtcdSupervisor:
                         await self.acquire_leadership()
                     else:
                         await membership.remove_member(member)
+            if status.is_leader and not self._get_view().has_joiner():  # one may have failed before it restored them
+                await membership.restore_peer_urls(members)
             await asyncio.to_thread(self._process.rotate_output)
         except (StoreUnavailableError, OSError) as error:
             _logger.info("etcd maintenance failed: %s", error)
