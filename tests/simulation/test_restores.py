@@ -18,6 +18,11 @@ from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Schedule
 from tests.simulation.test_lost_disks import list_violations
 
+REFUSAL = (
+    "the change was not applied, because a restore at another address could undo it: the relays of 2 of 3 clusters "
+    "do not confirm it; reconnect them, or run `ridethrough placers proceed` to rely on the placers' disks alone"
+)
+
 
 class SinglePlacerCluster(VirtualCluster):
     is_bootstrapped = False
@@ -179,15 +184,38 @@ def test_a_placer_without_most_clusters_refuses_changes_until_they_return_or_it_
         cluster.administrator.submit_request(requests.create_drain_request(target))
         cluster.scheduler.run_for(8.0)
         assert cluster.monitor.head.drained_targets == ()
+        assert any(REFUSAL in line for line in cluster.monitor.trace)
         if remedy == "override":
             cluster.placers[0].process.node.evidence.is_overridden = True
-            cluster.scheduler.run_for(3.0)
+            cluster.scheduler.run_for(2.0)
             assert cluster.monitor.head.drained_targets == (target,)
         cluster.network.unblock_routes(routes)
         cluster.scheduler.run_for(12.0)
         assert cluster.monitor.head.drained_targets == (target,)
 
     run_script(isolate_with_one_cluster)
+
+
+def test_a_restart_ends_an_override_so_that_a_replaced_placer_acknowledges_nothing():
+    """While the placer is down, the unreachable workers may move to a backup that is restored at another address."""
+
+    def restart_after_override(cluster):
+        absent = list_remote_workers(cluster)
+        cluster.network.block_routes(routes := [*product(cluster.placers, absent), *product(absent, cluster.placers)])
+        cluster.scheduler.run_for(12.0)
+        cluster.placers[0].process.node.evidence.is_overridden = True
+        first_target, second_target = (f"worker:{host.name}" for host in absent[:2])
+        cluster.administrator.submit_request(requests.create_drain_request(first_target))
+        cluster.scheduler.run_for(2.0)
+        cluster.replace_disk(cluster.store.values)
+        cluster.administrator.submit_request(requests.create_drain_request(second_target))
+        cluster.scheduler.run_for(8.0)
+        assert cluster.monitor.head.drained_targets == (first_target,)
+        assert any(REFUSAL in line for line in cluster.monitor.trace)
+        cluster.network.unblock_routes(routes)
+        cluster.scheduler.run_for(12.0)
+
+    run_script(restart_after_override)
 
 
 def test_a_placer_acknowledges_changes_while_the_workers_of_most_clusters_are_stopped():

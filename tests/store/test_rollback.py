@@ -12,6 +12,7 @@ import pytest
 import ridethrough
 from ridethrough.model.errors import RidethroughError
 from ridethrough.placer.epochs.log import EpochLog
+from ridethrough.placer.epochs.recent_history import MAX_CARRIED_ENTRIES
 from ridethrough.store.replica import ETCD_DIRECTORY, STORE_FILE, mark_bootstrap
 from ridethrough.store.sqlite import SqliteStore
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
@@ -110,6 +111,30 @@ async def test_deployment_on_one_absent_disk_of_three_survives_a_rollback(is_fle
         await cluster.inject_fault("restart", "placer:0")
         await cluster.wait_until_ready(60)
         assert (await client.admin.get_pipeline(PIPELINE.name)).weight == 2.0
+
+
+async def test_a_returning_replica_completes_the_history_after_a_rollback():
+    async def list_entries():
+        return [(entry.epoch, entry.changes) for entry in await retry_change(client.admin.get_history)]
+
+    async def has_expected_entries():
+        return (await list_entries())[: len(expected)] == expected
+
+    async with start_cluster(3) as (cluster, client):
+        await cluster.inject_fault("crash", "placer:2")
+        await cluster.inject_fault("snapshot", "placer:1")
+        for change in [client.admin.drain, client.admin.undrain] * (MAX_CARRIED_ENTRIES // 2 + 1):
+            await retry_change(partial(change, FIRST_CLUSTER))
+        expected = await list_entries()
+        await cluster.inject_fault("crash", "placer:0", "placer:1")
+        roll_back_disk(cluster, 1)
+        await cluster.inject_fault("restart", "placer:1", "placer:2")
+        report = await retry_change(lambda: client.admin.drain(SECOND_CLUSTER))
+        assert not await has_expected_entries()
+        await cluster.inject_fault("restart", "placer:0")
+        await wait_until(has_expected_entries)
+        assert report.epoch > 10**12  # a new generation continues at Unix time in milliseconds
+        assert (await client.admin.get_history_entry(report.epoch)).cause == f"drain: {SECOND_CLUSTER}"
 
 
 async def test_corrupt_replica_is_replaced_and_no_acknowledged_change_is_lost():

@@ -85,9 +85,10 @@ class AdminClient:
         """Return each placer's health, or None if it does not answer. `configured_only` selects the client file's."""
         return list(await asyncio.gather(*map(self._get_placer_health, self._seeds if configured_only else self._urls)))
 
-    async def get_status(self, placer: int | None = None) -> Status:
-        """`placer` is a position in the client file."""
-        return await self._request_json(Status, "GET", "/v1/status", placer=placer)
+    async def get_status(self, placer: int | None = None, *, checks_changes: bool = False) -> Status:
+        """`placer` is a position in the client file. `checks_changes` sets `change_refusal`, and may probe workers."""
+        path = "/v1/status" + "?check_changes=true" * checks_changes
+        return await self._request_json(Status, "GET", path, placer=placer)
 
     async def get_history(self, limit: int = 100, lists_moves: bool = False) -> list[HistoryEntry]:
         """Return the last `limit` epochs in ascending order. With `lists_moves`, the last 100 have `moved`."""

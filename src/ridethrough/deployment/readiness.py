@@ -42,10 +42,10 @@ async def wait_for_windows(admin: AdminClient, window_count: int) -> None:
 
 async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_down_workers: int) -> str | None:
     try:
-        status = await admin.get_status()
+        status = await admin.get_status(checks_changes=True)
         for position, health in enumerate(await admin.get_health(configured_only=True) if status.is_stale else ()):
             if status.is_stale and health and health.is_ready:  # the first answer came from a placer that is cut off
-                status = await admin.get_status(position)
+                status = await admin.get_status(position, checks_changes=True)
     except RidethroughError as error:
         return str(error)
     readiness = {health.index: health.is_ready for health in await admin.get_health() if health}
@@ -66,6 +66,8 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
         for name, cluster in status.clusters.items()
     }
     if sum(down_counts.values()) <= max_down_workers:
+        if status.change_refusal:
+            return f"the placers refuse changes: {status.change_refusal}"
         names = status.unreplicated_operators[:_LISTED_OPERATOR_COUNT]  # the next host may have their only copy
         return f"operators are loading, or copying their states: {', '.join(names)}" if names else None
     entries = [f"{count} in {name}" for name, count in down_counts.items() if count]

@@ -17,6 +17,7 @@ from ridethrough.model.placers import PlacerSet, StoreReport
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.controller import Controller
+from ridethrough.placer.epochs.history_gaps import HistoryMerger
 from ridethrough.placer.epochs.log import EpochLog
 from ridethrough.process.tasks import race_coroutines
 from ridethrough.store.base import HEAD_KEY, Store, StoreUnavailableError, decode_epoch_number
@@ -30,6 +31,7 @@ logger = logging.getLogger(__name__)
 POLL_INTERVAL = 0.05
 SLOW_POLL_INTERVAL = 1.0
 WRITE_CHECK_INTERVAL = 0.25
+HISTORY_MERGE_INTERVAL = 2.0
 STORE_LEADERSHIP_DELAY = 2.0  # a placer leads for this long before it moves etcd's leadership to itself
 
 
@@ -134,8 +136,21 @@ class PlacerStorage:
                 except RidethroughError:
                     await asyncio.sleep(SLOW_POLL_INTERVAL)
         await race_coroutines(
-            _exchange_reports(core, supervisor), _follow_leadership(core, supervisor), supervisor.run()
+            _exchange_reports(core, supervisor),
+            _follow_leadership(core, supervisor),
+            self._merge_history(core),
+            supervisor.run(),
         )
+
+    async def _merge_history(self, core: PlacerCore) -> NoReturn:
+        merger = HistoryMerger(self._replica, self.store)
+        while True:
+            await asyncio.sleep(HISTORY_MERGE_INTERVAL)
+            if core.can_commit and core.evidence.is_verified:
+                try:
+                    await merger.merge_gaps(core.evidence.report.generation)
+                except RidethroughError as error:
+                    logger.info("the replica's history was not merged with the store's: %s", error)
 
     async def _select_etcd(self, core: PlacerCore, supervisor: EtcdSupervisor) -> None:
         self._proxy.target = supervisor.store

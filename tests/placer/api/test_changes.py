@@ -202,7 +202,7 @@ async def test_the_history_names_the_requester_of_a_recovered_epoch(recovered_lo
         MAX_CARRIED_ENTRIES,
         pytest.param(
             MAX_CARRIED_ENTRIES + 1,
-            marks=pytest.mark.xfail(reason="L37: an epoch carries 16 entries", raises=AssertionError, strict=True),
+            marks=pytest.mark.xfail(reason="L37: no disk has the older entries", raises=AssertionError, strict=True),
         ),
     ],
 )

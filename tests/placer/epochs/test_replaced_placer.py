@@ -6,6 +6,7 @@ import socket
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.deployment.readiness import wait_until_ready
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.placers import StoreReport
 from ridethrough.placer.api.requests import create_inventory_request
@@ -14,6 +15,8 @@ from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.store.sqlite import SqliteStore
 from tests.epochs import list_identities
 from tests.placer.api.test_changes import Placer, make_deploy, make_inventory
+from tests.polling import wait_until
+from tests.store.test_rollback import INVENTORY, start_cluster
 
 
 @pytest.fixture(params=["sqlite", "external"])
@@ -47,6 +50,28 @@ async def test_a_change_is_refused_while_most_clusters_are_down_and_one_of_their
     assert not placer.controller.state.epoch.deployments
 
 
+async def test_the_refusal_is_reported_exactly_while_changes_are_refused(fleet):
+    placer, sockets = fleet
+    assert await placer.controller.find_change_refusal() is None
+    await remove_workers(placer, 2)
+    assert await placer.controller.find_change_refusal() is None
+    sockets[1].listen()
+    assert "the relays of 2 of 3 clusters" in await placer.controller.find_change_refusal()
+    placer.controller.evidence.is_overridden = True
+    assert await placer.controller.find_change_refusal() is None
+
+
+async def test_no_further_override_is_needed_once_the_lost_clusters_are_removed(fleet):
+    placer, sockets = fleet
+    await remove_workers(placer, 2)
+    sockets[1].listen()
+    placer.controller.evidence.is_overridden = True
+    inventory = placer.controller.state.specification.inventory
+    await placer.submit_request(create_inventory_request(replace(inventory, clusters=inventory.clusters[2:])))
+    placer.controller.evidence.is_overridden = False
+    assert (await placer.submit_request(make_deploy())).committed
+
+
 async def test_clusters_that_never_had_a_worker_confirm_no_change(fleet):
     placer, sockets = fleet
     await placer.submit_request(create_inventory_request(make_inventory(*[0.01] * 6)))
@@ -68,3 +93,19 @@ async def test_relay_reports_from_before_a_change_do_not_confirm_it(fleet):
     placer.controller.evidence.record_relay = lambda *_: None
     with pytest.raises(RidethroughError, match="is committed, but not yet safe from a restore"):
         await placer.submit_request(make_deploy())
+
+
+@pytest.mark.cluster
+async def test_wait_fails_while_a_single_placer_refuses_changes():
+    async def reports_refusal():
+        try:
+            await wait_until_ready(client.admin, 0, max_down_workers=len(INVENTORY.clusters))
+        except RidethroughError as error:
+            return "the placers refuse changes: the relays of" in str(error)
+        return False
+
+    async with start_cluster(1) as (cluster, client):
+        await cluster.inject_fault("pause", *(item.name for item in INVENTORY.clusters[1:]))
+        await wait_until(reports_refusal)
+        await client.admin.override_evidence()
+        await wait_until_ready(client.admin, 60, max_down_workers=len(INVENTORY.clusters))

@@ -131,6 +131,7 @@ class Status(msgspec.Struct, frozen=True):
     measured_demands: list[MeasuredDemand] = []
     unreplicated_operators: list[str] = []  # with a replica that is loading or lacks the state; at most 200
     removed_placers: tuple[int, ...] = ()  # indices that never become members again
+    change_refusal: str | None = None  # only with `check_changes=true`: why the placer would refuse an admin change
 
 
 class AdminChange(msgspec.Struct, frozen=True):

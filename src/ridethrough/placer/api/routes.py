@@ -49,6 +49,7 @@ from ridethrough.transport.http import (
 
 logger = logging.getLogger(__name__)
 
+MAX_INTEGER_DIGITS = 18  # an epoch number can be Unix time in milliseconds
 STATUS_CONFIRMATION_TIMEOUT = 1.0  # afterwards the status is marked as stale
 
 _REQUEST_ID_PATTERN = re.compile(r"[A-Za-z0-9._-]{1,64}")
@@ -58,8 +59,10 @@ _get_pipeline_statuses = lru_cache(maxsize=1)(build_pipeline_statuses)
 def _parse_integer(request: web.Request, name: str, default: int) -> int:
     if (text := request.query.get(name)) is None:
         return default
-    if not (text.isdecimal() and len(text) < 10 and int(text) > 0):
-        raise InvalidInputError(f"{name} must be a positive integer of at most 9 digits, got {text!r}")
+    if not (text.isdecimal() and len(text) <= MAX_INTEGER_DIGITS and int(text) > 0):
+        raise InvalidInputError(
+            f"{name} must be a positive integer of at most {MAX_INTEGER_DIGITS} digits, got {text!r}"
+        )
     return int(text)
 
 
@@ -158,9 +161,11 @@ class AdminApi:
                 self._controller.describe_wait()
                 or "this placer has just started and is catching up with the workers' epoch; try again"
             )
+        checks_changes = request.query.get("check_changes") == "true" and not is_stale
+        refusal = await self._controller.find_change_refusal() if checks_changes else None
         state = self._controller.get_state()
         pipelines = await self._runtime.compute(partial(_get_pipeline_statuses, state))
-        status = build_status(self._core, state, pipelines, time.monotonic())
+        status = replace(build_status(self._core, state, pipelines, time.monotonic()), change_refusal=refusal)
         return create_json_response(replace(status, certificate_expiry=self._find_first_expiry(), is_stale=is_stale))
 
     async def _get_history(self, request: web.Request) -> web.Response:

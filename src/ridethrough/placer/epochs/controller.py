@@ -22,7 +22,7 @@ from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
-from ridethrough.placer.epochs.moves import StoredHistoryEntry
+from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
 from ridethrough.placer.epochs.planned import prepare_replicas
 from ridethrough.placer.epochs.restoration import adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
@@ -77,7 +77,7 @@ class Controller:
         evidence: StoreEvidence,
         configured_placers: PlacerSet,
     ) -> None:
-        self.log = EpochLog(store)
+        self.log = EpochLog(store, self._rebuild_moves)
         self.evidence = evidence
         self._store, self._configured_placers = store, configured_placers
         self.state: State | None = None
@@ -133,7 +133,7 @@ class Controller:
     async def confirm_epoch(self, base: State, number: int) -> None:
         """Return once no recovery can lose epoch `number`, which follows or is `base`. It may then be acknowledged."""
         generation = self.evidence.report.generation
-        if reason := await self._wait_for_copies(base, number):
+        if reason := await self._wait_for_copies(base, number, CONFIRMATION_TIMEOUT):
             outcome = "already satisfies the request, but is" if number == base.epoch.number else "is committed, but"
             raise RidethroughError(f"epoch {number} {outcome} not yet safe from {self._loss_cause}: {reason}")
         if generation:  # if it is still live, any later one collects its evidence after those copies were made
@@ -145,14 +145,18 @@ class Controller:
     def _loss_cause(self) -> str:
         return "a lost disk" if self.evidence.report.generation else "a restore at another address"
 
-    async def _wait_for_copies(self, base: State, number: int) -> str | None:
-        """Return the result of `StoreEvidence.describe_missing_copies` once it is None, or after the timeout."""
-        deadline = self._runtime.read_clock().monotonic + CONFIRMATION_TIMEOUT
+    async def find_change_refusal(self) -> str | None:
+        """Return why an admin change would be refused now for lack of replicas or relays."""
+        return await self._wait_for_copies(self.get_state(), 0, timeout=0.0)
+
+    async def _wait_for_copies(self, base: State, number: int, timeout: float) -> str | None:
+        """Return the result of `StoreEvidence.describe_missing_copies` once it is None, or after `timeout` seconds."""
+        deadline = self._runtime.read_clock().monotonic + timeout
         while reason := self.evidence.describe_missing_copies(base.epoch, self.get_state().epoch, number):
             addresses = self.evidence.select_probe_addresses(self.get_state().epoch, number)
             if addresses is not None and await self._runtime.check_refusals(addresses):
                 return None
-            if self._runtime.read_clock().monotonic > deadline:
+            if self._runtime.read_clock().monotonic >= deadline:
                 break
             await self._runtime.sleep(CONFIRMATION_POLL_INTERVAL if addresses is None else PROBE_RETRY_DELAY)
         return reason
@@ -161,6 +165,14 @@ class Controller:
         data = await self.log.read_epoch(head)
         specification = await self._load_specification(decode_epoch(data), {})
         return State(decode_record(data, specification.blobs, self.state.record if self.state else None), specification)
+
+    async def _rebuild_moves(self, previous_head: Head, state: State) -> bytes | None:
+        try:
+            previous = await self._read_state(previous_head)
+        except RidethroughError as error:  # the recovery does not depend on that epoch
+            logger.warning("the moves of a recovered epoch were not rebuilt", extra={"error": str(error)})
+            return None
+        return (await self._runtime.compute(partial(pack_moves, previous, state)))[2]
 
     async def create_first_epoch(self, inventory: Inventory) -> None:
         specification = await self._runtime.compute(partial(Specification, encode_document(inventory), {}, ()))
@@ -217,7 +229,7 @@ class Controller:
         if transaction.changes and self.evidence.report.generation:
             self._require_copies(base)
         elif transaction.changes:
-            self._refuse_change(await self._wait_for_copies(base, 0))
+            self._refuse_change(await self._wait_for_copies(base, 0, CONFIRMATION_TIMEOUT))
         if base.specification.operator_keys:
             prepared = await prepare_replicas(self, self._runtime, base, proposal, placement, transaction)
             if prepared is None:

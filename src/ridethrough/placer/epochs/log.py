@@ -3,7 +3,7 @@
 `head` holds the latest epoch's number and digest, and a commit is one compare-and-swap on it. Every other key is
 immutable: `epochs/NUMBER-DIGEST/CHUNK`, `blobs/DIGEST/CHUNK` and `history/NUMBER`. Keys are deleted only within a
 commit, so a blob that was written after the base epoch was read still exists if the swap succeeds. The exceptions are
-under `versions/`: see `placer.api.changes`.
+under `versions/` (see `placer.api.changes`), and history entries that `history_gaps` completes.
 """
 
 import itertools
@@ -13,12 +13,14 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import NamedTuple
 
 import zstandard
+from msgspec.structs import replace
 
 from ridethrough.model.encoding import compress, compute_digest, decompress
 from ridethrough.model.epoch import CauseKind, EpochRecord, decode_epoch, decode_record
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.epochs.commit_times import CommitTimes
+from ridethrough.placer.epochs.history_gaps import HISTORY_GAPS_KEY, record_gap
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
 from ridethrough.placer.epochs.recent_history import decode_entry, encode_entry, list_carried_entries
 from ridethrough.placer.epochs.specification import Blob
@@ -84,11 +86,16 @@ def _split_chunks(prefix: str, data: bytes) -> dict[str, bytes]:
 
 
 class EpochLog:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    """`rebuild_moves` returns the packed moves from a stored epoch to its successor, or None if it cannot."""
+
+    def __init__(
+        self, store: Store, rebuild_moves: Callable[[Head, State], Awaitable[bytes | None]] | None = None
+    ) -> None:
+        self._store, self._rebuild_moves = store, rebuild_moves
         self.commit_times = CommitTimes(store)
         self._garbage_keys: list[str] = []
         self._history: dict[str, StoredHistoryEntry] = {}
+        self._history_gaps: bytes | None = None  # the value of HISTORY_GAPS_KEY for which `_history` is valid
 
     async def read_head(self) -> Head | None:
         value = await self._store.get(HEAD_KEY)
@@ -140,8 +147,11 @@ class EpochLog:
         return decode_record(data, {digest: (await self.read_blob(digest)).data for digest in digests}, None)
 
     async def read_history(self, limit: int) -> list[StoredHistoryEntry]:
+        gaps = await self._store.get(HISTORY_GAPS_KEY)
         all_keys = await self._list_keys(HISTORY_PREFIX)
-        history = self._history = {key: self._history[key] for key in all_keys if key in self._history}
+        cached = self._history if gaps == self._history_gaps else {}
+        history = {key: cached[key] for key in all_keys if key in cached}
+        self._history, self._history_gaps = history, gaps
         keys = all_keys[-limit:]
         if missing_keys := [key for key in keys if key not in history]:
             async for page in read_pages(self._store, missing_keys[0], missing_keys[-1] + "\0"):
@@ -178,7 +188,7 @@ class EpochLog:
             # `base` was committed, so a store that is behind it has been restored from a backup.
             logger.warning("the store is behind a committed epoch", extra={"epoch": base.epoch.number})
             puts[ROLLBACK_KEY] = b"%d" % base.epoch.number
-            await self._write_lost_entries(base, decode_epoch_number(actual))
+            await self._write_lost_entries(base, decode_head(actual) if actual else Head(0, b""))
             actual = await self._swap_head(actual, state, entry, {}, transaction, puts)
         return actual == head
 
@@ -193,11 +203,17 @@ class EpochLog:
             *history_keys[:-RETAINED_HISTORY_COUNT],
         ]
 
-    async def _write_lost_entries(self, base: State, stored_number: int) -> None:
+    async def _write_lost_entries(self, base: State, stored: Head) -> None:
         # An epoch of release 0.2.1 carries no entry, so its moves and requester are unknown.
-        entries = list_carried_entries(base.record) or [build_history_entry(base, base)]
-        if lost := [entry for entry in entries if entry.epoch > stored_number]:
-            await self._store.put_all({format_history_key(entry.epoch): encode_entry(entry) for entry in lost})
+        entries = list_carried_entries(base.record) or [replace(build_history_entry(base, base), packed_moves=None)]
+        if not (lost := [entry for entry in entries if entry.epoch > stored.number]):
+            return
+        follows_store = base.epoch.recent_history and base.epoch.previous_digest == stored.digest
+        if lost[0].packed_moves is None and follows_store and self._rebuild_moves:
+            lost[0] = replace(lost[0], packed_moves=await self._rebuild_moves(stored, base))
+        await self._store.put_all({format_history_key(entry.epoch): encode_entry(entry) for entry in lost})
+        if lost[-1].previous_digest != stored.digest.hex() or any(entry.packed_moves is None for entry in lost):
+            await record_gap(self._store, stored.number + 1, base.epoch.number)
 
     async def _swap_head(
         self,

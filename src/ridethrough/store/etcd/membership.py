@@ -3,8 +3,8 @@
 A placer joins under a new identity: it adds a learner, catches up, is promoted, and only then removes its previous
 identity. So the voters are never fewer than the placers. Every step starts from the member list and can be repeated.
 
-Absent members have unused peer URLs only while a learner starts. A leader dials that URL to send a snapshot, and to send
-anything to a member that has missed the leader's own join, so such a member could not complete a quorum.
+Absent members have unused peer URLs only while a learner starts. A leader dials that URL to send a snapshot, and to
+send anything to a member that has missed the leader's own join, so such a member could not complete a quorum.
 """
 
 import re
