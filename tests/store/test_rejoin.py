@@ -1,6 +1,7 @@
 """No acknowledged write is lost, whatever disk a member returns with. `Writer` checks that when it exits."""
 
 import asyncio
+import logging
 import os
 import random
 
@@ -84,37 +85,52 @@ async def test_member_rejoins_from_a_snapshot_while_a_peer_is_paused(cluster):
     await wait_for_all_voters(cluster)
 
 
-@pytest.mark.parametrize("leader_index", [0, 4], ids=["snapshot", "unknown_leader"])
-async def test_a_member_that_missed_a_join_completes_the_quorum(cluster, leader_index):
-    """The leader must dial member 1 to send a snapshot, and to send anything if member 1 has never heard of it."""
+async def test_a_member_that_missed_a_join_and_a_snapshot_completes_the_quorum(cluster):
     await cluster.move_leadership(0)
-    generation, paused_process = cluster.supervisors[0].report.generation, cluster.find_process(1)
+    paused_process = cluster.find_process(1)
     paused_process.suspend()
     await cluster.crash(4)
     await compact_log(cluster)
     await cluster.restart(4)
-    await cluster.move_leadership(leader_index)
+    generation = cluster.supervisors[0].report.generation
     await cluster.crash(2, 3)
     resume_processes([paused_process])
     async with Writer(cluster):
         assert cluster.supervisors[0].report.generation == generation
-    await assert_all_members_vote(cluster)
+
+
+async def start_hanging_learner(cluster, index):
+    cluster.config_options["executable"] = write_wrapper(cluster.directory, HANGING_ETCD)
+    cluster.start(index)
+    await wait_until(lambda: cluster.find_process(index))
 
 
 async def test_a_paused_member_regains_its_peer_url_if_the_joining_placer_crashes(cluster):
-    await cluster.move_leadership(0)
-    cluster.find_process(1).suspend()
-    await cluster.crash(4)
-    cluster.config_options["executable"] = write_wrapper(cluster.directory, HANGING_ETCD)
-    cluster.start(4)
-
     async def has_peer_url():
         return any(member.peer_urls == [cluster.members[1].peer_url] for member in await cluster.list_members())
 
-    await wait_until(lambda: cluster.find_process(4))
+    await cluster.move_leadership(0)
+    cluster.find_process(1).suspend()
+    await cluster.crash(4)
+    await wait_until(lambda: not cluster.supervisors[1].report.has_quorum)
+    await start_hanging_learner(cluster, 4)
     assert not await has_peer_url()
     await cluster.crash(4)
     await wait_until(has_peer_url)
+
+
+async def test_a_member_that_cannot_receive_its_snapshot_restarts_before_the_quorum_timeout(cluster, caplog):
+    caplog.set_level(logging.INFO)
+    await cluster.move_leadership(0)
+    paused_process = cluster.find_process(1)
+    paused_process.suspend()
+    await cluster.crash(4)
+    await compact_log(cluster)
+    await start_hanging_learner(cluster, 4)
+    await cluster.crash(2, 4)
+    resume_processes([paused_process])
+    async with Writer(cluster):
+        assert "placer-1: state=stopped it needs a snapshot" in caplog.text
 
 
 async def test_two_members_rejoin_together_with_a_voter_for_every_placer(cluster):

@@ -39,6 +39,7 @@ class MemberStatus(msgspec.Struct, frozen=True, rename="camel"):
     header: _Header
     leader: int = 0
     raft_term: int = 0
+    raft_index: int = 0
     db_size: int = 0
     errors: tuple[str, ...] = ()
 

@@ -3,8 +3,7 @@
 A placer joins under a new identity: it adds a learner, catches up, is promoted, and only then removes its previous
 identity. So the voters are never fewer than the placers. Every step starts from the member list and can be repeated.
 
-Absent members have unused peer URLs only while a learner starts. A leader dials that URL to send a snapshot, and to
-send anything to a member that has missed the leader's own join, so such a member could not complete a quorum.
+Absent members have unused peer URLs only while a learner starts, because the leader dials that URL to send a snapshot.
 """
 
 import re
@@ -13,7 +12,9 @@ from typing import Any
 
 import msgspec
 
-from ridethrough.store.etcd.api import EtcdApi, Response
+from ridethrough.store.etcd.api import EtcdApi, MemberStatus, Response, fetch_status
+
+_CATCH_UP_ENTRIES = 5000  # etcd keeps this many log entries before its last snapshot
 
 
 def format_member_name(index: int) -> str:
@@ -63,9 +64,17 @@ class Membership:
         await self._call_method("kv/range", {"key": b"\0", "count_only": True})
 
     async def list_members(self) -> list[RaftMember]:
-        await self.confirm_quorum()  # etcd 3.4 lists its local state
-        response = await self._call_method("cluster/member/list", {})
-        return msgspec.convert(response["members"], list[RaftMember], strict=False)
+        await self.confirm_quorum()
+        return await self._list_local_members()
+
+    async def is_snapshot_undeliverable(self, status: MemberStatus) -> bool:
+        """Return whether the member with `status` may need a snapshot, but has an unused peer URL. Needs no quorum."""
+        if (await fetch_status(self._api, self._endpoint)).raft_index - status.raft_index <= _CATCH_UP_ENTRIES:
+            return False
+        return any(
+            member.id == status.header.member_id and member.peer_urls != [member.original_url]
+            for member in await self._list_local_members()
+        )
 
     async def add_learner(self, index: int, peer_url: str, live_urls: Collection[str]) -> tuple[int, dict[str, str]]:
         """Return the learner's ID and its cluster's peer URLs by name. Members outside `live_urls` are moved."""
@@ -111,6 +120,10 @@ class Membership:
             if member.id == leader_id and member.client_urls:
                 method, request = "maintenance/transfer-leadership", {"targetID": member_id}
                 await self._api.call_method(member.client_urls[0], method, request, timeout=self._timeout)
+
+    async def _list_local_members(self) -> list[RaftMember]:
+        response = await self._call_method("cluster/member/list", {})
+        return msgspec.convert(response["members"], list[RaftMember], strict=False)
 
     async def _call_method(self, method: str, request: Mapping[str, Any]) -> Response:
         return await self._api.call_method(self._endpoint, method, request, timeout=self._timeout)

@@ -36,6 +36,14 @@ class ClusterView:
     def list_live_peers(self) -> list[StoreReport]:
         return [report for index, report in self.reports.items() if report.has_quorum and index != self.index]
 
+    def list_voting_peers(self) -> list[StoreReport]:
+        """Return the other voters of the local generation, with or without a quorum."""
+        return [
+            report
+            for index, report in self.reports.items()
+            if index != self.index and report.state == "voter" and report.generation == self.local.generation
+        ]
+
     def describe_version_conflict(self, report: StoreReport) -> str | None:
         """Return why the etcd of `report` may not run. One that is two minor versions newer crashes the other members.
 

@@ -227,7 +227,18 @@ class EtcdSupervisor:
     async def _run_member(self, cluster: dict[str, str], promote: Callable[[], Awaitable[None]] | None = None) -> str:
         token = None if promote else f"{self.report.generation:x}"
         etcd = self._process.run_etcd(cluster, token, self.report.election_timeout_ms)
-        return await race_coroutines(self._watch_quorum(), self._maintain_member(promote), etcd)
+        return await race_coroutines(self._watch_quorum(), self._watch_peer_url(), self._maintain_member(promote), etcd)
+
+    async def _watch_peer_url(self) -> str:
+        """Return if the member cannot catch up. Restoring its URL needs a quorum, which may depend on the member."""
+        while True:
+            await asyncio.sleep(4 * _POLL_INTERVAL)
+            peers = self._get_view().list_voting_peers()
+            if peers and self.report.state == "voter" and not self.report.has_quorum:
+                with contextlib.suppress(StoreUnavailableError):
+                    status = await fetch_status(self._api, self.report.client_url)
+                    if await self._open_membership(random.choice(peers)).is_snapshot_undeliverable(status):
+                        return "it needs a snapshot, and an unfinished join has replaced its peer URL"
 
     async def _watch_quorum(self) -> str:
         """Return once the member should stop, with the reason."""
