@@ -15,12 +15,22 @@ On real processes, with all three replicas rolled back by three changes, the his
 **Cost:** A whole epoch grows by up to 8 KiB, and a delta by one entry. Workers and clients receive the requesters' token names
 and addresses.
 
-**Still open:** If the returning replicas are further behind, as after a rollback, the older entries are missing. A recovered
-entry whose moves take over 1 KiB has only their counts. Those exist on no disk that has returned, and carrying the whole history
-would send megabytes to every worker.
+**Entries that an epoch does not carry:** The returning replicas may be over 16 epochs behind, and an entry whose moves take over
+1 KiB travels with only their counts.
+
+- If only that epoch was lost, as when the placers crash just after a large repair, its moves are rebuilt from the stored predecessor.
+- Otherwise the recovery records the range in `versions/history-gaps`, and every placer merges that range of its replica with the
+  store's. So an absent disk that returns completes the history. Digests exclude the entries of superseded or undone epochs. This costs
+  each placer one read every 2 s.
+
+**Still open:** Entries that no disk has, because every disk that saved them was lost or rolled back, or because a crash preceded
+the saving of several epochs. No process holds them either. Carrying the whole history would send megabytes to every worker.
 
 **Tests** in `tests/placer/api/test_changes.py`:
 
 - `test_the_history_lists_a_recovered_epoch`
 - `test_the_history_names_the_requester_of_a_recovered_epoch`
 - `test_a_recovery_restores_each_lost_history_entry`, which is expected to fail with 17 lost epochs
+
+The rebuilding and the merge are tested in `tests/placer/epochs/test_history_gaps.py`, and on real processes by
+`tests/store/test_rollback.py::test_a_returning_replica_completes_the_history_after_a_rollback`.

@@ -10,13 +10,27 @@ passed 12 runs on etcd 3.4, and two each on 3.5, 3.6 and 3.7. The earlier replac
 By the code, a supervisor replaces its etcd if it hears another generation for 0.3 s, and the harness now withholds all reports
 from a paused member.
 
-**The crashed members: open.** The original assertion required every member's own peer URL at once. The test again checks the
-members before the crashed two restart, but it polls and accepts their unused URLs, so it is less strict than the original.
+**The crashed members.** The original assertion required every member's own peer URL at once. Its replacement polled and accepted
+unused URLs, which hid an outage. A member is paused for over 5,000 Raft entries while another joins, and resumes as two of the five
+crash. The three survivors had no quorum for 5 s, and then founded a generation. No acknowledged write was lost.
 
-The difference hides a real outage. A member is paused for over 5,000 Raft entries while another joins, and resumes just as two of
-the five crash. The three survivors can then have no quorum for 5 s, until they found a generation. No acknowledged write was lost.
-Without those entries, 12 runs kept their generation. So the likely cause is that the member needs a snapshot, which goes to the peer
-URL that the join replaced. No fix was tried.
+**Cause.** A starting etcd waits on every silent member, so a join gives the absent ones a peer URL that refuses at once. Only the
+member itself restored its URL, which needs a quorum. Raft messages use streams that the member dials, but etcd's `snapshotSender`
+dials the peer URL. The leader logged `failed to send database snapshot ... dial unix absent-...`.
 
-**Test:** `tests/store/test_rejoin.py::test_a_member_that_missed_a_join_and_a_snapshot_completes_the_quorum`, an expected failure
-that failed in one of five runs.
+**Fix.** The unused URL encodes the original. The joining placer restores it as soon as its learner answers, before the promotion.
+The Raft leader does so if that placer has failed.
+
+If the quorum comes to depend on the member during the join itself, no URL can be changed. The member then compares its Raft index
+with a peer's, and restarts without waiting for the timeout. In two runs each, commits resumed after 3.4 and 3.5 s instead of 8.0
+and 9.1 s.
+
+**Cost.** One more configuration change per absent member and join. A join by a placer of 0.2.2 still discards the URL.
+
+**Tests** in `tests/store/test_rejoin.py`:
+
+- `test_member_rejoins_from_a_snapshot_while_a_peer_is_paused` has the original assertion again, and fails without the fix.
+- `test_a_member_that_missed_a_join_and_a_snapshot_completes_the_quorum` had failed in only one of five runs. The paused member's
+  socket buffers up to 512 appends, which probably spared it the snapshot, so the test now writes 7,000 entries instead of 5,750.
+- `test_a_paused_member_regains_its_peer_url_if_the_joining_placer_crashes`
+- `test_a_member_that_cannot_receive_its_snapshot_restarts_before_the_quorum_timeout`

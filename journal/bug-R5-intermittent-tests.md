@@ -38,4 +38,6 @@ In 24 runs afterwards, the waits took up to 28 and 16 s. `tests/store/test_quoru
 
 With that change, `test_writes_are_accepted_up_to_the_limits_and_refused_beyond[etcd]` failed once, on a shared disk at a load
 of 80: its only member restarted with a longer timeout during a call. A sole member holds no election, so it no longer does.
-One stall of over 5 s still restarts it, and the log does not show which of the two it was.
+The log does not exclude the other cause, a single stall of over 5 s. A sole voter now gets 30 s, since a restart only fails its
+pending writes. `tests/store/test_disk_faults.py::test_a_sole_member_completes_a_write_after_a_stall_of_8_seconds` shows it.
+The cost is that a sole member that hangs is replaced after 30 s.
