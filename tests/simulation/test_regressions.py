@@ -103,7 +103,7 @@ def fetch_status_epoch(core):
     )
     try:
         with mock.patch.object(core.controller, "load_head"):  # the simulated store cannot run under asyncio
-            return json.loads(asyncio.run(api._get_status(request=None)).body)["epoch"]
+            return json.loads(asyncio.run(api._get_status(mock.Mock(query={}))).body)["epoch"]
     except RidethroughError:
         return None
 
