@@ -74,6 +74,7 @@ class AdminClient:
         self._config = config
         self._urls = self._seeds = [placer.url for placer in config.placers]
         self._members_epoch = 0  # of the placer that supplied `_urls`
+        self._placers = PlacerSet()
         self._session: aiohttp.ClientSession | None = None
         self._last_health_error = ""
 
@@ -257,9 +258,10 @@ class AdminClient:
 
     def adopt_placers(self, placers: PlacerSet, epoch_number: int) -> None:
         if epoch_number > self._members_epoch:
+            placers = placers.merge_previous(self._placers)
             urls = placers.merge_seeds(self._seeds, "url")
             _check_urls(self._config, urls)
-            self._members_epoch, self._urls = epoch_number, urls
+            self._members_epoch, self._placers, self._urls = epoch_number, placers, urls
 
     async def _get_placer_health(self, url: str, timeout: float = HEALTH_TIMEOUT) -> Health | None:
         try:

@@ -151,7 +151,7 @@ class Client:
 
     def _record_placers(self, epoch: Epoch) -> None:
         if epoch.number > self._placers_epoch:
-            self._placers, self._placers_epoch = epoch.placers, epoch.number
+            self._placers, self._placers_epoch = epoch.placers.merge_previous(self._placers), epoch.number
             with contextlib.suppress(InvalidInputError):  # an admin call reports a URL that the configuration forbids
                 self.admin.adopt_placers(epoch.placers, epoch.number)
 

@@ -47,6 +47,7 @@ class EpochFollower:
         self._confirmation: EpochConfirmation | None = None
         self._relay_slots: set[int] = set()
         self._placer_addresses = self._seeds = placer_addresses
+        self._placers = PlacerSet()
         self._keychain = network.keychain
         self._pipeline = pipeline
         self._is_started = False
@@ -60,7 +61,8 @@ class EpochFollower:
         self._relay_request_count = 0
 
     def adopt_placers(self, placers: PlacerSet) -> None:
-        self._placer_addresses = placers.merge_seeds(self._seeds)
+        self._placers = placers.merge_previous(self._placers)
+        self._placer_addresses = self._placers.merge_seeds(self._seeds)
         self._keychain.placer_addresses = set(self._placer_addresses)
 
     def request_confirmation(self) -> None:

@@ -37,6 +37,15 @@ class PlacerSet(msgspec.Struct, frozen=True):
         members = tuple(entries.get(placer.index, placer) for placer in self.members)
         return PlacerSet(members, self.removed) if members else configured
 
+    def merge_previous(self, previous: "PlacerSet") -> "PlacerSet":
+        """Return a client's view of this set, in which the other placers of its `previous` view count as removed.
+
+        A restore does not name the placers that it replaces. If they restart, their epochs have higher numbers.
+        """
+        known = dict.fromkeys((*self.removed, *previous.removed, *previous.members))
+        removed = tuple(placer for placer in known if placer not in self.members)
+        return PlacerSet(self.members, removed) if self.members else self
+
     def merge_seeds(self, seeds: Sequence[str], field: Literal["address", "url"] = "address") -> list[str]:
         """Return where to reach the members, given the `seeds` of a process's file."""
         current = [getattr(placer, field) for placer in self.members]

@@ -10,6 +10,7 @@ from ridethrough.model.placers import Placer, PlacerSet
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.store.etcd.recovery import ClusterView
 from ridethrough.transport.messages import PlacerHeartbeat
 
 HEARTBEAT_LIFETIME = 1.0
@@ -59,6 +60,9 @@ class PlacerMembers:
         if self.candidates and not joining:
             placer = self.candidates[0]
             return f"placer {placer.index} does not answer at {placer.address}; install its host"
+        for placer in joining:
+            if reason := _describe_unusable_etcd(placer.index, current, heard):
+                return f"placer {placer.index} is not added: {reason}"
         # Removing a placer that is down never raises the quorum, whereas adding one beside it may.
         if joining and voters == current.indices and (not surplus or surplus[0].index in ready):
             members = tuple(sorted((*current.members, joining[0]), key=lambda item: item.index))
@@ -93,6 +97,16 @@ class PlacerMembers:
             raise InvalidInputError(
                 f"placer {min(reused)} was removed, and an index is never reused; use the current site directory"
             )
+
+
+def _describe_unusable_etcd(index: int, current: PlacerSet, heard: dict[int, PlacerHeartbeat]) -> str | None:
+    """A member that cannot run etcd raises the quorum, and may stop the store."""
+    if (report := heard[index].store) is None:
+        return None
+    if report.state == "stopped" and not (report.etcd_minor_version or report.stop_reason):
+        return "it has not found a supported etcd yet"
+    reports = {key: item.store for key, item in heard.items() if item.store and key in current.indices}
+    return ClusterView(index, reports).describe_version_conflict(report)
 
 
 def _create_change(action: str, placer: Placer, placers: PlacerSet) -> MembershipChange:

@@ -132,7 +132,8 @@ class PlacerStorage:
             else:
                 try:
                     await supervisor.check_version()
-                    self._update_report(core, peer_url=supervisor.report.peer_url)  # permits a change of the placers
+                    report = supervisor.report  # its `peer_url` permits a change of the placers
+                    self._update_report(core, peer_url=report.peer_url, etcd_minor_version=report.etcd_minor_version)
                 except RidethroughError:
                     await asyncio.sleep(SLOW_POLL_INTERVAL)
         await race_coroutines(

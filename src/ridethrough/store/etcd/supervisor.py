@@ -81,7 +81,6 @@ class EtcdSupervisor:
         self._api = EtcdApi(config.tls)
         self._process = EtcdProcess(config, format_member_name(index), data_directory)
         self._placers, self._epoch_number = PlacerSet(), 0
-        self.check_version = self._process.check_version
         self._peer_reports: dict[int, tuple[StoreReport, float]] = {}
         self._commit_event = asyncio.Event()
         self._quorum_timeout_count = 0  # consecutive
@@ -99,11 +98,14 @@ class EtcdSupervisor:
         self.update_report(member_indices=placers.indices)
         self._commit_event.set()
 
+    async def check_version(self) -> None:
+        await self._process.check_version()
+        self.update_report(etcd_minor_version=self._process.version[1])
+
     async def run(self) -> None:
         """Start and restart the member until cancelled."""
         try:
             await self.check_version()
-            self.update_report(etcd_minor_version=self._process.version[1])
             await race_coroutines(self._supervise_member(), self._maintain_replica())
         finally:
             await self._api.close()
@@ -168,6 +170,8 @@ class EtcdSupervisor:
             self._set_state("starting", "reading a store without replicas", generation=_FIRST_FORMAT_GENERATION)
             return await self._run_member({})
         if reason := self._get_view().describe_version_conflict(self.report):
+            if live_peers := self._get_view().list_live_peers():  # their generation may need this placer's replica
+                self.update_report(generation=live_peers[0].generation)
             await asyncio.sleep(_POLL_INTERVAL)
             return reason
         await asyncio.to_thread(self._process.clear_data)
