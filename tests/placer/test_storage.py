@@ -106,6 +106,25 @@ async def test_a_single_placer_gets_no_peer_while_its_file_names_only_itself(tmp
 
 
 @pytest.mark.parametrize(
+    ("version", "expected"), [(5, "placers: add 1"), (6, "etcd 3.6 cannot run with"), (0, "not found a supported etcd")]
+)
+async def test_a_placer_is_added_only_if_its_etcd_can_join(tmp_path, version, expected):
+    async with start_placer(tmp_path, 1, knows_others=False) as (storage, core):
+        epoch = (await EpochLog(storage._replica).read_verified_record()).epoch
+        reports = [
+            StoreReport("sqlite", has_quorum=True, peer_url="http://127.0.0.1:1", etcd_minor_version=4),
+            StoreReport("stopped", etcd_minor_version=version),
+        ]
+        core.evidence.set_report(reports[0])
+        core.evidence.is_verified = True
+        for index, report in enumerate(reports):
+            heartbeat = MagicMock(index=index, store=report, member_placers=(0,))
+            core.members.record_heartbeat(heartbeat, 0.0)
+        step = core.members.select_step(epoch, core.members.configured.members[:2], 0.0)
+        assert expected in (step if isinstance(step, str) else step.cause)
+
+
+@pytest.mark.parametrize(
     ("has_mark", "was_empty", "expected"), [(True, False, False), (True, True, True), (False, False, True)]
 )
 async def test_a_placer_is_not_ready_if_external_etcd_prevents_its_restore(tmp_path, has_mark, was_empty, expected):

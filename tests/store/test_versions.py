@@ -4,6 +4,8 @@ import pytest
 
 from ridethrough.model.placers import StoreReport
 from ridethrough.store.etcd.recovery import ClusterView
+from ridethrough.store.replica import STORE_FILE
+from ridethrough.store.sqlite import SqliteStore
 from tests.polling import wait_until
 from tests.store.cluster import EtcdCluster, Writer, write_wrapper
 
@@ -44,3 +46,14 @@ async def test_a_much_newer_etcd_is_not_started_and_the_others_keep_committing(t
             cluster.start(2)
             await wait_until(lambda: "3.99 cannot run with" in cluster.supervisors[2].report.stop_reason)
             assert cluster.find_process(2) is None
+
+
+@pytest.mark.cluster
+async def test_the_only_replica_fills_a_generation_that_its_etcd_cannot_join(tmp_path):
+    async with EtcdCluster(tmp_path, 3) as cluster:
+        await (replica := SqliteStore(cluster.get_path(2) / STORE_FILE)).put("head", b"7-digest")
+        await replica.close()
+        await cluster.restart(0, 1)
+        cluster.config_options["executable"] = write_wrapper(tmp_path, "echo etcd Version: 3.99.0")
+        cluster.start(2)
+        await wait_until(lambda: cluster.supervisors[0].report.saved_epoch == 7, cluster.describe_members)
