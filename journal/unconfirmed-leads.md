@@ -6,12 +6,16 @@ repeats gets a bug's ID.
 ## Open
 
 - A source stays uncovered for at least two windows after its sender moves, if the previous producer keeps advancing its watermark.
-- `wait` can succeed while a single placer refuses changes for lack of relays, and `placers proceed` does not survive its restart.
 - On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
   few. That run did not record refusals.
 - On crowded cores, five small pipelines on one gateway once lost 23 s of windows, perhaps by shedding.
 
 ## Ruled out
+
+`placers proceed` does end with a placer's restart, and must: while the placer is down, the unreachable workers may move to a restored
+backup, and a stored override would bring back [L52](bug-L52-old-single-placer.md). Removing the lost clusters ends the refusals for good.
+`test_a_restart_ends_an_override_so_that_a_replaced_placer_acknowledges_nothing` and
+`test_no_further_override_is_needed_once_the_lost_clusters_are_removed` show both.
 
 The promise check's entries on c35791f are [explained](promise-check-entries.md).
 
