@@ -23,7 +23,30 @@ without loss. They used the testbed's proxies, which have no TCP backoff. The ov
 readings: in one run of `saturation --scales 25 40 60 --seed 302`, all 22 windows at each rate had an on-time result. The 12.4 at a
 load average of 135 was not rerun.
 
-**Still open:** If a recently stalled worker falls silent alone, or all of a group had stalled, the repair takes 0.6 to 0.85 s in the
-simulator, which can cost a window with a short deadline. Until the timeout, that failure looks like the next stall, and a shorter
-timeout removes a worker that stalls in every window each time (H47). `max_probe_timeout_s` sets the balance.
-`tests/simulation/test_open_failover_bugs.py::test_the_silent_failure_of_one_worker_loses_no_window_with_a_deadline_of_500_ms` shows it.
+## A hang after a stall
+
+A review found that the test above had been changed to wait 5 s instead of 3 s after the stall. At 3 s, the failover took 0.27 s.
+
+**Cause:** The stalled worker's late reply raised the whole fleet's timeout to 350 ms, which took 5 s to decay. Separately, that
+worker's own timeout rose to 0.7 s for minutes, whatever the deadline, so its later hang cost a window.
+
+**Fix:** One stall of one cluster no longer raises the fleet's timeout; a second timeout within 10 s does. A worker's own timeout is
+limited to 80% of its operators' shortest deadline, less 0.3 s for the repair. If it then times out again within its own unlimited
+timeout, the limit is lifted, or it would be removed at each stall (H47). In the simulator, with a deadline of 500 ms, a hang of the
+root's worker after every worker had stalled once lost coverage in 7 of 10 runs before, and in none after.
+
+**Tests:**
+
+- The test above, with its wait of 3 s
+- `tests/simulation/test_open_failover_bugs.py::test_the_silent_failure_of_one_worker_loses_no_window_with_a_deadline_of_500_ms`
+- `tests/placer/liveness/test_detector.py::test_only_a_repeated_or_shared_stall_raises_the_timeout_of_the_fleet`
+- `tests/placer/liveness/test_detector.py::test_a_worker_that_keeps_stalling_fails_only_twice_despite_a_short_deadline`
+
+**Cost:** With a deadline under 1.25 s, a worker that keeps stalling can be removed twice instead of once.
+
+## Still open
+
+A worker that has stalled repeatedly keeps a timeout of up to 0.7 s for minutes. Every worker has one of 0.35 s just after an epoch,
+and for a few seconds after repeated stalls in the fleet. A hang then costs a window if the deadline is short. Until the timeout, that
+hang and the next stall look the same, so a detector must either wait or remove the worker at every stall. `max_probe_timeout_s` sets
+the balance. The 500 ms test is expected to fail after two stalls of each worker.

@@ -37,8 +37,34 @@ Tests, in the same file: `test_most_workers_are_removed_within_10_seconds_while_
 
 ## Still open
 
-- **Longer stalls.** A probe, the votes and a commit each take iterations of the event loop, so some stall length exceeds any limit.
-  The first test above is expected to fail at 2 s.
-- **A majority that keeps restarting.** With one of three simulated placers down, the other two were restarted together or in turn.
-  At intervals of 1.5 s or more, the repair took 1.4 s. At 1 s or less it never came: a placer that has run for under 1.25 s
-  cannot tell a dead worker from one that is waiting to reconnect, so no failure is detected.
+No design meets the limit for every stall length or restart interval. The attempts below only move the thresholds, and were not kept.
+
+**Longer stalls.** The leader must read the votes, send its transaction and read the reply, each in a later iteration of its event
+loop, and the detection needs a probe and its timeout before that. So with stalls of over 3.3 s no repair fits in 10 s. Simulated
+seconds from the crash to the commit, with five placers:
+
+| Each iteration stalls | One process is killed | One host loses power | Most hosts do | The same, in the attempt |
+|---|---|---|---|---|
+| 0.5 s | 3.7 | 5.2 | 6.2 | Not run |
+| 0.8 s | 5.1 | 7.6 | 10.0 | 8.4 |
+| 1.2 s | 6.7 | 10.4 | 15.2 | 11.6 |
+| 2 s | 9.1 | 13.1 | 23.0 | 15.1 |
+| 3 s | 12.1 | 18.0 | 33.1 | Not run |
+
+The attempt counted consecutive stalls in full towards the wait after a mass failure. It shortens that wait exactly when the placers
+are the likeliest fault, and still misses the limit at 1.2 s. `test_most_workers_are_removed_within_10_seconds_while_every_placer_keeps_stalling`
+is expected to fail at 2 s.
+
+**A majority that keeps restarting.** A restart closes every link. To the new process, a worker whose host is dead and one that has
+not reconnected yet look the same, until some wait has passed. If the majority restarts more often than that, it either repairs
+nothing or removes running workers. Adding up the periods of several processes does not help, since a running worker can miss each
+of them. With one of three simulated placers down, and the other two restarted together:
+
+| Crashed workers | Wait | No repair in 30 s at intervals of | Repair at longer intervals |
+|---|---|---|---|
+| One of four | 1.25 s | 0.5 and 1 s | 1.4 s, from 1.5 s on |
+| Three of four | 5 s after the start, then 3 s for the mass failure | 0.5 to 7 s | 8.1 s, at 9 s |
+
+The attempt let the second row's two waits overlap. That repaired in 5.1 s at intervals of 5.5 and 7 s, and never at 5 s. It also takes
+3 s from the time that a running fleet has to reconnect after every restart of the placers, which is far more common.
+`test_workers_are_removed_within_10_seconds_while_a_bare_majority_keeps_restarting` shows both sides of both thresholds.

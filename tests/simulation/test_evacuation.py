@@ -287,7 +287,7 @@ def test_an_earlier_stall_of_one_worker_does_not_delay_the_failover_of_its_domai
     def stall_then_fail(cluster):
         Observation(cluster)
         pause_hosts(cluster, list_workers(cluster, "c0/0"), duration)
-        cluster.scheduler.run_for(5)  # past the longer timeout that follows the epoch of its return
+        cluster.scheduler.run_for(3)
         hosts, number = list_workers(cluster, "c0", "c3"), cluster.monitor.head.number
         assert all(is_member(cluster, host.process) for host in hosts)
         pause_hosts(cluster, hosts, 0.25)

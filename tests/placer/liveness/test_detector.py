@@ -5,10 +5,11 @@ import pytest
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.liveness.clock import ObserverClock
 from ridethrough.placer.liveness.detector import FailureDetector
+from ridethrough.placer.liveness.latency import FleetLatency
 from ridethrough.transport.messages import ProbeReply, RelayReport
 from ridethrough.transport.node import Instant
 from tests.epochs import RecordingLink, list_identities, make_state
-from tests.pipelines import make_inventory
+from tests.pipelines import make_inventory, make_pipeline
 
 INVENTORY = make_inventory(1, 4)
 RELAYS = (1, 2)
@@ -158,3 +159,36 @@ def test_a_worker_that_stalls_in_every_window_fails_once_and_delays_no_other_det
     assert failed == [{4}, *[set()] * 9]
     assert cluster.run_workers(0.15, running=(1, 2)) == {3}
     assert cluster.run_workers(0.6, running=(1, 2)) == {3, 4}
+
+
+def test_only_a_repeated_or_shared_stall_raises_the_timeout_of_the_fleet():
+    latency = FleetLatency(PlacerSettings())
+    for now in (100.0, 100.01, 120.0):  # two workers in one stall, and a later one
+        latency.record_timeout("east", 0.3, now)
+        assert latency.get_timeout(now) == 0.05
+    latency.record_timeout("west", 0.3, 120.01)
+    assert latency.get_timeout(120.01) == 0.35
+    for now in (200.0, 201.0):
+        latency.record_timeout("east", 0.3, now)
+    assert latency.get_timeout(201.0) == 0.35
+
+
+def stall_assigned_worker(deadline_ms, durations):
+    """Return whether each stall of a worker with operators made it fail."""
+    cluster, record = ObservedCluster(), make_state(make_pipeline(deadline_ms=deadline_ms), INVENTORY).record
+    cluster.detector.record_layouts(record, cluster.now)
+    running = tuple(cluster.links.keys() - {record.epoch.incarnations[record.epoch.operator_slots[0]]})
+    failures = []
+    for duration in durations:
+        failures.append(bool(cluster.run_workers(duration, running=running)))
+        cluster.run_workers(20.0)
+    return failures
+
+
+@pytest.mark.parametrize(("deadline_ms", "has_failed"), [(500, True), (1000, False)])
+def test_one_stall_extends_a_timeout_only_as_far_as_the_deadline_permits(deadline_ms, has_failed):
+    assert stall_assigned_worker(deadline_ms, [0.4, 0.4]) == [True, has_failed]
+
+
+def test_a_worker_that_keeps_stalling_fails_only_twice_despite_a_short_deadline():
+    assert stall_assigned_worker(500, [0.4] * 8) == [True] * 2 + [False] * 6

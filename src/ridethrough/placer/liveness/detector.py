@@ -12,6 +12,7 @@ from enum import Enum, auto
 
 from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.liveness.deadlines import compute_timeout_limit
 from ridethrough.placer.liveness.groups import list_failure_groups, select_failed_with_group
 from ridethrough.placer.liveness.latency import OUTAGE_ROUND_TRIP, STALL_FACTOR, FleetLatency, WorkerLatency
 from ridethrough.placer.liveness.loading import MAX_LOADING_SECONDS, LoadingPeriods
@@ -72,6 +73,8 @@ class FailureDetector:
         self.latency = FleetLatency(settings)
         self.report_time = 0.0  # of the latest report
         self._epoch: Epoch | None = None
+        self._record: EpochRecord | None = None
+        self._timeout_limits: dict[int, float] = {}  # by incarnation; filled on demand
         self._loading = LoadingPeriods()
         self._workers: dict[int, _Worker] = {}
         self._workers_by_link: dict[Link, _Worker] = {}
@@ -155,6 +158,7 @@ class FailureDetector:
 
     def record_layouts(self, record: EpochRecord, now: Instant) -> None:
         """Call this before `set_epoch`."""
+        self._record, self._timeout_limits = record, {}
         self._loading.record_epoch(record, self.members, now.monotonic)
 
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
@@ -287,7 +291,10 @@ class FailureDetector:
             worker.is_sampled = False
             self.latency.record_sample(sample)
         if not (worker.latency.score or worker.is_outage_probe or self._is_activating(sent_time)):
-            self.latency.record_round_trip(now - sent_time, now)
+            if worker.has_timed_out and worker.identity is not None:
+                self.latency.record_timeout(worker.identity.cluster, now - sent_time, now)
+            else:
+                self.latency.record_round_trip(now - sent_time, now)
         worker.latency.record_delay(sample.delay, self.latency.get_delay_limit(), now)
         if worker.latency.score:
             self._late_workers[worker.incarnation] = worker
@@ -298,6 +305,8 @@ class FailureDetector:
         """A worker that stalls briefly in every window would otherwise be removed and readmitted each time."""
         min_timeout, limit = worker.latency.min_timeout, 2 * self.latency.max_timeout
         is_repeated = self.probe_timeout < min(round_trip, min_timeout.get_value(now))
+        if worker.has_timed_out and round_trip < limit:
+            worker.latency.keeps_stalling = round_trip < min_timeout.get_value(now)
         if (worker.has_timed_out or is_repeated) and round_trip < limit:
             min_timeout.record_peak(min(STALL_FACTOR * round_trip, limit), now)
 
@@ -389,7 +398,12 @@ class FailureDetector:
             return 2 * self.latency.max_timeout
         is_urgent = worker.incarnation in self.members and not worker.latency.score
         timeout = self._compute_fleet_timeout(sent_time) if is_urgent else self.latency.max_timeout
-        return max(timeout, worker.latency.min_timeout.get_value(self._time))
+        own_timeout = worker.latency.min_timeout.get_value(self._time)
+        if own_timeout > timeout and self._record is not None and not worker.latency.keeps_stalling:
+            if worker.incarnation not in self._timeout_limits:
+                self._timeout_limits[worker.incarnation] = compute_timeout_limit(self._record, worker.incarnation)
+            own_timeout = min(own_timeout, self._timeout_limits[worker.incarnation])
+        return max(timeout, own_timeout)
 
     def _send_probe(self, worker: _Worker, now: Instant) -> None:
         if worker.link is None or worker.identity is None:

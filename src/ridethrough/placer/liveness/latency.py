@@ -17,6 +17,7 @@ from ridethrough.transport.messages import MAX_TIMER_DELAY
 PEAK_FACTOR = 1.5
 PEAK_HALF_LIFE = 2.0
 STALL_FACTOR, STALL_HALF_LIFE = 3.0, 60.0  # for a worker's own timeout, after it has answered a probe just too late
+ISOLATION_PERIOD = 10.0  # without another timeout, after which one cluster's stall says nothing about the fleet
 OUTLIER_FACTOR = 8.0  # times the fleet's median delay
 OUTAGE_ROUND_TRIP = 2.0  # a longer one says nothing about a running worker, and no timeout is longer
 SAMPLE_COUNT = 48
@@ -41,6 +42,7 @@ class WorkerLatency:
     mean_delay: float = 0.0
     is_evacuated: bool = False  # so it must meet half of the limit, or a delay near the limit would flap
     min_timeout: DecayingValue = field(default_factory=lambda: DecayingValue(STALL_HALF_LIFE))
+    keeps_stalling: bool = False  # it has timed out within `min_timeout`, so no deadline limits that any longer
     _late_time: float = 0.0
     _min_round_trip: float = math.inf
 
@@ -65,6 +67,8 @@ class FleetLatency:
         self._peak = DecayingValue(PEAK_HALF_LIFE, settings.max_probe_timeout_s, 0.0)
         self._samples: deque[Sample] = deque(maxlen=SAMPLE_COUNT)
         self._outlier_delay = 0.0
+        self._timeout_time = -math.inf  # of the last reply after a timeout
+        self._stalled_cluster: str | None = None  # whose isolated stall ended then
 
     @property
     def max_timeout(self) -> float:
@@ -85,6 +89,14 @@ class FleetLatency:
     def record_round_trip(self, round_trip: float, now: float) -> None:
         if round_trip < 2 * self.max_timeout:  # a longer one was a pause, which no timeout should outlast
             self._peak.record_peak(min(PEAK_FACTOR * round_trip, self.max_timeout), now)
+
+    def record_timeout(self, cluster: str, round_trip: float, now: float) -> None:
+        """Record a reply that came after its timeout. One stall of one cluster does not raise the fleet's timeout."""
+        is_same_stall = cluster == self._stalled_cluster and now - round_trip < self._timeout_time
+        is_isolated = is_same_stall or now >= self._timeout_time + ISOLATION_PERIOD
+        self._timeout_time, self._stalled_cluster = now, cluster if is_isolated else None
+        if not is_isolated:
+            self.record_round_trip(round_trip, now)
 
     def record_sample(self, sample: Sample) -> None:
         """`sample` must come from a worker that was chosen regardless of its health."""
