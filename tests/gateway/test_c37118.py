@@ -250,14 +250,14 @@ def test_an_instant_has_one_timestamp_under_every_time_base(rate):
         assert timestamps == {START_NS + index * 10**9 // rate}
 
 
-def track_frames(decoder, numbers, device=0, config=CONFIG):
+def track_frames(decoder, numbers, device=0, config=CONFIG, status=0, rate=50):
     """Return the gaps and watermarks of source 0 as frame numbers."""
-    configuration, gaps, watermarks = decode_configuration(CONFIGURATION_FRAME), set(), set()
+    configuration, gaps, watermarks = decode_configuration(CONFIGURATION_FRAME)._replace(data_rate=rate), set(), set()
     for number in numbers:
-        frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=START_NS + number * PERIOD_NS)
+        frame = encode_data(TWO_STATIONS, [make_block(status)] * 2, timestamp_ns=START_NS + number * 10**9 // rate)
         decoded = decode_frame(frame, configuration, config, decoder, device)
         for times, rows in [(gaps, decoded.gaps), (watermarks, decoded.watermarks)]:
-            times.update((time_ns - START_NS) // PERIOD_NS for source, time_ns in rows.tolist() if source == 0)
+            times.update(round((time_ns - START_NS) * rate / 10**9) for source, time_ns in rows.tolist() if source == 0)
     return gaps, watermarks
 
 
@@ -283,6 +283,31 @@ def test_a_reconnection_is_a_gap_unless_another_device_bridged_it(backup_numbers
     track_frames(decoder, backup_numbers, device=1)
     decoder.devices["is_interrupted"][0] = True
     assert track_frames(decoder, range(11, 20))[0] == expected_gaps
+
+
+@pytest.mark.parametrize("rate", [5, 10, 12, 15, 25, 30, 60])
+def test_a_run_of_missing_frames_is_a_gap_exactly_if_it_exceeds_a_tenth_of_the_window(rate):
+    for missing_count in range(1, rate // 10 + 2):
+        gaps, _ = track_frames(FrameDecoder(1), [0, 1, missing_count + 2], rate=rate)
+        assert gaps == ({0, missing_count + 2} if 10 * missing_count > rate else {0})
+
+
+@pytest.mark.parametrize(("usable_count", "invalid_numbers"), [(5, ()), (5, range(5, 30)), (28, range(28, 30))])
+def test_a_backup_that_is_silent_or_invalid_bridges_no_reconnection(usable_count, invalid_numbers):
+    decoder = FrameDecoder(2)
+    track_frames(decoder, range(30))
+    track_frames(decoder, range(usable_count), device=1)
+    track_frames(decoder, invalid_numbers, device=1, status=0x8000)
+    decoder.interrupt_device(0)
+    assert track_frames(decoder, range(32, 40))[0] == {32}
+
+
+def test_an_invalid_backup_ends_no_window_whose_last_frames_a_reconnection_cost():
+    decoder = FrameDecoder(2)
+    track_frames(decoder, range(47))
+    track_frames(decoder, range(5), device=1)
+    decoder.interrupt_device(0)
+    assert track_frames(decoder, range(5, 50), device=1, status=0x8000) == (set(), set())
 
 
 def track_slow_frames(decoder, seconds, device, arrival_s=3):

@@ -15,6 +15,7 @@ from ridethrough.gateway.kafka.reader import _MessageReader
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController
 from ridethrough.model.config import PlacerEndpoint
+from ridethrough.model.errors import InvalidInputError
 from tests.client.producer.test_api import START_NS, MemoryClient
 from tests.client.test_updates import make_version, start_plane
 from tests.gateway.encoding import encode_json
@@ -134,6 +135,11 @@ async def test_a_watermark_applies_to_a_source_whose_rows_in_a_large_body_have_e
     plane.run_until(2)
     assert (await post_readings(pipeline, -60_000, ["a", "b", *map(str, range(500))], 2000)).late >= 2
     assert plane.wait_for_result(1).coverage == 1
+
+
+def test_a_padded_watermark_in_another_unit_is_refused_before_its_readings_are_applied(pipeline):
+    with pytest.raises(InvalidInputError, match="looks like Unix milliseconds"):
+        pipeline.parse_watermark(f"{START_NS // 10**6:019d}")
 
 
 async def test_a_kafka_watermark_applies_to_a_source_whose_rows_have_expired(plane, pipeline, monkeypatch):

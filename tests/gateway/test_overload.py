@@ -41,6 +41,46 @@ def test_a_draining_backlog_a_slow_sender_and_a_busy_gateway_shed_nothing(demand
     assert (simulate_gateway([demand] * 20, lag_s, sender_delay_s)[0] == 1).all()
 
 
+@pytest.mark.parametrize("idle_count", [0, 6])
+@pytest.mark.parametrize("sender_delay_s", [0.35, 0.5])
+def test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores(idle_count, sender_delay_s):
+    """Waiting for a core keeps the gateway fully busy, whatever it sheds."""
+    controller, busy_seconds, budgets = OverloadController(0, 0), 0.0, []
+    for index in range(60):
+        busy_seconds += INTERVAL_S * (0.1 if index < idle_count else 1)
+        controller.record_batch(1000, 0 if idle_count and not index else sender_delay_s + index % 3 * 0.02, 1)
+        controller.close_interval(busy_seconds, (index + 1) * INTERVAL_S, controller.budget)
+        budgets.append(controller.budget)
+    assert set(budgets) == {1}
+
+
+def simulate_crowded_cores(capacity, stall_index=None):
+    """Return each interval's admitted share and lag. The gateway is always busy, and sheds five whole streams."""
+    controller, lag_s, history = OverloadController(0, 0), 0.0, []
+    for index in range(1, 600):
+        admitted_share = max(int(controller.budget * 5), 1) / 5
+        lag_s = max(lag_s + INTERVAL_S * (1 - capacity / admitted_share), 0) + (index == stall_index)
+        controller.record_batch(1000, lag_s + 0.05, 1)
+        controller.close_interval(index * INTERVAL_S, index * INTERVAL_S, admitted_share)
+        history.append((admitted_share, lag_s))
+    return np.array(history).T
+
+
+def test_shedding_ends_after_a_stall_on_crowded_cores():
+    shares, _ = simulate_crowded_cores(capacity=1.5, stall_index=10)
+    assert shares.min() < 1 and (shares[30:] == 1).all()
+
+
+def test_probes_keep_an_overloaded_gateway_on_crowded_cores_on_time():
+    shares, lags = simulate_crowded_cores(capacity=0.5)
+    assert shares[30:].mean() >= 0.4 and lags[30:].max() < 0.6
+
+
+def test_an_overload_adds_little_to_a_sender_s_steady_lag():
+    budgets, lags = simulate_gateway([0.3] * 10 + [2] * 60, sender_delay_s=0.4)
+    assert (budgets[40:] * 2 > 0.86).all() and (lags[40:] < 0.3).all()
+
+
 def test_a_sender_that_falls_behind_by_itself_is_not_shed():
     assert (simulate_gateway([1.2] * 20, max_utilization=0.6)[0] == 1).all()
 

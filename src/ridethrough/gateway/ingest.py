@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from ridethrough.client.producer.api import Producer
+from ridethrough.client.producer.reports import describe_timestamp_unit
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.formats.json_lines import decode_json_lines
@@ -217,6 +218,8 @@ class PipelineInput:
                 f"the watermark is {quote_value(text)}; expected Unix nanoseconds, at most {limit_ns} "
                 "(the fleet's time plus max_lead_ms and one window)"
             )
+        if hint := describe_timestamp_unit(int(text), self.read_time_ns()):  # leading zeros give it 19 digits
+            raise InvalidInputError(f"the watermark's {hint}")
         return int(text)
 
     def decode_watermark(self, body: bytes) -> tuple[int, IndexArray, tuple[str, ...]]:

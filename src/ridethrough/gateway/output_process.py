@@ -24,6 +24,7 @@ from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink
 from ridethrough.gateway.retry import run_with_retries
+from ridethrough.gateway.sinks.archive import PipelineTiming
 from ridethrough.gateway.sinks.archive_sink import MAX_COMMIT_DELAY_S, ArchiveSink
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import RidethroughError
@@ -114,9 +115,11 @@ class _OutputServer:
         absent_names: list[str] = []
         async for record in self._client.watch_epochs(probes_relays=True):
             layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
-            self._hub.deadlines_ms = {name: layout.deadline_ms for name, layout in layouts.items()}
+            self._hub.timings = {
+                name: PipelineTiming(item.window_ms, item.deadline_ms) for name, item in layouts.items()
+            }
             if self._archive is not None:
-                self._archive.update_deadlines(self._hub.deadlines_ms)
+                self._archive.update_timings(self._hub.timings)
             self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
             previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
             if absent_names and absent_names != previous_names:

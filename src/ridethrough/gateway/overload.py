@@ -17,6 +17,11 @@ INTERVAL_S = 0.5
 SATURATED_UTILIZATION = 0.95
 MIN_SATURATED_UTILIZATION = 0.75  # below it, a growing lag is the sender's or the network's
 TARGET_LAG_SHARE = 0.3  # of the deadline
+# Shares of the deadline: the lag is held this far above the senders' own, if that is steady and leaves such a margin.
+_SENDER_LAG_MARGIN, _MAX_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SPREAD = 0.25, 0.55, 0.15
+_SENDER_LAG_SAMPLE_COUNT = 3
+# A busy gateway raises its budget by this factor per interval, after this many with a lag that far below the target.
+_PROBE_FACTOR, _MIN_PROBE_DELAY, _MAX_PROBE_DELAY, _PROBE_LAG_MARGIN = 1.1, 3, 120, 0.1
 _MIN_GAIN, _MAX_GAIN = 0.15, 0.5
 _MAX_BACKLOG_S = 30.0  # a larger lag is more likely a wrong timestamp
 _FULL_QUEUE_LAG_S = 1.5
@@ -52,6 +57,9 @@ class OverloadController:
     Lag alone would shed for a sender with a slow link or clock. Utilization alone would shed while a backlog drains.
     A sender that waits for each reply saturates the gateway below full utilization. That shows as a lag of nearly all
     input that keeps growing, and the utilization at that time becomes the limit.
+    On crowded cores a gateway can be fully busy at any load. So a lag that is steady at its start, or while it is idle,
+    counts as the senders' own, which shedding cannot reduce, and raises the target. Without a backlog, it then also
+    probes for a larger budget, and doubles the delay before that after each probe that exceeds the target.
     """
 
     def __init__(self, busy_seconds: float, now: float) -> None:
@@ -59,15 +67,19 @@ class OverloadController:
         self._start_time, self._busy_seconds = now, busy_seconds
         self._utilization = 0.0  # of the previous interval
         self._max_utilization = 1.0
-        self._excess_lags = deque([0.0, 0.0], _LAG_HISTORY_LENGTH)  # seconds above TARGET_LAG_SHARE, by interval
+        self._excess_lags = deque([0.0, 0.0], _LAG_HISTORY_LENGTH)  # seconds above the target, by interval
         self._capacity = 1.0  # the smoothed budget at which the lag would stay constant
         self._admitted_share = 1.0  # of the previous interval
-        self._weighted_lag = 0.0
+        self._probe_delay, self._timely_count = _MIN_PROBE_DELAY, 0  # intervals
+        self._target_share = TARGET_LAG_SHARE
+        self._lag_shares: deque[float] = deque(maxlen=_SENDER_LAG_SAMPLE_COUNT)  # of the deadline, by interval
+        self._weighted_lag = self._weighted_share = 0.0
         self._reading_count = self._lagging_count = 0
 
     def record_batch(self, reading_count: int, lag_s: float, deadline_s: float) -> None:
         """`lag_s` is the age of the batch's newest reading."""
-        excess_lag_s = min(max(lag_s, 0), 2 * deadline_s + _MAX_BACKLOG_S) - TARGET_LAG_SHARE * deadline_s
+        excess_lag_s = min(max(lag_s, 0), 2 * deadline_s + _MAX_BACKLOG_S) - self._target_share * deadline_s
+        self._weighted_share += reading_count * _clip(lag_s / deadline_s, 0, 1)
         self._reading_count += reading_count
         self._lagging_count += reading_count * (excess_lag_s > 0)
         self._weighted_lag += reading_count * excess_lag_s
@@ -84,15 +96,43 @@ class OverloadController:
             if excess_lag_s <= 0:
                 self._max_utilization = min(self._max_utilization + _UTILIZATION_PROBE_STEP, 1.0)
             is_saturated = min(utilization, self._utilization) >= SATURATED_UTILIZATION * self._max_utilization
-        if self.budget < 1 or (is_saturated and excess_lag_s > 0):
+        if self._should_probe(is_saturated, excess_lag_s):
+            self.budget = self._capacity = min(self.budget * _PROBE_FACTOR, 1.0)
+        elif self.budget < 1 or (is_saturated and excess_lag_s > 0):
             progress = 1 - (excess_lag_s - self._excess_lags[-1]) / duration_s  # event time per elapsed time
             capacity = (admitted_share + self._admitted_share) / 2 * _clip(progress, _MIN_PROGRESS, 1 / _MIN_PROGRESS)
             load = _clip(mean_utilization / self._max_utilization, _MIN_BUDGET, 1)
             self._update_budget(capacity / load, excess_lag_s if is_saturated else min(excess_lag_s, 0), 1 - load)
+        if self._reading_count:
+            self._update_target(is_idle=self.budget == 1 and mean_utilization < MIN_SATURATED_UTILIZATION)
         self._admitted_share = admitted_share
         self._start_time, self._busy_seconds, self._utilization = now, busy_seconds, utilization
         self._excess_lags.append(excess_lag_s)
-        self._weighted_lag, self._reading_count, self._lagging_count = 0.0, 0, 0
+        self._weighted_lag, self._weighted_share, self._reading_count, self._lagging_count = 0.0, 0.0, 0, 0
+
+    def _should_probe(self, is_saturated: bool, excess_lag_s: float) -> bool:
+        if excess_lag_s > 0:
+            if self._timely_count >= self._probe_delay:
+                self._probe_delay = min(2 * self._probe_delay, _MAX_PROBE_DELAY)
+            self._timely_count = 0
+        max_weighted_share = self._reading_count * (self._target_share - _PROBE_LAG_MARGIN)
+        if self.budget == 1 or not is_saturated or self._weighted_share >= max_weighted_share:
+            if self.budget == 1 and not is_saturated:
+                self._probe_delay, self._timely_count = _MIN_PROBE_DELAY, 0
+            return False
+        self._timely_count += 1
+        return self._timely_count >= self._probe_delay
+
+    def _update_target(self, is_idle: bool) -> None:
+        """Lower the target with the lag, or raise it with the senders' own."""
+        shares, is_starting = self._lag_shares, len(self._lag_shares) < _SENDER_LAG_SAMPLE_COUNT
+        shares.append(self._weighted_share / self._reading_count)
+        target_share = max(min(shares) + _SENDER_LAG_MARGIN, TARGET_LAG_SHARE)
+        is_steady = max(shares) - min(shares) <= _MAX_SENDER_LAG_SPREAD and min(shares) <= _MAX_SENDER_LAG_SHARE
+        if is_steady and (is_idle or is_starting):
+            self._target_share = target_share
+        else:
+            self._target_share = TARGET_LAG_SHARE if is_starting else min(target_share, self._target_share)
 
     def _update_budget(self, capacity: float, excess_lag_s: float, idle_share: float) -> None:
         """The gain grows with the error, so that noise changes little and an overload is ended quickly."""

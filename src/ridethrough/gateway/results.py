@@ -15,7 +15,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from ridethrough.gateway.config import MEBIBYTE
 from ridethrough.gateway.metrics import NAMESPACE, GatewayMetrics
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.gateway.sinks.archive import EncodedResult
+from ridethrough.gateway.sinks.archive import EncodedResult, PipelineTiming
 from ridethrough.gateway.sinks.archive_sink import ArchiveSink
 from ridethrough.model.data.result import Result
 
@@ -131,7 +131,7 @@ class ResultHub:
         archive: ArchiveSink | None = None,
     ) -> None:
         self.deployed_outputs: set[OutputKey] = set()
-        self.deadlines_ms: dict[str, int] = {}  # by deployed pipeline
+        self.timings: dict[str, PipelineTiming] = {}  # by deployed pipeline
         self._subscribe = subscribe
         self._sinks = sinks
         self._metrics = metrics

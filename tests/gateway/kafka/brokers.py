@@ -16,6 +16,8 @@ from ridethrough.testbed.hosting.ports import PortAllocator
 
 JAR_DIRECTORY = Path(__file__).parents[3] / ".tools" / "kafka"
 TIMEOUT_S = 90
+CLUSTER_ID = "cmlkZXRocm91Z2gtdGVzdA"
+LOG_TAIL_LENGTH = 10_000  # characters
 LOGIN_MODULE, PASSWORD = "org.apache.kafka.common.security.plain.PlainLoginModule", "test-password"
 
 
@@ -44,26 +46,37 @@ class KafkaCluster(contextlib.ExitStack):
         with contextlib.ExitStack() as cleanup:
             cleanup.push(self)
             formatters = [
-                self._start_java("kafka.tools.StorageTool", "format", "-t", "cmlkZXRocm91Z2gtdGVzdA", "-c", path)
-                for path in map(self._write_properties, range(len(self.addresses)))
+                self._start_java(index, "kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", path)
+                for index, path in enumerate(map(self._write_properties, range(len(self.addresses))))
             ]
             for index, formatter in enumerate(formatters):
-                assert formatter.wait() == 0, (self.directory / "log").read_text()
+                assert formatter.wait() == 0, self.describe_brokers()
                 self.start_broker(index)
             self.admin = AdminClient(self.properties)
-            for address in self.addresses:
-                AdminClient(self.properties | {"bootstrap.servers": address}).list_topics(timeout=TIMEOUT_S)
+            try:
+                for address in self.addresses:
+                    AdminClient(self.properties | {"bootstrap.servers": address}).list_topics(timeout=TIMEOUT_S)
+            except confluent_kafka.KafkaException as error:
+                raise AssertionError(self.describe_brokers()) from error
             cleanup.pop_all()
         self.callback(delattr, self, "admin")
         return self
 
     def start_broker(self, index):
-        self.processes[index] = self._start_java("kafka.Kafka", self.directory / f"{index}.properties")
+        self.processes[index] = self._start_java(index, "kafka.Kafka", self.directory / f"{index}.properties")
+
+    def describe_brokers(self):
+        """Return each broker's exit status, which is None while it runs, and the end of its log."""
+        statuses = {index: process.poll() for index, process in self.processes.items()}
+        logs = (
+            f"{path}:\n{path.read_text(errors='replace')[-LOG_TAIL_LENGTH:]}"
+            for path in sorted(self.directory.glob("*.log"))
+        )
+        return "\n".join([f"broker exit statuses: {statuses}", *logs])
 
     def create_topic(self, topic, replicas=((0,),), config=None):
         """`replicas` has the brokers of each partition."""
-        statuses = [process.poll() for process in self.processes.values()]
-        assert set(statuses) == {None}, f"broker exit statuses: {statuses}\n{(self.directory / 'log').read_text()}"
+        assert all(process.poll() is None for process in self.processes.values()), "a broker has exited"
         request = NewTopic(topic, len(replicas), replica_assignment=list(map(list, replicas)), config=config or {})
         self.admin.create_topics([request])[topic].result(TIMEOUT_S)
 
@@ -114,11 +127,14 @@ class KafkaCluster(contextlib.ExitStack):
         path.write_text("".join(f"{key}={value}\n" for key, value in properties.items()))
         return path
 
-    def _start_java(self, *arguments):
+    def _start_java(self, index, *arguments):
         class_path = os.environ.get("KAFKA_CLASSPATH") or f"{JAR_DIRECTORY}/*"
         command = ["java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", class_path]
-        with (self.directory / "log").open("a") as log:
-            process = subprocess.Popen(wrap_command([*command, *map(str, arguments)]), stdout=log, stderr=log)
+        # A JVM otherwise maps a file in /tmp that is named by its process id, which another PID namespace can reuse.
+        command += ["-XX:-UsePerfData", "-Dorg.slf4j.simpleLogger.showDateTime=true", *map(str, arguments)]
+        with (self.directory / f"{index}.log").open("a") as log:
+            # If a process group with a paused member becomes orphaned, the kernel sends it SIGHUP.
+            process = subprocess.Popen(wrap_command(command), stdout=log, stderr=log, start_new_session=True)
         self.enter_context(process)
         self.callback(process.kill)
         return process

@@ -21,3 +21,13 @@ def kafka():
 def private_kafka():
     """For a test that pauses a broker, so that no other test depends on its recovery."""
     yield from run_brokers()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Add the brokers' exit statuses and logs to the report of a failed test."""
+    report = yield
+    for value in getattr(item, "funcargs", {}).values() if report.failed and report.when == "call" else ():
+        if isinstance(value, KafkaCluster):
+            report.sections.append(("Kafka brokers", value.describe_brokers()))
+    return report

@@ -16,8 +16,9 @@ from ridethrough.gateway.sinks.archive import (
     MAX_TIME_MS,
     ArchiveWriter,
     EncodedResult,
+    PipelineTiming,
     ResultQuery,
-    find_deadline_ms,
+    find_timing,
     list_outputs,
     parse_time,
     read_pages,
@@ -207,10 +208,18 @@ def test_a_gap_has_only_the_windows_that_are_due(tmp_path, until_ms, fields, now
         assert [(gap.start_ms - START_MS, gap.end_ms - START_MS) for gap in gaps] == expected
 
 
-@pytest.mark.parametrize("known_deadline_ms", [20_000, None], ids=["gateway", "command"])
-async def test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due(tmp_path, known_deadline_ms):
+@pytest.mark.parametrize("is_stored", [False, True], ids=["gateway", "command"])
+@pytest.mark.parametrize(
+    ("timing", "expected_end_ms"),
+    [(PipelineTiming(1000, 20_000), 3000), (PipelineTiming(20_000, 1000), 20_000)],
+    ids=["deadline", "window"],
+)
+async def test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due(tmp_path, timing, expected_end_ms, is_stored):
+    """A longer window delays the due time too."""
+
     def list_gap_ends(now_ms):
-        report = ArchiveReport(tmp_path, ResultQuery("grid", "root"), 1, START_MS + now_ms, known_deadline_ms)
+        query = ResultQuery("grid", "root")
+        report = ArchiveReport(tmp_path, query, 1, START_MS + now_ms, None if is_stored else timing)
         return [entry.end_ms - START_MS for entry in report.generate_entries() if entry.is_gap]
 
     result = make_result(0)
@@ -219,10 +228,10 @@ async def test_a_raised_deadline_makes_no_window_a_gap_before_it_is_due(tmp_path
     )
     sink = ArchiveSink(ArchiveConfig(data_directory=str(tmp_path)), GatewayMetrics(), lambda: None)
     writing = asyncio.create_task(sink.write_results())
-    for deadline_ms in () if known_deadline_ms else (1000, 20_000):
-        sink.update_deadlines({"grid": deadline_ms, "other": 60_000})
-        await wait_until(lambda expected=deadline_ms: find_deadline_ms(tmp_path, "grid") == expected, timeout=30)
-    assert (list_gap_ends(12_000), list_gap_ends(23_000)) == ([], [3000])
+    for stored in (PipelineTiming(1000, 1000), timing) if is_stored else ():
+        sink.update_timings({"grid": stored, "other": PipelineTiming(60_000, 60_000)})
+        await wait_until(lambda expected=stored: find_timing(tmp_path, "grid") == expected, timeout=30)
+    assert (list_gap_ends(12_000), list_gap_ends(23_000)) == ([], [expected_end_ms])
     sink.request_stop()
     await writing
 

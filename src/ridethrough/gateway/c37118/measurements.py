@@ -57,6 +57,8 @@ _SERIES_DTYPE = np.dtype(
         ("period_expiry_ns", "i8"),  # the fleet's time after which a slower carrier replaces `period_ns`, or 0
         ("fastest_ns", "i8"),  # the latest timestamp of a carrier with `period_ns`
         ("is_period_lost", "i8"),  # such a carrier has been interrupted since then
+        ("is_interrupted", "i8"),  # a carrier has been lost since the last usable reading
+        ("copy_ns", "i8"),  # of the last usable reading that did not advance `latest_ns`; 0 after an unusable one
         ("watermark_ns", "i8"),
         ("carrier_count", "i8"),
         ("boundary_ns", "i8"),  # the latest window end that a carrier has reached
@@ -266,6 +268,7 @@ def _remove_carriers(
             all_progress[index]["is_carrier"] = 0
             series = all_series[fields[index]["source"], fields[index]["metric"]]
             series["carrier_count"] -= 1
+            series["is_interrupted"] |= is_lost
             if is_lost and series["period_ns"] == devices[device_index]["period_ns"]:
                 series["is_period_lost"] = 1
 
@@ -285,13 +288,26 @@ def _estimate_stream_time(device: Any, now_ns: int) -> int:
 
 
 @compile_inline
+def _get_max_missing_ns(series: Any, window_ns: int) -> int:
+    """Return the longest run without readings that is no gap. After an interruption, it needs a working backup."""
+    has_backup = series["latest_ns"] - series["copy_ns"] <= _MAX_CARRIER_LAG_NS
+    is_carried = series["carrier_count"] > 0 and (has_backup or not series["is_interrupted"])
+    return int(MAX_MISSING_SHARE * window_ns) if is_carried else 0
+
+
+@compile_inline
 def _record_reading(series: Any, progress: Any, timestamp: int, period: int, window_ns: int, is_tracked: bool) -> bool:
     """Record a usable reading, and return whether it ends a gap of its series."""
-    max_step = period + period // 2 + (int(MAX_MISSING_SHARE * window_ns) if series["carrier_count"] else 0)
+    max_missing_ns = _get_max_missing_ns(series, window_ns)
+    if period > 1:  # whole frames; `period` is rounded up
+        max_missing_ns = max_missing_ns // (period - 1) * period
+    max_step, series["is_interrupted"] = period + period // 2 + max_missing_ns, 0
     ends_gap = (period > 0 or not progress["is_carrier"]) and timestamp - series["latest_ns"] > max_step
     series["carrier_count"] += 1 - progress["is_carrier"]
     progress["is_carrier"] = 1
     if is_tracked:
+        if timestamp <= series["latest_ns"]:
+            series["copy_ns"] = timestamp
         if abs(timestamp - progress["latest_ns"] - period) >= period // 2:
             progress["run_start_ns"] = timestamp
         progress["latest_ns"], series["latest_ns"] = timestamp, max(series["latest_ns"], timestamp)
@@ -330,7 +346,7 @@ def _record_window_end(series: Any, progress: Any, timestamp: int, boundary: int
         return True
     is_reached = series["boundary_ns"] == boundary and series["reached_count"] >= series["carrier_count"]
     # A longer run without readings is a gap, which only the next reading declares.
-    return bool(is_reached and timestamp - series["latest_ns"] <= MAX_MISSING_SHARE * window_ns)
+    return bool(is_reached and timestamp - series["latest_ns"] <= _get_max_missing_ns(series, window_ns))
 
 
 @compile_kernel
@@ -387,6 +403,8 @@ def _decode_frames(
                 and max(frame_error, station_error) <= device["max_time_error_s"]
             )
             is_recorded = is_usable and timestamp <= latest_ns
+            if not is_usable and progress["is_carrier"]:
+                series["copy_ns"] = 0
             ends_gap = is_recorded and _record_reading(series, progress, stream_ns, period, window_ns, is_tracked)
             if (is_recorded and is_tracked and _record_period(series, timestamp, period, now_ns)) or ends_gap:
                 _append_row(output.gaps, counts, _GAP_COUNT, source, stream_ns)

@@ -105,8 +105,8 @@ class ResultHandlers:
         def open_report() -> Iterator[bytes]:
             if key not in list_outputs(directory):
                 raise HttpError(404, f"the archive has no results of output {quote_value('/'.join(key))}")
-            deadline_ms = self._hub.deadlines_ms.get(query.pipeline)
-            return ArchiveReport(directory, query, parameters.coverage_below, now_ms, deadline_ms).generate_lines()
+            timing = self._hub.timings.get(query.pipeline)
+            return ArchiveReport(directory, query, parameters.coverage_below, now_ms, timing).generate_lines()
 
         loop, now_ms = asyncio.get_running_loop(), int(self._read_time() * 1000)
         lines = await loop.run_in_executor(self._query_executor, open_report)

@@ -43,7 +43,9 @@ PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
 # Optional within format 1: a release before 0.2.3 neither writes nor reads it.
-_CREATE_DEADLINES = "CREATE TABLE IF NOT EXISTS deadlines (pipeline TEXT PRIMARY KEY, deadline_ms INT) WITHOUT ROWID"
+_CREATE_TIMINGS = """
+CREATE TABLE IF NOT EXISTS timings (pipeline TEXT PRIMARY KEY, window_ms INTEGER, deadline_ms INTEGER) WITHOUT ROWID
+"""
 _DELETE_EXPIRED = f"""
 DELETE FROM results WHERE rowid IN
     (SELECT rowid FROM results WHERE window_end_ms < ? ORDER BY window_end_ms LIMIT {_ROWS_PER_DELETION})
@@ -62,6 +64,11 @@ class EncodedResult(NamedTuple):
     window_end_ms: int
     coverage: float
     data: bytes  # one line of JSON
+
+
+class PipelineTiming(NamedTuple):
+    window_ms: int
+    deadline_ms: int
 
 
 class ResultQuery(NamedTuple):
@@ -122,7 +129,7 @@ class ArchiveWriter:
     def __init__(self, config: "ArchiveConfig") -> None:
         self._config = config
         self._path = Path(config.data_directory, FILE_NAME)
-        self._deadlines_ms: Mapping[str, int] | None = None
+        self._timings: Mapping[str, PipelineTiming] | None = None
         self._compressor = zstandard.ZstdCompressor(write_checksum=True)
         with _translate_errors(self._path), ExitStack() as cleanup:
             self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -147,29 +154,30 @@ class ArchiveWriter:
         return [(status.st_dev, status.st_ino) for status in statuses]
 
     def append_results(
-        self, results: Sequence[EncodedResult], now_ms: int, deadlines_ms: Mapping[str, int] | None = None
+        self, results: Sequence[EncodedResult], now_ms: int, timings: Mapping[str, PipelineTiming] | None = None
     ) -> int:
         """Store `results`, delete the oldest windows past the limits, and return the archive's size in bytes.
 
-        `deadlines_ms` has the deployed pipelines' deadlines. If it differs from the last call's, it is stored too.
+        `timings` is by deployed pipeline. If it differs from the last call's, it is stored too.
         """
         expiry_ms = now_ms - int(self._config.retention_days * 86_400_000)
         with _translate_errors(self._path):
             with self._connection:
                 self._insert_rows("INSERT OR IGNORE INTO results VALUES {}", results)
-                if deadlines_ms and deadlines_ms != self._deadlines_ms:
-                    self._replace_deadlines(deadlines_ms)
+                if timings and timings != self._timings:
+                    self._replace_timings(timings)
                 byte_count = self._delete_old_rows(expiry_ms)
                 self._reserve_checkpoint_space(byte_count)
-            self._deadlines_ms = deadlines_ms
+            self._timings = timings
             if self._read_file_ids() != self._file_ids:  # a write to an unlinked file succeeds
                 raise OSError("the file was deleted or replaced")
         return byte_count
 
-    def _replace_deadlines(self, deadlines_ms: Mapping[str, int]) -> None:
-        self._connection.execute(_CREATE_DEADLINES)
-        self._connection.execute("DELETE FROM deadlines")
-        self._connection.executemany("INSERT INTO deadlines VALUES (?, ?)", deadlines_ms.items())
+    def _replace_timings(self, timings: Mapping[str, PipelineTiming]) -> None:
+        self._connection.execute(_CREATE_TIMINGS)
+        self._connection.execute("DELETE FROM timings")
+        rows = [(pipeline, *timing) for pipeline, timing in timings.items()]
+        self._connection.executemany("INSERT INTO timings VALUES (?, ?, ?)", rows)
 
     def _delete_old_rows(self, expiry_ms: int) -> int:
         """Return the remaining size in bytes."""
@@ -249,13 +257,14 @@ def list_outputs(directory: Path | str) -> list[tuple[str, str]]:
     return outputs[1:]
 
 
-def find_deadline_ms(directory: Path | str, pipeline: str) -> int:
-    """Return the `deadline_ms` of `pipeline` that the gateway last stored, or 0."""
+def find_timing(directory: Path | str, pipeline: str) -> PipelineTiming | None:
+    """Return the timing of `pipeline` that the gateway last stored."""
+    statement = "SELECT window_ms, deadline_ms FROM timings WHERE pipeline = ?"
     with _open_for_reading(directory) as connection:
-        if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'deadlines'").fetchone() is None:
-            return 0
-        row = connection.execute("SELECT deadline_ms FROM deadlines WHERE pipeline = ?", (pipeline,)).fetchone()
-    return int(row[0]) if row else 0
+        if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'timings'").fetchone() is None:
+            return None
+        row = connection.execute(statement, (pipeline,)).fetchone()
+    return PipelineTiming(*row) if row else None
 
 
 def find_previous_window(directory: Path | str, query: ResultQuery) -> tuple[int, int] | None:

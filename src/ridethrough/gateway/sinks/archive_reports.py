@@ -10,9 +10,10 @@ import msgspec
 from ridethrough.gateway.sinks.archive import (
     MAX_TIME_MS,
     EncodedResult,
+    PipelineTiming,
     ResultQuery,
-    find_deadline_ms,
     find_previous_window,
+    find_timing,
     read_pages,
 )
 
@@ -41,10 +42,10 @@ class ArchiveReport:
         query: ResultQuery,
         coverage_below: float | None,
         now_ms: int,
-        deadline_ms: int | None = None,
+        timing: PipelineTiming | None = None,
     ) -> None:
-        """`deadline_ms` is the pipeline's current one; by default the longer of the stored and the newest result's."""
-        self._deadline_ms = deadline_ms
+        """`timing` is the pipeline's current one. It defaults to the stored one."""
+        self._timing = timing
         self._directory, self._query, self._coverage_below, self._now_ms = directory, query, coverage_below, now_ms
 
     def is_selected(self, entry: Entry) -> bool:
@@ -75,11 +76,10 @@ class ArchiveReport:
         start_ms, end_ms = find_previous_window(self._directory, self._query._replace(since_ms=MAX_TIME_MS)) or (0, 0)
         if end_ms < self._query.until_ms:
             for page in read_pages(self._directory, self._query._replace(since_ms=start_ms, until_ms=end_ms)):
-                deadline_ms = self._deadline_ms or max(
-                    find_deadline_ms(self._directory, self._query.pipeline),
-                    msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms,
-                )
-                return max(end_ms, self._now_ms - deadline_ms)
+                # The stored deadline can be obsolete, because a release before 0.2.3 does not update it.
+                min_ms = 0 if self._timing else msgspec.json.decode(page[-1].data, type=_Timeliness).deadline_ms
+                window_ms, deadline_ms = self._timing or find_timing(self._directory, self._query.pipeline) or (1, 0)
+                return max(end_ms, (self._now_ms - max(deadline_ms, min_ms)) // window_ms * window_ms)
         return end_ms
 
     def _find_window_ms(self) -> int:

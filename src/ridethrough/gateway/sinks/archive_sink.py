@@ -16,7 +16,7 @@ from itertools import islice
 
 from ridethrough.gateway.config import MEBIBYTE, ArchiveConfig
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.sinks.archive import ArchiveConfigurationError, ArchiveWriter, EncodedResult
+from ridethrough.gateway.sinks.archive import ArchiveConfigurationError, ArchiveWriter, EncodedResult, PipelineTiming
 from ridethrough.model.errors import RidethroughError
 
 logger = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ class ArchiveSink:
         self._batch_bytes = _MAX_BATCH_BYTES
         self._pending: deque[EncodedResult] = deque()
         self._pending_bytes = 0
-        self._deadlines_ms: dict[str, int] = {}  # by deployed pipeline
+        self._timings: dict[str, PipelineTiming] = {}  # by deployed pipeline
         self._unpublished: deque[EncodedResult] = deque()  # a suffix of `_pending`
         self._is_behind = False  # the last write failed, or the current one has timed out
         self._clock_offset: float | None = None  # the first known fleet time minus the monotonic time
@@ -80,10 +80,10 @@ class ArchiveSink:
         self._pending_bytes += len(result.data)
         self._wakeup.set()
 
-    def update_deadlines(self, deadlines_ms: dict[str, int]) -> None:
-        """Store `deadlines_ms` without waiting for a result, so that a query knows when the next one is due."""
-        if deadlines_ms != self._deadlines_ms:
-            self._deadlines_ms = deadlines_ms
+    def update_timings(self, timings: dict[str, PipelineTiming]) -> None:
+        """Store `timings` without waiting for a result, so that a query knows when the next one is due."""
+        if timings != self._timings:
+            self._timings = timings
             self._wakeup.set()
 
     def request_stop(self) -> None:
@@ -130,7 +130,7 @@ class ArchiveSink:
 
         def append_results() -> int:
             try:
-                return self._open_writer().append_results(results, now_ms, self._deadlines_ms)
+                return self._open_writer().append_results(results, now_ms, self._timings)
             except RidethroughError:
                 self._close_writer()  # the next attempt opens or creates the file that is then at the path
                 raise
