@@ -8,7 +8,6 @@ repeats gets a bug's ID.
 - A source stays uncovered for at least two windows after its sender moves, if the previous producer keeps advancing its watermark.
 - On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
   few. That run did not record refusals.
-- On crowded cores, five small pipelines on one gateway once lost 23 s of windows, perhaps by shedding.
 
 ## Ruled out
 
