@@ -75,7 +75,7 @@ class DataPlane:
         self.record, self.now = self.state.record, Instant(0, WINDOW)
         self.clock_step = 0.0  # of fleet time
         self.queue, self.delivered, self.workers = deque(), [], {}
-        self._subscribers, self._networks, self._replies = [], {}, deque()
+        self._subscribers, self._networks, self._replies = [], {}, []
         self._undelivered = []  # to producers that have been removed from `producers`, and so acknowledge nothing
         self._filter_message, self._subscriber = filter_message, RootSubscriber()
         for identity in list_identities(self.state.specification.inventory):
@@ -140,10 +140,12 @@ class DataPlane:
         self._undelivered = []
         while True:
             next_time = min([node.advance(self.now) for node in self._list_nodes()])
-            if not (self.queue or self._replies or next_time < seconds):
+            replies = [reply for time, reply in self._replies if time <= seconds]
+            self._replies = [entry for entry in self._replies if entry[0] > seconds]
+            if not (self.queue or replies or next_time < seconds):
                 return
-            while self._replies:
-                self._replies.popleft()()
+            for reply in replies:
+                reply()
             while self.queue:
                 link, message = self.queue.popleft()
                 if self._subscriber in (link.receiver, link.reverse.receiver):
@@ -168,10 +170,13 @@ class DataPlane:
     def _create_node(self, node_type, *arguments, **options):
         role = {WorkerCore: Role.WORKER, ProducerCore: Role.PRODUCER, SubscriberCore: Role.READER}[node_type]
         network = MemoryNetwork(self, PlainKeychain(role, len(self._networks) + 1))
-        launchers = [InlineLauncher(lambda _, reply: self._replies.append(reply))] if node_type is WorkerCore else []
+        launchers = [InlineLauncher(self._schedule_reply)] if node_type is WorkerCore else []
         network.node = node_type(*arguments, network, *launchers, **options)
         self._networks[network.node] = network
         return network.node
+
+    def _schedule_reply(self, delay, reply):
+        self._replies.append((self.now.monotonic + delay, reply))
 
     def _list_nodes(self):
         return [*self.workers.values(), *self.producers, *self._subscribers]

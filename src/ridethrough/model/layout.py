@@ -158,11 +158,11 @@ class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
         runs = is_selected.nonzero()[0]
         return expand_ranges(self.run_starts[runs].astype(np.int64), self._run_lengths[runs])
 
-    def find_upstream(self, operator: int, is_included: BoolArray) -> BoolArray:
-        """Mark the operators that have a path to `operator` through included operators only."""
+    def find_upstream(self, operator: int | IntArray, is_included: BoolArray) -> BoolArray:
+        """Mark the operators that have a path to `operator`, or to one of several, through included operators only."""
         offsets = self.input_offsets.astype(np.int64)
         is_upstream = np.zeros(len(is_included), dtype=np.bool_)
-        frontier = np.array([operator])
+        frontier = np.atleast_1d(operator)
         while len(frontier := frontier[is_included[frontier] & ~is_upstream[frontier]]):
             is_upstream[frontier] = True
             edges = expand_ranges(offsets[frontier], offsets[frontier + 1] - offsets[frontier])

@@ -346,6 +346,7 @@ class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stage: Stage
     summary: Summary
     operator_count: int = 1  # above 1 for a fused group, which reports under the index of one of these operators
+    prediction: Summary | None = None  # what will probably replace `summary`; only for an operator's early evaluation
 
 
 class Partials(DataMessage, frozen=True):

@@ -14,13 +14,15 @@ from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.layout import OperatorSpec
 from ridethrough.operators import aggregate
 from ridethrough.operators.inputs import compute_input_key, encode_input, unite_summaries
+from ridethrough.operators.moments import SourceWindows
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Partial, Stage
 from ridethrough.transport.node import Instant
 from ridethrough.worker.assignment import Assignment, LocalOperator
 from ridethrough.worker.operators.host import OperatorHost
 from ridethrough.worker.operators.log import WindowInput
 from ridethrough.worker.operators.windows import Submission
-from ridethrough.worker.readings import WindowReadings
+from ridethrough.worker.predictions import mark_predicted_operators
+from ridethrough.worker.readings import PredictedPart, WindowReadings
 
 MAX_EMIT_INTERVAL = 0.02
 MIN_TIMER_DELAY = 0.001
@@ -38,6 +40,10 @@ class _OperatorState:
     emit_time: float = math.inf  # of the pending change, unless its stage rises first
     payload_digests: dict[int, bytes] = field(default_factory=dict)  # of those `inputs` that have a payload
     silent_leaves: BitMap | None = None  # as annotations
+    predicted_inputs: dict[int, Summary] = field(default_factory=dict)  # that override `inputs` in the prediction
+    predicted_digests: dict[int, bytes] = field(default_factory=dict)  # like `payload_digests`
+    prediction: Summary | None = None  # of the output
+    output: tuple[Stage, Summary] = (Stage.PARTIAL, Summary(aggregate.EMPTY_BITMAP, aggregate.EMPTY_BITMAP))  # the last
 
 
 def _is_correction(previous: Summary, summary: Summary) -> bool:
@@ -67,6 +73,9 @@ class Computation:
         self._outputs: dict[int, tuple[Stage, Summary]] = {}  # from operators' processes, not yet emitted
         self._leaf_summaries: dict[int, Summary] = {}
         self._batch_count = 0  # that `_leaf_summaries` include
+        self._is_predicted = mark_predicted_operators(assignment.layout)
+        self._predicts_leaves = bool(self._is_predicted[list(assignment.leaf_groups.members)].any())
+        self._predicted_parts: dict[int, PredictedPart] = {}  # by leaf group
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
         readings.layouts.add(assignment.layout)
@@ -99,11 +108,13 @@ class Computation:
         operators, now, interval = self.assignment.operators, instant.monotonic, self._find_interval(instant)
         self._readings.copies.merge_due(instant.wall)
         self._update_leaves()
+        prediction_time = self._predict_leaves(instant.wall) if self._predicts_leaves else math.inf
         outputs, self._outputs = self._outputs, {}
         emitted = [self._emit_partial(index, *output) for index, output in outputs.items() if index in operators]
         queue = [(operators[index].level, index) for index in self._changed if index in operators]
         heapq.heapify(queue)
-        next_time = now + max(self._readings.copies.next_merge_time - instant.wall, MIN_TIMER_DELAY)
+        merge_time = min(self._readings.copies.next_merge_time, prediction_time)
+        next_time = now + max(merge_time - instant.wall, MIN_TIMER_DELAY)
         while queue:
             _, index = heapq.heappop(queue)
             operator, state = operators[index], self._states[index]
@@ -115,6 +126,7 @@ class Computation:
             del self._changed[index]
             state.stage, state.emit_time = stage, math.inf
             summary = self._summarize_inputs(index, operator, state)
+            self._update_prediction(index, operator, state, summary, instant)
             if operator.spec is not None and self._submit_input(index, operator.spec, summary, instant):
                 continue
             for consumer in operator.local_consumers:
@@ -126,8 +138,8 @@ class Computation:
 
     def _emit_partial(self, index: int, stage: Stage, summary: Summary) -> tuple[LocalOperator, Partial]:
         operator, state = self.assignment.operators[index], self._states[index]
-        state.sequence += 1
-        partial = Partial(index, state.sequence, stage, summary, operator.outlet_count)
+        state.sequence, state.output = state.sequence + 1, (stage, summary)
+        partial = Partial(index, state.sequence, stage, summary, operator.outlet_count, state.prediction)
         for consumer in operator.local_consumers:
             if consumer in self.assignment.operators:
                 self._set_input(consumer, partial)
@@ -135,25 +147,91 @@ class Computation:
 
     def _submit_input(self, index: int, spec: OperatorSpec, summary: Summary, now: Instant) -> bool:
         """Pass an operator's input to its replica. Return False if it covers nothing: `summary` is then the output."""
-        assignment, layout, state = self.assignment, self.assignment.layout, self._states[index]
+        assignment, state = self.assignment, self._states[index]
         replica = self._host.replicas.get((assignment.pipeline, spec.name))
         if replica is None:  # of a draining epoch
             return True
         if not summary.covered:
             replica.withdraw_input(assignment.epoch, self.window)
             return False
-        inputs = {spec.input_names[child]: state.inputs[child].summary for child in sorted(state.inputs)}
-        inputs = {name: value for name, value in inputs.items() if value.covered} or {spec.name: summary}
-        digest = assignment.operators[index].definition_digest
-        payload_digests = {spec.input_names[child]: value for child, value in state.payload_digests.items()}
-        key = compute_input_key(digest, inputs, payload_digests)
-        raw = self._readings.list_leaf_readings(index, layout) if layout.needs_raw_readings.item(index) else []
-        encode = functools.partial(encode_input, self.window, summary.covered, {} if raw else inputs, raw)
-        item = WindowInput(self.window, digest, key, len(summary.covered), encode)
+        inputs = {child: partial.summary for child, partial in state.inputs.items()}
+        item = self._create_input(index, spec, summary, inputs, state.payload_digests, [])
         on_output = functools.partial(self._accept_output, index)
         replica.submit_input(Submission(assignment.epoch, item, state.stage, summary, on_output), now)
         self._host.wake_replica(replica)
         return True
+
+    def _create_input(
+        self,
+        index: int,
+        spec: OperatorSpec,
+        summary: Summary,
+        summaries: dict[int, Summary],
+        payload_digests: dict[int, bytes],
+        further_readings: list[SourceWindows],
+    ) -> WindowInput:
+        layout, digest = self.assignment.layout, self.assignment.operators[index].definition_digest
+        inputs = {spec.input_names[child]: summaries[child] for child in sorted(summaries) if summaries[child].covered}
+        inputs = inputs or {spec.name: summary}
+        key = compute_input_key(digest, inputs, {spec.input_names[key]: item for key, item in payload_digests.items()})
+        raw = self._readings.list_leaf_readings(index, layout) if layout.needs_raw_readings.item(index) else []
+        raw += further_readings
+        encode = functools.partial(encode_input, self.window, summary.covered, {} if raw else inputs, raw)
+        return WindowInput(self.window, digest, key, len(summary.covered), encode)
+
+    def _predict_leaves(self, wall_time: float) -> float:
+        """Update the predictions of the leaves, and return the Unix time of the next call."""
+        parts, start_time = {}, self._readings.copies.prediction_time
+        if start_time <= wall_time and not self.assignment.is_draining:
+            covered = BitMap.union(BitMap(), *(summary.covered for summary in self._leaf_summaries.values()))
+            parts = self._readings.predict_groups(self.assignment.leaf_groups, covered)
+        for index in parts.keys() | self._predicted_parts.keys():
+            previous, part = self._predicted_parts.get(index), parts.get(index)
+            if index in self.assignment.operators and (
+                previous is None
+                or part is None
+                or previous.summary.covered != part.summary.covered
+                or _is_correction(previous.summary, part.summary)
+            ):
+                self._mark_changed(index).emit_time = -math.inf
+        self._predicted_parts = parts
+        return start_time if start_time > wall_time else math.inf
+
+    def _update_prediction(
+        self, index: int, operator: LocalOperator, state: _OperatorState, summary: Summary, now: Instant
+    ) -> None:
+        """Predict an aggregate's output, or pass another operator's predicted input to its replica."""
+        if not self._is_predicted.item(index):
+            return
+        inputs = {child: partial.summary for child, partial in state.inputs.items()} | state.predicted_inputs
+        prediction, part = None, self._predicted_parts.get(index)
+        if part is not None:
+            prediction = aggregate.merge_summaries([summary, part.summary], keep_source_means=True)
+        elif state.predicted_inputs:
+            merge = aggregate.merge_summaries if operator.spec is None else unite_summaries
+            prediction = merge([inputs[child] for child in sorted(inputs)], operator.needs_source_means)
+        if operator.spec is None or prediction is None:
+            state.prediction = prediction
+        if (
+            operator.spec is None
+            or (replica := self._host.replicas.get((self.assignment.pipeline, operator.spec.name))) is None
+        ):
+            return
+        if prediction is None:
+            replica.withdraw_prediction(self.assignment.epoch, self.window)
+            return
+        digests = state.payload_digests | state.predicted_digests
+        item = self._create_input(index, operator.spec, prediction, inputs, digests, part.readings if part else [])
+        on_output = functools.partial(self._accept_prediction, index)
+        replica.submit_prediction(Submission(self.assignment.epoch, item, Stage.PARTIAL, prediction, on_output), now)
+        self._host.wake_replica(replica)
+
+    def _accept_prediction(self, index: int, stage: Stage, summary: Summary) -> None:
+        if (operator := self.assignment.operators.get(index)) and (
+            operator.local_consumers or operator.consumer_addresses
+        ):
+            self._states[index].prediction = summary
+            self._accept_output(index, *self._outputs.get(index, self._states[index].output))
 
     def _accept_output(self, index: int, stage: Stage, summary: Summary) -> None:
         self._outputs[index] = stage, summary
@@ -200,11 +278,23 @@ class Computation:
                     state.emit_time = -math.inf
             state.inputs[partial.operator] = self._share_source_means(partial)
             state.stage_counts[partial.stage] += partial.operator_count
+            if partial.prediction is not None or partial.operator in state.predicted_inputs:
+                self._set_predicted_input(consumer, partial)
             # Hashing every payload again for each arriving one would stall the worker.
             if partial.summary.payload is None:
                 state.payload_digests.pop(partial.operator, None)
             elif self.assignment.operators[consumer].spec is not None:
                 state.payload_digests[partial.operator] = compute_digest(ENCODER.encode(partial.summary.payload))
+
+    def _set_predicted_input(self, consumer: int, partial: Partial) -> None:
+        state, prediction = self._states[consumer], partial.prediction
+        is_new = state.predicted_inputs.pop(partial.operator, None) is None
+        state.predicted_digests.pop(partial.operator, None)
+        if prediction is not None and self._is_predicted.item(consumer):
+            state.predicted_inputs[partial.operator] = prediction
+            state.emit_time = -math.inf if is_new else state.emit_time
+            if prediction.payload is not None:
+                state.predicted_digests[partial.operator] = compute_digest(ENCODER.encode(prediction.payload))
 
     def _share_source_means(self, partial: Partial) -> Partial:
         """Return `partial` with another epoch's copy of its source means, if they are equal."""

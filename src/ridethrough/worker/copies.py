@@ -37,6 +37,7 @@ from ridethrough.transport.messages import Batch, CopyConflict, PeerSources
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.copy_table import Comparison, CopyTable, SourceBatch, Waits
 from ridethrough.worker.peers import PeerReport, PeerReporter
+from ridethrough.worker.predictions import Prediction, RowPredictor, mark_predicted_operators
 from ridethrough.worker.source_history import SourceHistory
 
 CONTESTED_WAIT_FACTOR = 2  # times `Batch.merge_delay`, until which a contested copy waits for a silent producer
@@ -104,6 +105,7 @@ class CopySelector:
         self._window = window
         self._history = history
         self._table = CopyTable(layout)
+        self._predictor = RowPredictor(history)
         self._waiting: list[SourceBatch] = []
         self._merge_time = 0.0  # the Unix time at which all of `_waiting` is merged, so that no copy is first
         self._waiting_sources = BitMap()  # that have had a row in `_waiting`
@@ -145,6 +147,19 @@ class CopySelector:
         times += [min(item.request_time, item.timeout_time) for item in self._held_back]
         times += [min(item[:2]) for item in self._lag_waits if item.sources.intersect(self._blocked)]
         return -math.inf if self._uncompared else min(times, default=math.inf)
+
+    @property
+    def prediction_time(self) -> float:
+        """The Unix time from which `predict_rows` applies, because the ordinary wait for other producers has ended."""
+        if not (self._held_back or self._blocked):
+            return math.inf
+        return (self._window + 1) * self._layout.window_ms / 1000 + self._merge_delay
+
+    def predict_rows(self) -> Prediction:
+        entries = [entry for entry in self._held_back if entry.timeout_time < math.inf]
+        silent = BitMap.union(BitMap(), *(entry.sources for entry in entries))
+        silent -= self._history.find_divided(range(self._window - 1, self._window))
+        return self._predictor.predict_rows([entry.batch for entry in entries], silent, self._blocked)
 
     def add_claims(self, producer: int, sources: BitMap) -> None:
         self._history.record_claims(producer, self._window, sources)
@@ -287,6 +302,7 @@ class CopySelector:
         return conflicts
 
     def close_window(self) -> None:
+        self._predictor.record_outcome(self.selected)
         self._history.forget_differences(self._window + 1 - self._layout.conflict_window_count)
 
     def _find_timeout(self, wall_time: float, delay: float) -> float:
@@ -506,6 +522,8 @@ class CopySelector:
         awaited = all_lagging - self._lag_timed_out
         waits = Waits(self._timed_out, self._acknowledged, all_lagging, awaited, unverified, self._pending)
         comparison = self._table.compare_copies(self._uncompared, part_counts, waits)
+        if comparison.blocked_rows and mark_predicted_operators(self._layout).any():
+            self._predictor.record_blocked(comparison.blocked_rows)
         blocked = _create_bitmap(sources[comparison.is_blocked])
         if added := blocked - self._blocked:
             self._start_lag_wait(added, wall_time)

@@ -85,6 +85,7 @@ class Comparison(NamedTuple):
     """The arrays have an element for each compared source, in ascending order."""
 
     changes: list[SourceBatch]  # the rows that now stand for their sources
+    blocked_rows: list[SourceBatch]  # the rows that would, without a LAGGING copy
     differs: BoolArray
     is_handover: BoolArray  # only PARTIAL copies differ, which says nothing about later windows
     is_redundant: BoolArray  # several producers have mostly the same readings
@@ -186,7 +187,7 @@ class CopyTable:
         is_blocked = np.isin(source_array, convert_bitmap(waits.lagging & waits.unverified)) & (producer_counts < 2)
         is_awaited = np.isin(source_array, convert_bitmap(waits.awaited))
         is_blocked |= is_awaited
-        union_sizes, changes = np.zeros_like(sizes), []
+        union_sizes, changes, blocked_rows = np.zeros_like(sizes), [], []
         if is_united.any():
             union = self._unite_copies(copies.take_copies(is_united[groups]))
             # Redundant copies share most of their readings. The parts of a split source share few.
@@ -198,7 +199,9 @@ class CopyTable:
             is_extended &= np.isin(source_array[is_united], convert_bitmap(waits.lagging))
             is_blocked[is_united] = is_extended | is_awaited[is_united]
             changes.append(union.take_rows((~(is_conflicting | is_blocked)[is_united]).nonzero()[0]))
+            blocked_rows.append(union.take_rows(is_blocked[is_united].nonzero()[0]))
         is_blocked &= uses_partial
+        blocked_rows += self._take_batches(copies.take_copies(choices[is_blocked & ~differs]))
         is_conflicting |= is_blocked
         for batch in self._take_batches(copies.take_copies(choices[is_conflicting & is_reported])):
             batch.rows["flags"] = INCOMPLETE | moments.CONFLICTING
@@ -213,6 +216,7 @@ class CopyTable:
         lacking = copies.take_copies((copies.reading_counts < union_sizes[groups]) & (copies.flags & PARTIAL == 0))
         return Comparison(
             [batch for batch in changes if len(batch.rows)],
+            [batch for batch in blocked_rows if len(batch.rows)],
             differs,
             differs & (count_copies(copies.flags & PARTIAL == 0) == 1),
             (producer_counts > 1) & ~is_split,

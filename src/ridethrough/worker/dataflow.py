@@ -12,6 +12,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.layout import Layout
@@ -60,8 +61,17 @@ MAX_SILENCE_DELAY_SHARE = 0.15  # of the deadline, for which a report of silent 
 
 def _remove_means(partial: Partial) -> Partial:
     """Return `partial` without its source means, which are nearly all of its bytes."""
+    if partial.prediction is not None and partial.prediction.source_means:
+        partial = replace(partial, prediction=replace(partial.prediction, source_means=b""))
     summary = partial.summary
     return replace(partial, summary=replace(summary, source_means=b"")) if summary.source_means else partial
+
+
+def _estimate_size(summary: Summary) -> int:
+    size = PARTIAL_BYTES + len(summary.source_means)
+    if summary.payload is not None or summary.anomalies:
+        size += len(ENCODER.encode((summary.payload, summary.anomalies)))
+    return size
 
 
 def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], int]]:
@@ -69,10 +79,7 @@ def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], in
     group: list[Partial] = []
     group_bytes = 0
     for partial in partials:
-        summary = partial.summary
-        size = PARTIAL_BYTES + len(summary.source_means)
-        if summary.payload is not None or summary.anomalies:
-            size += len(ENCODER.encode((summary.payload, summary.anomalies)))
+        size = _estimate_size(partial.summary) + (_estimate_size(partial.prediction) if partial.prediction else 0)
         if group and group_bytes + size > TARGET_MESSAGE_BYTES:
             yield group, group_bytes
             group, group_bytes = [], 0
@@ -318,7 +325,9 @@ class Dataflow:
             if operator.output_name is not None:  # an empty partial too, because it withdraws the previous one
                 for subscriber, outputs in self._subscribers.list_subscriptions(assignment.pipeline):
                     if operator.output_name in outputs:
-                        by_destination.setdefault(subscriber, []).append(_remove_means(partial))
+                        by_destination.setdefault(subscriber, []).append(
+                            _remove_means(replace(partial, prediction=None))
+                        )
         expiry = now.monotonic + assignment.layout.get_deadline(computation.window) - now.wall
         for destination, partials in by_destination.items():
             for group, size in _group_partials(partials):

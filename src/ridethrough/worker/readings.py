@@ -6,6 +6,7 @@ They belong to no epoch, so a replay may arrive before the epoch that moves thei
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from pyroaring import BitMap
@@ -15,11 +16,12 @@ from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.data.summary import Annotation, Summary
 from ridethrough.model.layout import Layout
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
-from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, SourceWindows, concatenate_rows
+from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, SourceRows, SourceWindows, concatenate_rows
 from ridethrough.transport.messages import Batch
 from ridethrough.worker.copies import CopySelector, decode_batch
 from ridethrough.worker.copy_table import SourceBatch
 from ridethrough.worker.fusion import LeafGroups
+from ridethrough.worker.predictions import drop_sources, mark_predicted_operators
 from ridethrough.worker.source_history import SourceHistory
 
 
@@ -28,6 +30,11 @@ class _Reduction:
     batches: list[SourceBatch]
     batch_count: int = 0  # that `summaries` include
     summaries: dict[int, Summary] = field(default_factory=dict)
+
+
+class PredictedPart(NamedTuple):
+    summary: Summary
+    readings: list[SourceWindows]  # if the leaf needs raw ones
 
 
 class WindowReadings:
@@ -75,16 +82,25 @@ class WindowReadings:
         if reduction.batch_count < len(batches):
             rows = concatenate_rows([batch.rows for batch in batches[reduction.batch_count :]])
             reduction.batch_count = len(batches)
-            indices, row_groups = groups.find_groups(rows["source"])
-            rows = rows.take(indices)
-            if (needs_raw := groups.layout.needs_raw_readings[row_groups]).any():
-                rows["flags"][needs_raw & (rows["flags"] & HAS_RAW == 0)] |= INCOMPLETE
             additions: dict[int, list[Summary]] = {}
-            for group, summary in summarize_leaves(rows, groups.layout, row_groups):
+            for group, summary in _summarize_rows(rows, groups):
                 additions.setdefault(group, [summaries[group]] if group in summaries else []).append(summary)
             for group, parts in additions.items():
                 summaries[group] = merge_summaries(parts, keep_source_means=True) if len(parts) > 1 else parts[0]
         return summaries.copy()
+
+    def predict_groups(self, groups: LeafGroups, covered: BitMap) -> dict[int, PredictedPart]:
+        """Return what each group will probably add to `covered`, unless it also waits for an uncertain source."""
+        prediction, layout = self.copies.predict_rows(), groups.layout
+        if not (batches := drop_sources(prediction.batches, covered)):
+            return {}
+        uncertain = set(groups.find_groups(convert_bitmap(prediction.uncertain))[1].tolist())
+        raw_indices = [_split_by_leaf(batch, layout) for batch in batches]
+        return {
+            group: PredictedPart(summary, [index[group] for index in raw_indices if group in index])
+            for group, summary in _summarize_rows(concatenate_rows([batch.rows for batch in batches]), groups)
+            if summary.covered and group not in uncertain and mark_predicted_operators(layout)[group]
+        }
 
     def annotate_absent_sources(self, groups: Mapping[int, list[int]], layout: Layout) -> dict[int, BitMap]:
         """Return, for each group of leaves, the annotations that tell its silent sources from its unreachable ones."""
@@ -108,6 +124,14 @@ class WindowReadings:
         indices = self._raw_indices.setdefault(layout, [])
         indices += [_split_by_leaf(batch, layout) for batch in self._indexed_batches[len(indices) :]]
         return [index[leaf] for index in indices if leaf in index]
+
+
+def _summarize_rows(rows: SourceRows, groups: LeafGroups) -> list[tuple[int, Summary]]:
+    indices, row_groups = groups.find_groups(rows["source"])
+    rows = rows.take(indices)
+    if (needs_raw := groups.layout.needs_raw_readings[row_groups]).any():
+        rows["flags"][needs_raw & (rows["flags"] & HAS_RAW == 0)] |= INCOMPLETE
+    return summarize_leaves(rows, groups.layout, row_groups)
 
 
 def _split_by_leaf(batch: SourceBatch, layout: Layout) -> dict[int, SourceWindows]:

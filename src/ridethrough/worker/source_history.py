@@ -14,6 +14,8 @@ class SourceHistory:
     def __init__(self) -> None:
         self.contested = BitMap()  # the sources whose copies have recently differed
         self.redundant = BitMap()  # the sources whose latest comparable copies had mostly the same readings
+        self.predictable = BitMap()  # the sources whose latest LAGGING copy that blocked them added no later reading
+        self.mispredicted = BitMap()  # the others that have had such a copy
         self.departed_leaves: set[int] = set()  # that only a draining epoch assigns to this worker
         # The contested sources, by window and by the number of producers between which they were split, or 0.
         self._differences: dict[int, dict[int, BitMap]] = {}
