@@ -143,6 +143,15 @@ def test_a_graceful_stop_is_neither_a_failure_nor_uptime(tmp_path):
     assert [outage for outage in log.unobserved if outage.start >= 0] == [Outage("east", 10, 30)]
 
 
+def test_the_time_before_a_truncated_history_is_no_uptime(tmp_path):
+    entries = [{"epoch": epoch, "committed_ms": epoch * 1000, "down_clusters": []} for epoch in (90, 91)]
+    (tmp_path / "history.json").write_text(json.dumps(entries))
+    log = read_epoch_history(tmp_path / "history.json", INVENTORY)
+    options = EstimationOptions(since=0, until=100, horizon_seconds=1, correlation_seconds=1)
+    estimates = estimate_failures(INVENTORY, log.outages, options, log.unobserved)
+    assert {estimate.uptime_seconds for estimate in estimates} == {10}
+
+
 def test_a_gap_between_two_exports_is_no_uptime(tmp_path):
     chain = [(1, "", "a"), (2, "a", "b"), (7, "f", "g"), (1008, "g", "h")]
     entries = [

@@ -186,7 +186,10 @@ async def test_change_that_too_few_relays_could_hold_is_refused_until_the_overri
         await asyncio.sleep(2.5)  # the relays' last reports expire
         with pytest.raises(RidethroughError, match=r"not applied.*ridethrough placers proceed"):
             await client.admin.undeploy(PIPELINE.name)
+        with pytest.raises(RidethroughError, match=r"not applied.*ridethrough placers proceed"):
+            await client.admin.undeploy(PIPELINE.name, dry_run=True)
         await client.admin.override_evidence()
+        assert not (await client.admin.undeploy(PIPELINE.name, dry_run=True)).committed
         assert (await client.admin.undeploy(PIPELINE.name)).committed
 
 

@@ -111,6 +111,7 @@ def read_epoch_history(path: Path, inventory: Inventory) -> OutageLog:
         times = (added_times.get(item.name, -math.inf) for item in inventory.clusters if domain.name in item.domains)
         unobserved.append(Outage(domain.name, -math.inf, min(times, default=-math.inf)))
     names = [*cluster_names, *(domain.name for domain in inventory.failure_domains)]
+    unobserved += [Outage(name, -math.inf, entries[0].committed_ms / 1000) for name in names]
     for before, after in pairwise(entries):
         if after.follows_gap(before):
             unobserved += [Outage(name, before.committed_ms / 1000, after.committed_ms / 1000) for name in names]

@@ -92,7 +92,11 @@ class ChangeApplier:
         """Return the effect of `request` and of the rebalance that would follow it."""
         base = await self._controller.load_current_state()
         measurements = self._controller.reports.get_measurements()
-        return await self._runtime.compute(partial(self._compute_preview, base, request, is_retry, measurements))
+        preview = partial(self._compute_preview, base, request, is_retry, measurements)
+        report, is_change = await self._runtime.compute(preview)
+        if is_change:
+            await self._controller.require_confirmable_change(self._controller.get_state())
+        return report
 
     async def apply_submissions(self, submissions: Sequence[Submission]) -> None:
         """Set each `outcome`. The requests have one action and distinct objects, and share an epoch if all fit."""
@@ -193,13 +197,14 @@ class ChangeApplier:
 
     def _compute_preview(
         self, base: State, request: ChangeRequest, is_retry: bool, measurements: Measurements
-    ) -> ChangeReport:
+    ) -> tuple[ChangeReport, bool]:
+        """Also return whether `request` changes the specification."""
         settings, draft = self._controller.settings, Draft(base)
         request.apply(draft, is_retry)
         specification = draft.build_specification()
         if specification.version == base.specification.version:
             demands = list_measured_demands(base, measurements)
-            return replace(build_report(base, base, False), measured_demands=demands)
+            return replace(build_report(base, base, False), measured_demands=demands), False
         proposal = Proposal(base, specification, MembershipChange(cause=request.cause), settings)
         placement = preview_placement(base, proposal, _find_placement(proposal, specification, request, None))
         first = state = proposal.build_state(placement, base.epoch.number + 1, 0)[0]
@@ -213,12 +218,13 @@ class ChangeApplier:
             if state.is_rebalanced:
                 break
         rebalanced = list(build_report(first, state, False).moved)
-        return replace(
+        report = replace(
             build_report(base, state, False),
             epoch=base.epoch.number,
             rebalanced=rebalanced,
             measured_demands=list_measured_demands(state, measurements),
         )
+        return report, True
 
 
 def _edit_specification(

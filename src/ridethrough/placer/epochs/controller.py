@@ -222,14 +222,19 @@ class Controller:
         if clusters is not None:
             await self.commit_planned(base, proposal, clusters)
 
+    async def require_confirmable_change(self, base: State) -> None:
+        """Raise `RidethroughError` if too few replicas or relays could hold an admin change of `base`."""
+        if self.evidence.report.generation:
+            self._require_copies(base)
+        else:
+            self._refuse_change(await self._wait_for_copies(base, 0, CONFIRMATION_TIMEOUT))
+
     async def commit_planned(
         self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
     ) -> State | None:
         """Commit `placement` once its new replicas are ready. Return None if another epoch intervenes."""
-        if transaction.changes and self.evidence.report.generation:
-            self._require_copies(base)
-        elif transaction.changes:
-            self._refuse_change(await self._wait_for_copies(base, 0, CONFIRMATION_TIMEOUT))
+        if transaction.changes:
+            await self.require_confirmable_change(base)
         if base.specification.operator_keys:
             prepared = await prepare_replicas(self, self._runtime, base, proposal, placement, transaction)
             if prepared is None:
