@@ -15,7 +15,7 @@ A busy gateway without a backlog also probes for a larger budget, at doubling in
 once nothing more could be shed never applied, because the budget settled above that.
 
 **Cost:** Probes disturb a real overload. In single runs of H11's benchmarks on a shared machine, mean coverage went from 0.31 to 0.28
-(`kafka-json`) and from 0.26 to 0.25 (`http-arrow`).
+(`kafka-json`), from 0.26 to 0.25 (`http-arrow`) and from 0.28 to 0.32 (concentrators).
 
 **Limit:** A larger lag cannot be told from a backlog, so a fully busy gateway sheds for it.
 

@@ -27,6 +27,11 @@ runs of `python -m benchmarks.ingest CASE --competitors 3 --warm-up 3 --duration
 client (`http-json --lone-client --rate 1200000 --sources 20000`) had no coverage: with all but its best sources shed, receiving its requests
 took the whole CPU share, and its lag kept growing. It sends in order and retries refusals, so no selection can skip that work.
 
+**Failed attempt: shedding whole windows.** A prototype answered three windows' requests in four after reading only their first
+timestamp. In single runs on a quarter of a core, which 450,000 readings/s already saturated, mean coverage rose from 0 to 0.08 at
+800,000 readings/s, and stayed 0 at 1,200,000. There, discarding every body still took 0.11 of the 0.25 cores. It was not kept: an unread body may
+hold readings of an admitted window, which would then be covered without them.
+
 **Tests:**
 
 - `tests/client/producer/test_sealer.py::test_a_long_window_is_reduced_as_it_fills_and_stays_accurate`

@@ -12,6 +12,11 @@ in 10 s sent 188 unencrypted requests there, 63 of them with a topic's name.
 **Fix:** Before it creates a client, the gateway sends one Metadata request over a plain socket to the configured broker. The
 same run then sent nothing to the other address.
 
-**Limit:** Clients that are already running follow a broker that is advertised later.
+Running clients also followed a leader that was advertised later, for good. The topic's monitor now restarts them, and so the check.
 
-**Test:** `tests/gateway/kafka/test_log_faults.py::test_no_client_is_created_while_a_broker_advertises_a_remote_host`
+**Limit:** The monitor asks twice a second, so a client can reach such a leader first.
+
+**Tests:**
+
+- `tests/gateway/kafka/test_log_faults.py::test_no_client_is_created_while_a_broker_advertises_a_remote_host`
+- `tests/gateway/kafka/test_log_faults.py::test_running_clients_stop_when_a_leader_advertises_an_unchecked_host`

@@ -293,6 +293,21 @@ async def test_no_client_is_created_while_a_broker_advertises_a_remote_host(kafk
     assert not any(bootstrap_servers) and set(checked_hosts) == {"127.0.0.1"}
 
 
+async def test_running_clients_stop_when_a_leader_advertises_an_unchecked_host(kafka, monkeypatch):
+    """The check answers as if the brokers had had another host at the start."""
+    kafka.create_topic("moved")
+    monkeypatch.setattr("ridethrough.gateway.kafka.clients.fetch_advertised_hosts", lambda *_: {"127.0.0.2"})
+    properties = build_properties(KafkaConfig(brokers=tuple(kafka.addresses)), False, GatewayMetrics())
+    sink = KafkaSink("moved", [("grid", "root")], properties, GatewayMetrics())
+    sink.enqueue_result(create_window_result(time.time_ns() // 10**6))
+    with pytest.raises(RidethroughError, match="advertises a new host"):
+        await asyncio.wait_for(sink.write_results(), TIMEOUT_S)
+    config = KafkaInput(topic="moved", pipeline="grid")
+    with pytest.raises(ExceptionGroup) as raised:
+        await asyncio.wait_for(read_topic(config, RecordingPipeline(), properties, GatewayMetrics()), TIMEOUT_S)
+    assert raised.group_contains(RidethroughError, match="advertises a new host")
+
+
 def count_free_thread_keys():
     libc, keys = ctypes.CDLL(None), []
     while libc.pthread_key_create(ctypes.byref(key := ctypes.c_uint()), None) == 0:

@@ -103,13 +103,15 @@ def _check_hosts(hosts: set[str]) -> None:
             raise KafkaException(KafkaError(KafkaError._INVALID_ARG, reason))
 
 
-def check_advertised_hosts(properties: dict[str, Any]) -> None:
-    """Raise KafkaException unless `security.protocol` is set or every broker is on this host. Blocks.
+def check_advertised_hosts(properties: dict[str, Any]) -> set[str] | None:
+    """Return the brokers' hosts, or None if `security.protocol` permits any. Raise KafkaException for a remote one.
 
-    Call it before creating a client: each one sends requests of its own to the brokers that it learns of.
+    Blocks. Call it before creating a client: each one sends requests of its own to the brokers that it learns of.
     """
-    if "security.protocol" not in properties:
-        _check_hosts(fetch_advertised_hosts(properties["bootstrap.servers"], REQUEST_TIMEOUT_S))
+    if "security.protocol" in properties:
+        return None
+    _check_hosts(hosts := fetch_advertised_hosts(properties["bootstrap.servers"], REQUEST_TIMEOUT_S))
+    return hosts
 
 
 def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:

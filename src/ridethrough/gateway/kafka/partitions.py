@@ -134,7 +134,7 @@ class PartitionSet:
         """Wait until `check_advertised_hosts` passes. Call this first."""
         while not self._has_clients:
             try:
-                await self._run_call(check_advertised_hosts, self._properties)
+                hosts = await self._run_call(check_advertised_hosts, self._properties)
             except KafkaException as error:
                 self._metrics.errors.labels(PROTOCOL).inc()
                 self._report_error(-1, error.args[0])
@@ -143,7 +143,7 @@ class PartitionSet:
             self._consumer = create_consumer(self._consumer_properties)
             # A client runs one call at a time, so a query to a paused broker would stop the reading of every partition.
             self._query_client = create_consumer(self._properties)
-            self._topic_monitor, self._has_clients = TopicMonitor(self._config.topic, self._properties), True
+            self._topic_monitor, self._has_clients = TopicMonitor(self._config.topic, self._properties, hosts), True
 
     async def close(self) -> None:
         self._set_blocked({})
@@ -164,6 +164,8 @@ class PartitionSet:
             for partition in self._cursors:
                 self._pipeline.streams.record_gap(self._open_stream(partition), self._pipeline.read_time_ns())
             raise RidethroughError(f"Kafka topic {self._config.topic} was deleted and created again")
+        if self._topic_monitor.has_unchecked_leader:
+            raise RidethroughError(f"a leader of Kafka topic {self._config.topic} advertises a new host")
         if self._is_stalled:
             self._replace_consumer()
         while self._positions:

@@ -125,8 +125,7 @@ class KafkaSink:
             return
         self._save_backlog()
         try:
-            await asyncio.to_thread(check_advertised_hosts, self._properties)
-            await self._run_producer()
+            await self._run_producer(await asyncio.to_thread(check_advertised_hosts, self._properties))
         except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
             raise RidethroughError(f"cannot write Kafka topic {self._topic}: {error.__cause__ or error}") from None
 
@@ -138,8 +137,11 @@ class KafkaSink:
                 return not set(await asyncio.wait_for(listing, REQUEST_TIMEOUT_S)).isdisjoint(self._outputs)
         return False
 
-    async def _run_producer(self) -> None:
-        producer, monitor = create_producer(self._properties), TopicMonitor(self._topic, self._properties)
+    async def _run_producer(self, checked_hosts: set[str] | None) -> None:
+        producer, monitor = (
+            create_producer(self._properties),
+            TopicMonitor(self._topic, self._properties, checked_hosts),
+        )
         try:
             await self._omit_written_windows()
             while self._needs_read:
@@ -174,6 +176,8 @@ class KafkaSink:
             self._delete_backlog()
             if monitor.detect_recreation():
                 self._failure = "it was deleted and created again"
+            elif monitor.has_unchecked_leader:
+                self._failure = "its leader advertises a new host"
             if (key := next(iter(self._pending), None)) != oldest_key or time.monotonic() >= report_time:
                 if key is not None and key == oldest_key:
                     self._save_backlog()
