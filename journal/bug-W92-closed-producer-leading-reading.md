@@ -25,7 +25,8 @@ tester's matrix of 15 patterns had no wrong count in 198 results, for each of tw
 
 **Cost:** Closing sends the unsealed readings three times instead of once, one of them between workers, and a second worker stores them.
 It waits 0.2 s for a second worker that does not answer, and up to 2 s if no worker does. `Batch` and `Partials` have a further field,
-which 0.2.2 ignores. After an update, each worker that stores such rows fetches the catalog once.
+which 0.2.2 ignores. After an update, each worker that stores such rows fetches the catalog once. A leaf now accepts
+PARTIAL rows from any worker, so it trusts the `worker` role with them, as consumers trust it with the partials of the machine that it joins as.
 
 **Limit:** If no worker gets the rows, or both are lost before the leaf moves, the producer is like a crashed one (W71). The window
 is then uncovered if the leaf has told another producer of the close.
