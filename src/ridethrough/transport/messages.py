@@ -313,6 +313,7 @@ class Batch(DataMessage, frozen=True):
     unverified: BitMap | None = None  # moved sources whose rows seem to lack readings that an unknown producer may have
     handover: Handover | None = None
     is_last: bool = False  # the producer is closing, and has sent all of its rows
+    empty_parts: BitMap | None = None  # split sources whose `window` this producer has sealed without a reading
 
 
 class CopyConflict(DataMessage, frozen=True):

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import BoolArray, IndexArray, compute_offsets
+from ridethrough.model.arrays import BoolArray, IndexArray, IntArray, compute_offsets
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.layout import Layout
 from ridethrough.operators import moments
@@ -117,6 +117,7 @@ class CopySelector:
         self._peer_reporter = PeerReporter(window, history)
         self._peers: dict[int, BitMap] = {}  # by producer: the sources that it had at a previous worker
         self._required_peers: dict[int, BitMap] = {}  # the same for those that are incomplete without its report
+        self._empty_parts: dict[int, BitMap] = {}  # by producer; see `Batch.empty_parts`
         self._merge_delay = self._min_merge_time = 0.0
         self._merged = BitMap()
         self._pending = BitMap()  # the merged sources that are not covered because a further copy waits
@@ -183,6 +184,10 @@ class CopySelector:
         self._acknowledged.setdefault(producer, BitMap()).update(conflict.sources)
         if conflict.final_sources:
             self._acknowledged_final.setdefault(producer, BitMap()).update(conflict.final_sources)
+
+    def add_empty_parts(self, producer: int, sources: BitMap) -> None:
+        self._empty_parts.setdefault(producer, BitMap()).update(sources)
+        self._uncompared |= sources & self._merged
 
     def delay_merge(self, sources: BitMap, merge_delay: float, wall_time: float) -> None:
         """Let the rows of `sources` wait for producers that began to receive them while their leaf was down."""
@@ -510,18 +515,32 @@ class CopySelector:
         self._selected_sources |= sources
         self.change_count += bool(batches)
 
+    def _count_empty_parts(self, sources: IndexArray, recent_windows: range) -> IntArray:
+        """Count each source's recent parts that are empty, or none while another recent part has not reported."""
+        counts = np.zeros(len(sources), dtype=np.int64)
+        parts = self._history.find_parts(recent_windows) if self._empty_parts else {}
+        empty = {producer: held & self._empty_parts.get(producer, BitMap()) for producer, held in parts.items()}
+        unreported = (
+            held - empty[producer] - self._finished.get(producer, BitMap()) for producer, held in parts.items()
+        )
+        excluded = BitMap.union(BitMap(), *unreported)
+        for held in empty.values():
+            counts += np.isin(sources, convert_bitmap(held - excluded))
+        return counts
+
     def _compare_copies(self, wall_time: float) -> None:
         sources = convert_bitmap(self._uncompared)
         part_counts = np.zeros(len(sources), dtype=np.int64)
         recent_windows = range(self._window + 1 - self._layout.conflict_window_count, self._window)
         for count, split in self._history.list_splits(recent_windows):
             np.maximum.at(part_counts, sources.searchsorted(convert_bitmap(split & self._uncompared)), count)
+        empty_counts = self._count_empty_parts(sources, recent_windows)
         lagging = self._find_lagging(self._uncompared)
         all_lagging = _unite_sources(lagging)
         unverified = self._overdue | self._find_recently_divided(requires_union=True)
         awaited = all_lagging - self._lag_timed_out
         waits = Waits(self._timed_out, self._acknowledged, all_lagging, awaited, unverified, self._pending)
-        comparison = self._table.compare_copies(self._uncompared, part_counts, waits)
+        comparison = self._table.compare_copies(self._uncompared, part_counts, empty_counts, waits)
         if comparison.blocked_rows and mark_predicted_operators(self._layout).any():
             self._predictor.record_blocked(comparison.blocked_rows)
         blocked = _create_bitmap(sources[comparison.is_blocked])
@@ -551,7 +570,9 @@ class CopySelector:
         for count in np.unique(comparison.part_counts[comparison.differs]).tolist():
             differing = _create_bitmap(sources[comparison.differs & (comparison.part_counts == count)])
             history.record_difference(differing - transient, self._window, count)
+        split = _create_bitmap(sources[comparison.part_counts > 0])
         for producer, differing_sources in comparison.differing_sources.items():
+            history.record_parts(producer, self._window, _create_bitmap(differing_sources) & split)
             if requested := _create_bitmap(differing_sources) - self._uncompared - (transient & united):
                 self._conflicts.setdefault(producer, BitMap()).update(requested)
         for producer, lacking_sources in comparison.lacking_sources.items():

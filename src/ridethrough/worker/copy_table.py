@@ -133,7 +133,9 @@ class CopyTable:
     def add_batch(self, batch: SourceBatch, is_selected: bool) -> None:
         self._unindexed.append((batch, is_selected))
 
-    def compare_copies(self, sources: BitMap, min_part_counts: IntArray, waits: Waits) -> Comparison:
+    def compare_copies(
+        self, sources: BitMap, min_part_counts: IntArray, empty_counts: IntArray, waits: Waits
+    ) -> Comparison:
         """Choose the rows of `sources`."""
         source_array = convert_bitmap(sources)
         copies = self._find_copies(source_array)
@@ -182,7 +184,7 @@ class CopyTable:
         has_full_copy &= np.isin(source_array, convert_bitmap(waits.timed_out))
         is_split, is_chosen = differs & ~has_full_copy, ~differs | has_full_copy
         choices[groups[is_at_rate]] = is_at_rate.nonzero()[0]
-        is_conflicting = ~(is_chosen | is_united) | (whole_counts < min_part_counts) | is_excessive
+        is_conflicting = ~(is_chosen | is_united) | (whole_counts + empty_counts < min_part_counts) | is_excessive
         is_conflicting |= np.isin(source_array, convert_bitmap(waits.pending))
         is_blocked = np.isin(source_array, convert_bitmap(waits.lagging & waits.unverified)) & (producer_counts < 2)
         is_awaited = np.isin(source_array, convert_bitmap(waits.awaited))

@@ -65,7 +65,9 @@ class WindowReadings:
         decoded = decode_batch(batch, layout)
         if batch.unverified:
             self.copies.delay_merge(batch.unverified, batch.merge_delay, wall_time)
-        sources = self.copies.add_batch(decoded, batch.merge_delay, batch.released, wall_time)
+        if batch.empty_parts:
+            self.copies.add_empty_parts(batch.incarnation, batch.empty_parts)
+        sources = self.copies.add_batch(decoded, batch.merge_delay, batch.released or batch.empty_parts, wall_time)
         if batch.handover is not None:
             self._history.record_replayable(batch.incarnation, batch.window, sources)
         if batch.is_last:

@@ -26,6 +26,9 @@ class SourceHistory:
         self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
         self._ended: dict[int, set[int]] = {}  # by window: the producers that have sent `Batch.is_last`
         self._replayable: dict[int, dict[int, BitMap]] = {}  # by window and closed producer; see `record_replayable`
+        self._parts: dict[
+            int, dict[int, BitMap]
+        ] = {}  # by window and producer: the split sources that it had a part of
         self._successors: dict[int, dict[int, BitMap]] = {}  # by window and producer; see `record_successor`
         self._peers: dict[int, tuple[int, PeerSources]] = {}  # by producer: its last report, with the window
         self._carried: dict[int, BitMap] = {}  # by producer
@@ -110,6 +113,17 @@ class SourceHistory:
             if window in windows:
                 yield from ((count, sources) for count, sources in differences.items() if count and sources)
 
+    def record_parts(self, producer: int, window: int, sources: BitMap) -> None:
+        self._parts.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
+
+    def find_parts(self, windows: range) -> dict[int, BitMap]:
+        """Return, by producer, the sources of which it had a sealed part in one of `windows`."""
+        parts: dict[int, BitMap] = {}
+        for window, table in self._parts.items():
+            for producer, sources in table.items() if window in windows else ():
+                parts.setdefault(producer, BitMap()).update(sources)
+        return parts
+
     def record_claims(self, producer: int, window: int, sources: BitMap) -> None:
         self._claimed.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
 
@@ -176,6 +190,7 @@ class SourceHistory:
             self._united,
             self._lacking,
             self._closed,
+            self._parts,
             self._ended,
             self._replayable,
         ):

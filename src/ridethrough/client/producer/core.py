@@ -205,6 +205,10 @@ class ProducerCore:
     def _route_sealed(self, now: Instant) -> None:
         for sealed in self.sealer.collect_sealed(now.wall) if self.sealer.has_sealed_windows else ():
             self._router.add_window(sealed, now)
+        first_window = self.sealer.layout.find_first_open_window(now.wall)
+        split_sources, split_ends = self._router.list_split_sources(first_window)
+        for window, sources in self.sealer.collect_empty_parts(split_sources, first_window, split_ends).items():
+            self._router.report_sources(window, "empty_parts", sources, now)
 
     def _discard_windows(self, first_open_window: float, now: Instant) -> None:
         self.counters.undelivered_source_windows += self._router.discard_windows(first_open_window, now)

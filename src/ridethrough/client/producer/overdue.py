@@ -21,6 +21,7 @@ class OverdueSources:
         self._sent_windows = NO_INDICES  # the same, without those that had expired
         self._claimed_windows = NO_INDICES
         self._released_windows = NO_INDICES
+        self._empty_ends = NO_INDICES  # the window after the last one that `take_empty_windows` has returned
         self._first_arrivals = NO_INDICES  # the fleet's time in nanoseconds
         self._claim_times = NO_INDICES  # the same, when the oldest unsealed window last needed a claim
         self._later_claims: dict[int, BitMap] = {}  # by window, for those that follow a source's oldest unsealed one
@@ -37,6 +38,7 @@ class OverdueSources:
         self._sent_windows = extend_array(self._sent_windows, source_count)
         self._claimed_windows = extend_array(self._claimed_windows, source_count)
         self._released_windows = extend_array(self._released_windows, source_count)
+        self._empty_ends = extend_array(self._empty_ends, source_count)
         self._first_arrivals = extend_array(self._first_arrivals, source_count, NEVER)
         self._claim_times = extend_array(self._claim_times, source_count)
 
@@ -160,6 +162,16 @@ class OverdueSources:
         sources = np.flatnonzero(is_recent & (log.oldest_times >= (window + 1) * log.window_ns))
         self._released_windows[sources] = window
         return sources
+
+    def take_empty_windows(self, sources: IntArray, starts: IntArray, ends: IntArray) -> dict[int, IntArray]:
+        """Return, by window and only once, the `sources` whose range has it and whose last readings precede it."""
+        starts = np.maximum.reduce([starts, self._empty_ends[sources], self._last_windows[sources] + 1])
+        if not (is_new := starts < ends).any():
+            return {}
+        sources, starts, ends = sources[is_new], starts[is_new], ends[is_new]
+        self._empty_ends[sources] = ends
+        windows = range(starts.min(), ends.max())
+        return {window: sources[(starts <= window) & (window < ends)] for window in windows}
 
     def take_incomplete(self, window: int, log: LogArrays) -> IntArray:
         """Return the sources without a sealed `window` that have had invalid values in it, or only some metrics."""

@@ -74,6 +74,9 @@ class RefusalTable:
                         is_truncated[row] |= not has_readings(series, np.frombuffer(refused.timestamps, np.int64))
         return is_truncated
 
+    def mark_refused(self, window: int, sources: IntArray) -> BoolArray:
+        return np.isin(sources, np.fromiter(self._ranges.get(window, ()), np.int64) // self._metric_count)
+
     def discard_windows(self, first_open_window: int) -> None:
         for window in [window for window in self._ranges if window < first_open_window]:
             self._byte_count -= sum(len(refused.timestamps) for refused in self._ranges.pop(window).values())

@@ -204,6 +204,11 @@ class Router:
         """Return the `sources` whose rows of `window` are not SPLIT. A leaf needs a sealed copy of the others."""
         return sources.compress(self._conflict_ends[sources, 1] <= window)
 
+    def list_split_sources(self, window: int) -> tuple[IntArray, IntArray]:
+        """Return the sources that are SPLIT in `window`, and for each the first window in which it no longer is."""
+        sources = np.flatnonzero(self._conflict_ends[:, 1] > window) if window < self._last_conflict_end else NO_INDICES
+        return sources, self._conflict_ends[sources, 1]
+
     def discard_windows(self, first_open_window: float, now: Instant) -> int:
         """Return the number of discarded source-windows that their workers have not acknowledged."""
         expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
@@ -236,7 +241,7 @@ class Router:
         return min([replay_time, self._send_idle_replays(now), *self._send_times.values()])
 
     def report_sources(
-        self, window: int, field: Literal["claimed", "released"], sources: IntArray, now: Instant
+        self, window: int, field: Literal["claimed", "released", "empty_parts"], sources: IntArray, now: Instant
     ) -> None:
         """Send each worker its share of `sources`, in that field of an empty `Batch`."""
         sources = self._pipeline_indices[sources]

@@ -407,6 +407,19 @@ class WindowSealer:
         incomplete = SealedWindow(window, rows, np.zeros((0, 2)), np.zeros(len(rows), dtype=np.int64))
         return incomplete, self._overdue.list_released(window, self._log.arrays)
 
+    def collect_empty_parts(self, sources: IntArray, first_window: int, end_windows: IntArray) -> dict[int, IntArray]:
+        """Return, by window, the `sources` that are sealed and whole without a reading. Follows `collect_sealed`.
+
+        Each source's windows range from `first_window` to its entry in `end_windows`.
+        """
+        if not len(sources):
+            return {}
+        whole_times = np.maximum(self._log.find_observation_starts(sources), self._gap_ends[sources])
+        starts = np.maximum(-(-whole_times // self._window_ns), first_window)
+        ends = np.minimum(self._log.arrays.sealed_until[sources] // self._window_ns, end_windows)
+        empty = self._overdue.take_empty_windows(sources, starts, ends).items()
+        return {window: listed[~self._refusals.mark_refused(window, listed)] for window, listed in empty}
+
     def collect_sealed(self, wall_time: float) -> list[SealedWindow]:
         """Remove and return the newly sealed source-windows that are not past their deadline."""
         self._log.has_sealed_windows, arrays = False, self._log.arrays
