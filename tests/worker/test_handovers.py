@@ -174,3 +174,15 @@ def test_a_worker_of_0_2_2_can_decode_the_messages(message_type, field):
     previous_type = msgspec.defstruct(message_type.__name__, names[: names.index(field)], array_like=True, tag=True)
     decoded = [msgspec.msgpack.decode(ENCODER.encode(message), type=previous_type) for message in messages]
     assert [message.window for message in decoded] == [message.window for message in messages] != []
+
+
+@pytest.mark.parametrize("fields", [{"source_names": ()}, {"metrics": ()}, {"metrics": ("x", "y")}])
+def test_an_inconsistent_handover_does_not_stop_its_workers(fields, caplog):
+    def corrupt_handover(message):
+        if isinstance(message, Batch) and message.handover:
+            return replace(message, schema_digest=b"other", handover=replace(message.handover, **fields))
+        return message
+
+    plane = ClosingPlane(filter_message=corrupt_handover)
+    plane.run_pattern("leading", {})
+    assert plane.count_omitted(6000) == 0 and "dropped a batch" in caplog.text

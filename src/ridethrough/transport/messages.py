@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from ridethrough.model.config import Role
 from ridethrough.model.data.operator_state import StateAcknowledgement, StateRecord
 from ridethrough.model.data.summary import Summary
+from ridethrough.model.pipeline import Milliseconds
 from ridethrough.model.placers import StoreReport
 from ridethrough.model.reports.operator_report import OperatorReport
 
@@ -289,8 +290,8 @@ class Handover(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Describes a closing producer's PARTIAL rows, so that workers can replay them under any pipeline version."""
 
     pipeline: str
-    deadline_ms: int
-    window_ms: int
+    deadline_ms: Milliseconds
+    window_ms: Milliseconds
     metrics: tuple[str, ...]
     angle_metrics: tuple[str, ...]
     source_names: tuple[str, ...]  # of each row

@@ -131,6 +131,8 @@ class HandoverStore:
                 self._route_batch(stored, self._record, now)
             except ProtocolError as error:
                 logger.warning("dropped a batch", extra={"reason": str(error)})
+            except Exception:  # unlike a link's message, this would otherwise stop the worker
+                logger.exception("dropped a batch that could not be handled")
         for deployment in self._record.epoch.deployments if self._record and self._request_times else ():
             if self._record and self._request_times.get(deployment.catalog_digest, math.inf) <= now.monotonic:
                 source_count = self._record.layouts[deployment.layout_digest].source_count
