@@ -3,11 +3,14 @@
 Independent model testers saw each of these without a control run, or only read it from the code. A lead that
 repeats gets a bug's ID.
 
-## Open
+## Confirmed
 
-- A source stays uncovered for at least two windows after its sender moves, if the previous producer keeps advancing its watermark.
-- On overloaded cores, with a deadline of 500 ms or windows of 200 ms, some redundant sources were covered with one reading too
-  few. That run did not record refusals.
+A source stayed uncovered after its sender moved between producers with watermarks. That is H102.
+
+On overloaded cores, redundant sources were covered with one reading too few. Refusals do not explain it. With two producers that
+each missed readings, windows and a deadline of 200 ms, and one core shared with 16 busy loops, 139 of 1,816 results lacked an accepted
+reading. After the fixes of W99 to W101, 73 of 2,270 did. In each of those windows, one producer's process was so delayed that it
+sealed at least 194 ms after the window's end, which is W71's trigger. Without the busy loops, and with a deadline of 500 ms, none of 3,588 did.
 
 ## Ruled out
 
