@@ -152,7 +152,7 @@ class Dataflow:
                 is_awaited = assignment.layout.is_window_awaited(window, now.wall)
                 if schema_digest == assignment.layout.schema_digest and assignment.leaf_groups.members and is_awaited:
                     recompute = functools.partial(self._recompute_window, assignment, window)
-                    if not self.pacer.defer_task(assignment.layout, window, recompute, now):
+                    if not self.pacer.defer_task(assignment.layout, window, recompute, now, assignment.pipeline):
                         recompute(now)
         for message in self._backlog.take_messages():
             self._accept_deferred_message(message, now)
