@@ -258,6 +258,35 @@ def test_the_only_surviving_log_is_kept_until_the_replicas_of_its_substitute_ret
     check_resumption(*collect_results(make_schedule(**LARGE_FLEET), isolate_successors))
 
 
+@pytest.mark.parametrize("cause", ["windows", "inventory"])
+def test_an_older_state_does_not_replace_a_final_substitute_whose_replicas_are_cut_off(cause):
+    def isolate_successors(cluster):
+        cluster.scheduler.run_for(8)
+        holders, holder_stack = list_holders(cluster), ExitStack()
+        names = find_primary_cluster(cluster), find_standby_cluster(cluster)
+        holder_stack.enter_context(isolate_hosts(cluster, holders))
+        cluster.scheduler.run_for(2)
+        if cause == "inventory":
+            clusters = tuple(item for item in cluster.inventory.clusters if item.name not in names)
+            cluster.administrator.apply_inventory(replace(cluster.inventory, clusters=clusters))
+        cluster.scheduler.run_for(9)
+        with isolate_hosts(cluster, list_holders(cluster)):
+            cluster.scheduler.run_for(1)
+            if cause == "inventory":
+                cluster.administrator.apply_inventory(cluster.inventory)
+            for host in holders:  # as if a producer were cut off with them
+                log = host.process.node.operators.replicas[workload.MAIN_PIPELINE, "classifier"].log
+                log.positions[-1] = replace(log.head, last_window=int(cluster.scheduler.wall_time))
+            holder_stack.close()
+            cluster.scheduler.run_for(4)
+        wait_for_offers(cluster)
+
+    with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 7 if cause == "windows" else 300):
+        [results] = collect_results(make_schedule(**LARGE_FLEET), isolate_successors)
+    starts = [result.state.start_ms for result in results if not result.provisional]
+    assert starts == sorted(starts) and len(set(starts)) == 2
+
+
 @pytest.mark.parametrize("is_offered", [False, True])
 def test_the_logs_of_both_replicas_are_not_resumed_if_one_was_sent_to_a_later_term(is_offered):
     def crash_successors(cluster):

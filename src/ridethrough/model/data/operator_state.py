@@ -29,6 +29,7 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
     receiver_term: int  # in which the offer is made
     last_window: int
     peer_terms: tuple[tuple[int, int], ...]  # the items of `StateLog.peer_terms`
+    last_epoch: int = 0  # in which the holder had its role; 0 if a substitute displaced the log
 
 
 class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=True):

@@ -106,7 +106,7 @@ def find_offer_targets(record: EpochRecord, names: Collection[tuple[str, str]]) 
     return targets
 
 
-def _compute_absent_share(epoch: Epoch) -> float:
+def compute_absent_share(epoch: Epoch) -> float:
     has_joined = epoch.get_address_table() != b""
     return float((epoch.incarnations[has_joined] == 0).mean())
 
@@ -114,7 +114,7 @@ def _compute_absent_share(epoch: Epoch) -> float:
 def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
     epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
     staged_layouts = {item.name: record.layouts[item.layout_digest] for item in epoch.staged_deployments}
-    absent_share = _compute_absent_share(epoch)
+    absent_share = compute_absent_share(epoch)
     for deployment in epoch.deployments:
         layout, staged_layout = record.layouts[deployment.layout_digest], staged_layouts.get(deployment.name)
         staged_specs = {spec.name: spec for spec in staged_layout.specs.values()} if staged_layout else {}

@@ -13,6 +13,7 @@ from ridethrough.transport.messages import OperatorReports, StateAcknowledgement
 from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.worker.operators.config import ReplicaConfig, find_offer_targets, list_configs
 from ridethrough.worker.operators.instance import ProcessLauncher
+from ridethrough.worker.operators.lineage import EpochHistory
 from ridethrough.worker.operators.log import StateLog
 from ridethrough.worker.operators.replica import OperatorReplica
 from ridethrough.worker.operators.replication import StreamReceiver, StreamScheduler, StreamSender
@@ -35,6 +36,7 @@ class OperatorHost:
         self._incarnation, self._launcher = incarnation, launcher
         self._epoch = 0
         self._record: EpochRecord | None = None
+        self._epochs = EpochHistory()
         self.routes = StreamRoutes(incarnation, network, self._restart_streams)
         self._streams = StreamScheduler()
         self._senders: dict[int, tuple[_Holder, StreamSender]] = {}  # by stream
@@ -51,10 +53,11 @@ class OperatorHost:
 
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         """`slot` is None if the worker runs nothing in this epoch."""
-        self._epoch, self._is_report_stale = record.epoch.number, True
+        previous_epoch, self._epoch, self._is_report_stale = self._epoch, record.epoch.number, True
+        self._epochs.add_record(record)
         configs = {} if slot is None else dict(list_configs(record, slot))
         self._record = record
-        self._retain_states(configs)
+        self._retain_states(configs, previous_epoch)
         for name, replica in list(self.replicas.items()):
             config = replica.config
             if name in configs and configs[name].definition.kind == config.definition.kind:
@@ -105,7 +108,9 @@ class OperatorHost:
                     opened = replica.open_stream(record, message.incarnation)
                 elif not replica.config.receives_offers:  # one of the two workers has an older epoch
                     continue
-                elif replica.resumption.review_offer(message.incarnation, record, replica.config, now.wall):
+                elif replica.resumption.review_offer(
+                    message.incarnation, record, replica.config, self._epochs, now.wall
+                ):
                     opened = replica.resumption.open_stream(message.incarnation, record, now.monotonic)
                 elif not replica.may_decline_offer:
                     continue
@@ -119,7 +124,7 @@ class OperatorHost:
                 self._is_report_stale |= not receiver.is_synchronized
                 replica.apply_record(receiver, record, now)
                 if replica.displaced_log is not None:
-                    self._retain_log(replica, replica.displaced_log)
+                    self._retain_log(replica, replica.displaced_log, 0)
                     replica.displaced_log, has_new_offers = None, True
                 if not isinstance(record, InputRecord):
                     unacknowledged[receiver] = self._due[replica] = None
@@ -207,21 +212,21 @@ class OperatorHost:
     def _update_routes(self, now: float) -> None:
         self.routes.set_addresses({sender.follower.address for _, sender in self._list_senders()}, now)
 
-    def _retain_states(self, configs: dict[_Name, ReplicaConfig]) -> None:
+    def _retain_states(self, configs: dict[_Name, ReplicaConfig], previous_epoch: int) -> None:
         """Keep the log of each primary and standby whose assignment has ended, and address every offer."""
         for name, replica in self.replicas.items():
             config, log = replica.config, replica.log
             is_continued = name in configs and configs[name].start == config.start
             if log is not None and not is_continued:
-                self._retain_log(replica, log)
+                self._retain_log(replica, log, previous_epoch)
         self._address_offers()
 
-    def _retain_log(self, replica: OperatorReplica, log: StateLog) -> None:
+    def _retain_log(self, replica: OperatorReplica, log: StateLog, last_epoch: int) -> None:
         name, config = replica.name, replica.config
         if config.role in (OperatorRole.PRIMARY, OperatorRole.STANDBY):
             if name in self.retained_states and not log.resumable_term:
                 self._remove_holder(self.retained_states.pop(name))
-            self.retained_states.setdefault(name, RetainedState(name, config.term, log, self._streams))
+            self.retained_states.setdefault(name, RetainedState(name, config.term, last_epoch, log, self._streams))
 
     def _address_offers(self) -> None:
         assert self._record is not None

@@ -80,6 +80,7 @@ class StreamSender:
         self.is_warm = False  # a warm follower takes its own snapshots
         self.is_offer = False  # of a former replica's log; `follower.term` is that replica's last term
         self.receiver_term = follower.term  # differs only for an offer
+        self.last_epoch = 0  # of an offer; see `Lineage`
         self.known_digests: set[bytes] = set()  # of the definitions that the follower has from its epoch
         self.fence_without_log: tuple[int, tuple[tuple[int, int], ...]] = (0, ())  # resumable term and replicas
         self.acknowledged: Position | None = None
@@ -211,7 +212,7 @@ class StreamSender:
     def _describe_lineage(self, log: StateLog) -> records.Lineage | None:
         if log.peer_terms is None or log.resumable_term:
             return None
-        return records.Lineage(self.receiver_term, log.head.last_window, tuple(log.peer_terms.items()))
+        return records.Lineage(self.receiver_term, log.head.last_window, tuple(log.peer_terms.items()), self.last_epoch)
 
     def _send_log(self, log: StateLog | None, position: Position | None, now: float) -> float:
         index = None if log is None else log.find_index(position)

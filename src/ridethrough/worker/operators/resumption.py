@@ -17,7 +17,7 @@ from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.transport.node import Instant
 from ridethrough.worker.operators.config import OfferTarget, ReplicaConfig
-from ridethrough.worker.operators.lineage import Offer, is_latest_offer
+from ridethrough.worker.operators.lineage import EpochHistory, Offer, is_latest_offer
 from ridethrough.worker.operators.log import StateLog
 from ridethrough.worker.operators.replication import Follower, StreamReceiver, StreamScheduler, StreamSender
 from ridethrough.worker.operators.runner import Runner
@@ -33,10 +33,12 @@ class RetainedState:
 
     has_provisional_output = False
 
-    def __init__(self, name: tuple[str, str], term: int, log: StateLog, streams: StreamScheduler) -> None:
+    def __init__(
+        self, name: tuple[str, str], term: int, last_epoch: int, log: StateLog, streams: StreamScheduler
+    ) -> None:
         self.name, self.log = name, log
         self.senders: dict[Follower, StreamSender] = {}
-        self._term, self._streams = term, streams
+        self._term, self._last_epoch, self._streams = term, last_epoch, streams
 
     def set_receiver(self, epoch: Epoch, target: OfferTarget) -> None:
         if (slot := target.slot) == UNASSIGNED:
@@ -45,7 +47,7 @@ class RetainedState:
         follower = Follower(epoch.get_address(slot), epoch.incarnations.item(slot), 0, self._term, is_learner=False)
         sender = self.senders.get(follower) or StreamSender(self.name, follower, self._streams, None)
         sender.is_offer, sender.known_digests = True, {target.definition_digest}
-        sender.receiver_term = target.term
+        sender.receiver_term, sender.last_epoch = target.term, self._last_epoch
         self.senders = {follower: sender}
 
     def advance(self, now: Instant) -> float:
@@ -100,19 +102,25 @@ class Resumption:
         log = self._runner.log
         return self._output_time if log is not None and log.resumable_term else -math.inf
 
-    def review_offer(self, incarnation: int, record: StartRecord, config: ReplicaConfig, wall_time: float) -> bool:
+    def review_offer(
+        self, incarnation: int, record: StartRecord, config: ReplicaConfig, epochs: EpochHistory, wall_time: float
+    ) -> bool:
         """Record the offer `record` of the worker `incarnation`, and return whether its log is to be received."""
         assert record.offered_start_window is not None
-        self._record_lineage(incarnation, record, config, wall_time)
+        self._record_lineage(incarnation, record, config, epochs, wall_time)
         return self._is_offer_useful(incarnation, record.term, record.offered_start_window)
 
-    def _record_lineage(self, incarnation: int, record: StartRecord, config: ReplicaConfig, wall_time: float) -> None:
+    def _record_lineage(
+        self, incarnation: int, record: StartRecord, config: ReplicaConfig, epochs: EpochHistory, wall_time: float
+    ) -> None:
         self._offers.pop(incarnation, None)
         lineage, start_window = record.lineage, record.offered_start_window
         if lineage is None or start_window is None or lineage.receiver_term != config.term:
             return
         # After that many windows, a later term may have a final substitute, whose holders are still to return.
         is_recent = config.layout.find_first_open_window(wall_time) - lineage.last_window <= MAX_SUBSTITUTE_WINDOWS
+        age = wall_time - epochs.find_substitution_time(lineage.last_epoch, config.term)  # a cut-off log may still grow
+        is_recent &= age * 1000 / config.layout.window_ms < MAX_SUBSTITUTE_WINDOWS
         if is_recent and 0 < config.first_term <= record.term:
             peer_terms = {
                 key: term for key, term in lineage.peer_terms if key != config.incarnation or term < config.start
