@@ -26,15 +26,15 @@ from tests.polling import wait_until
 
 
 @contextlib.asynccontextmanager
-async def start_placer(directory, member_count, statement="SELECT 1", knows_others=True):
+async def start_placer(directory, member_count, statement="SELECT 1", knows_others=True, index=0):
     """The file names three placers, and the replica `member_count`. `statement` is applied to the replica."""
     (directory / "inventory.json").write_bytes(msgspec.json.encode(inventory := make_inventory(0.01)))
     config = PlacerConfig(
-        placers=tuple(PlacerEndpoint(f"127.0.0.1:{index + 1}", "") for index in range(3)),
+        placers=tuple(PlacerEndpoint(f"127.0.0.1:{port}", "") for port in (1, 2, 3)),
         token="unused",
         listen="127.0.0.1:1",
         token_digests={},
-        index=0,
+        index=index,
         http_listen="",
         data_directory=str(directory),
         inventory_file=str(directory / "inventory.json"),
@@ -66,6 +66,12 @@ async def test_the_last_remaining_placer_ignores_the_removed_ones_in_its_file(tm
 async def test_a_single_placer_awaits_those_in_its_file_that_its_disk_may_precede(tmp_path):
     async with start_placer(tmp_path, 1, knows_others=False) as (_, core):
         assert core.members.current.indices == (0, 1, 2)
+
+
+async def test_a_replica_that_predates_its_placer_supplies_no_epoch_and_no_members(tmp_path):
+    async with start_placer(tmp_path, 2, knows_others=False, index=2) as (_, core):
+        assert (core.members.current.indices, core.feed.number, core.evidence.report.saved_epoch) == ((0, 1, 2), 0, 0)
+        assert (tmp_path / STORE_FILE).exists()
 
 
 @pytest.mark.parametrize(("member_count", "expected_history"), [(3, []), (1, [2])])

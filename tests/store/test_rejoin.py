@@ -110,13 +110,15 @@ async def test_a_paused_member_regains_its_peer_url_if_the_joining_placer_crashe
         return any(member.peer_urls == [cluster.members[1].peer_url] for member in await cluster.list_members())
 
     await cluster.move_leadership(0)
-    cluster.find_process(1).suspend()
+    paused_process = cluster.find_process(1)
+    paused_process.suspend()
     await cluster.crash(4)
     await wait_until(lambda: not cluster.supervisors[1].report.has_quorum)
     await start_hanging_learner(cluster, 4)
     assert not await has_peer_url()
     await cluster.crash(4)
     await wait_until(has_peer_url)
+    resume_processes([paused_process])
 
 
 async def test_a_member_that_cannot_receive_its_snapshot_restarts_before_the_quorum_timeout(cluster, caplog):

@@ -5,6 +5,7 @@ import random
 import ssl
 import subprocess
 import sys
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -160,3 +161,18 @@ async def test_writes_resume_after_the_quota_alarm(tmp_path, caplog):
         await wait_until(
             lambda: all(item.status and item.status.db_size < quota_bytes / 2 for item in cluster.supervisors.values())
         )
+
+
+async def test_an_obsolete_replica_fills_no_store_and_is_kept_until_the_store_has_an_epoch(tmp_path):
+    async with EtcdCluster(tmp_path, 1) as cluster:
+        cluster.start(0)
+        supervisor = cluster.supervisors[0]
+        supervisor.discard_replica = partial(supervisor._replica.rename_files, ".obsolete")
+        await supervisor._replica.put("head", b"9-obsolete")
+        await cluster.wait_for_state("voter", 0)
+        store = cluster.open_store(timeout=20)
+        await asyncio.sleep(1)  # two checks of the replica
+        assert (await store.get("head"), await supervisor._replica.get("head")) == (None, b"9-obsolete")
+        await store.put("head", b"7-current")
+        await wait_until(lambda: supervisor.report.saved_epoch == 7, cluster.describe_members)
+        assert (cluster.get_path(0) / "store.sqlite.obsolete").exists()

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn, cast
 
@@ -90,6 +91,12 @@ class PlacerStorage:
         is_external = not self._is_embedded
         record = None if is_external else await self._read_replica()
         placers = (record.epoch.placers if record else PlacerSet()).merge_configured(core.members.configured)
+        is_named = self._config.index in (*placers.indices, *placers.removed_indices)
+        if self.supervisor and not is_named and len(self._config.placers) > 1:
+            # An earlier placer of this host left it. Its members would replace those of peers that have no epoch yet.
+            logger.warning("the replica predates placer %d, and will be renamed to *.obsolete", self._config.index)
+            self.supervisor.discard_replica = partial(self._replica.rename_files, ".obsolete")
+            record, placers = None, core.members.configured
         has_mark = (self._directory / BOOTSTRAP_FILE).exists()
         core.evidence.set_report(
             StoreReport(
@@ -158,7 +165,7 @@ class PlacerStorage:
         saved_epoch, report = decode_epoch_number(await self._replica.get(HEAD_KEY)), core.evidence.report
         supervisor.on_report = core.evidence.set_report
         supervisor.update_report(
-            saved_epoch=saved_epoch,
+            saved_epoch=0 if supervisor.discard_replica else saved_epoch,
             is_bootstrapped=report.is_bootstrapped,
             is_restoring=report.is_bootstrapped and report.is_restoring,
             backup_digest=report.backup_digest,

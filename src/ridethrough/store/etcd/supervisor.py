@@ -78,6 +78,8 @@ class EtcdSupervisor:
         self.detail = ""  # the last error, or what the member waits for
         self._config, self._index, self._directory, self._replica = config, index, data_directory, replica
         self.on_report: Callable[[StoreReport], None] = lambda _: None
+        # If set, the replica is not used. This is awaited once the store has an epoch, and leaves the replica empty.
+        self.discard_replica: Callable[[], Awaitable[None]] | None = None
         self._api = EtcdApi(config.tls)
         self._process = EtcdProcess(config, format_member_name(index), data_directory)
         self._placers, self._epoch_number = PlacerSet(), 0
@@ -333,8 +335,11 @@ class EtcdSupervisor:
             if peers or self.report.has_quorum:
                 self.store.endpoints = [self.report.client_url, *(peer.client_url for peer in peers)]
                 try:
-                    if self.report.awaits_restore and await self.store.get(HEAD_KEY) is None:
-                        continue  # this replica must not replace the backup
+                    if (self.report.awaits_restore or self.discard_replica) and await self.store.get(HEAD_KEY) is None:
+                        continue  # this replica must not fill the store
+                    if self.discard_replica:
+                        await self.discard_replica()
+                        self.discard_replica = None
                     saved_epoch = await synchronize_replica(self._replica, self.store, expects_change)
                     self.update_report(saved_epoch=saved_epoch)
                     previous_error, is_current = "", not expects_change and 0 < saved_epoch == self._epoch_number
