@@ -6,9 +6,10 @@
 the lost and impaired disks and the released data on a disk, through the `durability` marker.
 
 **The paused etcd.** `resume_processes` again fails if a supervisor has replaced the paused process. Both tests that use it
-passed 12 runs on etcd 3.4, and two each on 3.5, 3.6 and 3.7. The earlier replacement did not recur, so its cause is unconfirmed.
+passed 12 runs on etcd 3.4, and two each on 3.5, 3.6 and 3.7. The earlier replacement's cause is unconfirmed.
 By the code, a supervisor replaces its etcd if it hears another generation for 0.3 s, and the harness now withholds all reports
-from a paused member.
+from a paused member. One later replacement had another cause: the tests ran in the background, their shell exited, and the paused etcd
+got the SIGHUP of an orphaned process group.
 
 **The crashed members.** The original assertion required every member's own peer URL at once. Its replacement polled and accepted
 unused URLs, which hid an outage. A member is paused for over 5,000 Raft entries while another joins, and resumes as two of the five
