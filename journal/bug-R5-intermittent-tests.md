@@ -40,4 +40,5 @@ With that change, `test_writes_are_accepted_up_to_the_limits_and_refused_beyond[
 of 80: its only member restarted with a longer timeout during a call. A sole member holds no election, so it no longer does.
 The log does not exclude the other cause, a single stall of over 5 s. A sole voter now gets 30 s, since a restart only fails its
 pending writes. `tests/store/test_disk_faults.py::test_a_sole_member_completes_a_write_after_a_stall_of_8_seconds` shows it.
-The cost is that a sole member that hangs is replaced after 30 s.
+The cost is that a sole member that hangs is replaced after 30 s. The first version also applied to a single placer whose etcd
+still had other voters, which paused its growth to three placers for 30 s.

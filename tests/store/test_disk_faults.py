@@ -31,6 +31,7 @@ async def test_member_with_a_full_disk_rejoins_when_space_returns(cluster, monke
 async def test_a_sole_member_completes_a_write_after_a_stall_of_8_seconds(single_member):
     store, process = single_member.open_store(timeout=30), single_member.find_process(0)
     generation = store.generation
+    await wait_until(lambda: single_member.supervisors[0].report.voter_indices)
     process.suspend()
     write = asyncio.create_task(store.put("key", b"value"))
     await asyncio.sleep(8)

@@ -56,3 +56,9 @@ def test_a_sole_member_s_outages_do_not_add_up():
     for now in range(1, 20):
         timer.record_view(views[now % 4 > 0], now)
     assert timer.outage_seconds == 0 and not timer.suspects_disks
+
+
+@pytest.mark.parametrize(("voter_indices", "expected"), [((0,), True), ((0, 1, 2), False), ((), False)])
+def test_a_single_placer_is_the_sole_voter_only_if_etcd_has_no_other(voter_indices, expected):
+    report = StoreReport("voter", member_indices=(0,), voter_indices=voter_indices)
+    assert ClusterView(0, {0: report}).is_sole_voter() is expected

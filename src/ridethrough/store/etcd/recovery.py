@@ -33,6 +33,11 @@ class ClusterView:
     def is_majority(self, placer_count: int) -> bool:
         return 2 * placer_count > len(self.local.member_indices)
 
+    def is_sole_voter(self) -> bool:
+        """A single placer that has founded a generation with its future peers is not: they stop, and end its quorum."""
+        local = self.local
+        return local.state == "voter" and local.voter_indices == local.member_indices == (self.index,)
+
     def list_live_peers(self) -> list[StoreReport]:
         return [report for index, report in self.reports.items() if report.has_quorum and index != self.index]
 

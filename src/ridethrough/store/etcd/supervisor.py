@@ -257,8 +257,7 @@ class EtcdSupervisor:
             timer.record_view(view, now)
             if now - timer.viable_time > _LOSS_CONFIRMATION_PERIOD:
                 return "its generation has lost the quorum"
-            is_sole_voter = view.is_majority(1) and self.report.state == "voter"
-            quorum_timeout = _SOLE_VOTER_TIMEOUT if is_sole_voter else _QUORUM_TIMEOUT
+            quorum_timeout = _SOLE_VOTER_TIMEOUT if view.is_sole_voter() else _QUORUM_TIMEOUT
             max_seconds = (1 + self._quorum_timeout_count) * quorum_timeout * timeout_ms / 1000
             # etcd sends no heartbeat while it syncs its log, so no leader lasts if the disks are too slow.
             can_raise = timer.suspects_disks and timeout_ms * _ELECTION_TIMEOUT_FACTOR <= _MAX_ELECTION_TIMEOUT_MS
