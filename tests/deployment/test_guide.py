@@ -58,6 +58,14 @@ def test_a_roll_out_checks_every_gateway_of_a_host(site):
     assert steps[indices[-1] + 1] == "wait --windows 2"
 
 
+def test_a_roll_out_outlasts_each_gateways_early_readings(site):
+    (site.directory / "settings.toml").write_text("max_lead_ms = 15_000\n")
+    site.hosts_file["gateways"].append({"host": "gateway.example", "settings_file": "settings.toml"})
+    site.configure_hosts()
+    steps = run_commands(site, 'sleep() { echo "sleep $1"; }; roll_out')
+    assert sorted(int(step.split()[1]) for step in steps if step.startswith("sleep")) == [8, 18]
+
+
 def test_adding_machines_restarts_other_hosts_only_through_a_roll_out():
     [row] = [line for line in GUIDE.splitlines() if line.startswith("| Add machines")]
     assert re.findall(r"`install_host` each (\w+) host", row) == ["new"] and "`roll_out`" in row
