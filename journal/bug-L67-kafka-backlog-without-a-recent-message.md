@@ -12,7 +12,7 @@
 **Cause:** Only a message of the last hour told the recovery where to begin, and only a new result started it.
 
 **Fix:** The sink compares its archive with the topic at its start. While results are queued for a new or stalled producer, or
-long after the last acknowledged one, a small file beside the archive has their first window. An output without a message is
+long after the last acknowledged one, a small file beside the archive has each output's first window. An output without a message is
 recovered from there, so a newly configured output still gets no history. A result that is older than the part of the topic
 that was read makes the sink read again.
 

@@ -7,8 +7,8 @@ to 47 of 50 frames.
 
 **Cause:** The backup counted as a carrier for as long as it was connected, so the series kept its allowance for missing frames.
 
-**Fix:** After an interruption, that allowance needs a usable copy from the last 0.25 s of the series, with no unusable frame
-since. That also applies to a silent backup, and to the end of a window. The tester's script passes.
+**Fix:** That allowance no longer applies to an interruption: a backup must send every skipped frame. See
+[W117](bug-W117-pmu-reconnection-after-a-backup-stall.md). The tester's script passes.
 
 **Tests:**
 

@@ -292,14 +292,33 @@ def test_a_run_of_missing_frames_is_a_gap_exactly_if_it_exceeds_a_tenth_of_the_w
         assert gaps == ({0, missing_count + 2} if 10 * missing_count > rate else {0})
 
 
-@pytest.mark.parametrize(("usable_count", "invalid_numbers"), [(5, ()), (5, range(5, 30)), (28, range(28, 30))])
+@pytest.mark.parametrize(
+    ("usable_count", "invalid_numbers"), [(5, ()), (27, ()), (5, range(5, 30)), (28, range(28, 30))]
+)
 def test_a_backup_that_is_silent_or_invalid_bridges_no_reconnection(usable_count, invalid_numbers):
     decoder = FrameDecoder(2)
     track_frames(decoder, range(30))
     track_frames(decoder, range(usable_count), device=1)
     track_frames(decoder, invalid_numbers, device=1, status=0x8000)
     decoder.interrupt_device(0)
-    assert track_frames(decoder, range(32, 40))[0] == {32}
+    assert track_frames(decoder, range(32, 50)) == ({32}, set())
+
+
+@pytest.mark.parametrize("resumed_number", [32, 48, 49, 50, 51, 52])
+@pytest.mark.parametrize("omitted_offset", [None, 1, 2])
+def test_a_lagging_backup_must_send_every_frame_that_a_reconnection_cost(resumed_number, omitted_offset):
+    """The backup lags by four frames. The gap must precede the reading that seals the window."""
+    decoder, gaps = FrameDecoder(2), set()
+    for number in range(resumed_number + 20):
+        if number == resumed_number - 2:
+            decoder.interrupt_device(0)
+        if not resumed_number - 2 <= number < resumed_number:
+            gaps |= track_frames(decoder, [number])[0]
+        if number >= 4 and resumed_number - (number - 4) != omitted_offset:
+            gaps |= track_frames(decoder, [number - 4], device=1)[0]
+        if number == 55 and omitted_offset and resumed_number - omitted_offset < 50:
+            assert resumed_number in gaps
+    assert gaps == ({0, resumed_number} if omitted_offset else {0})
 
 
 def test_an_invalid_backup_ends_no_window_whose_last_frames_a_reconnection_cost():

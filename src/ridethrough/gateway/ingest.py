@@ -124,6 +124,7 @@ class PipelineInput:
         self.is_closed = False
         self.problems: dict[str, str] = {}  # why each input is blocked; empty while it works
         self.max_lead_ns = context.config.max_lead_ms * 10**6
+        self.allowed_lateness_ms = context.config.allowed_lateness_ms
         self.declare_gap = producer.record_gap
         self.streams = StreamTable(producer.record_gap, self.read_time_ns, self.max_lead_ns)
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value

@@ -37,6 +37,7 @@ async def receive_pmu_streams(
     for problem in {text for config in configs for text in find_refused_channels(config, schema).values()}:
         logger.error("refused a PMU channel", extra={"pipeline": pipeline.name, "cause": problem})
     receiver = FrameReceiver(pipeline, configs, metrics)
+    receiver.decoder.allowed_lateness_ms = pipeline.allowed_lateness_ms
     connector = _Connector(receiver, standby, metrics)
     async with asyncio.TaskGroup() as tasks:
         for device, config in enumerate(configs):

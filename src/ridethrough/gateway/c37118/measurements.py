@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS
 from ridethrough.gateway.c37118.fields import (
     DATA_ERROR_BITS,
     FIELD_DTYPE,
@@ -57,8 +58,9 @@ _SERIES_DTYPE = np.dtype(
         ("period_expiry_ns", "i8"),  # the fleet's time after which a slower carrier replaces `period_ns`, or 0
         ("fastest_ns", "i8"),  # the latest timestamp of a carrier with `period_ns`
         ("is_period_lost", "i8"),  # such a carrier has been interrupted since then
-        ("is_interrupted", "i8"),  # a carrier has been lost since the last usable reading
-        ("copy_ns", "i8"),  # of the last usable reading that did not advance `latest_ns`; 0 after an unusable one
+        ("is_interrupted", "i8"),  # a carrier has been lost since `latest_ns` last advanced
+        ("resumed_ns", "i8"),  # the first instant after those that an interruption cost, until a backup has sent them
+        ("bridged_ns", "i8"),  # the last instant before those that are still missing
         ("watermark_ns", "i8"),
         ("carrier_count", "i8"),
         ("boundary_ns", "i8"),  # the latest window end that a carrier has reached
@@ -85,6 +87,7 @@ class DecodedFrames(NamedTuple):
 
 class FrameDecoder:
     def __init__(self, device_count: int) -> None:
+        self.allowed_lateness_ms = DEFAULT_ALLOWED_LATENESS_MS  # of the producer that gets the readings
         self.devices: NDArray[Any] = np.zeros(device_count, DEVICE_DTYPE)
         self.fields: NDArray[Any] = np.zeros(0, FIELD_DTYPE)
         self.is_shed: BoolArray = np.zeros(0, np.bool_)  # as in `Schema`
@@ -167,6 +170,7 @@ class FrameDecoder:
             self.is_shed,
             required_metrics,
             window_ns,
+            self.allowed_lateness_ms * 10**6,
             times,
             output,
         )
@@ -288,26 +292,40 @@ def _estimate_stream_time(device: Any, now_ns: int) -> int:
 
 
 @compile_inline
-def _get_max_missing_ns(series: Any, window_ns: int) -> int:
-    """Return the longest run without readings that is no gap. After an interruption, it needs a working backup."""
-    has_backup = series["latest_ns"] - series["copy_ns"] <= _MAX_CARRIER_LAG_NS
-    is_carried = series["carrier_count"] > 0 and (has_backup or not series["is_interrupted"])
-    return int(MAX_MISSING_SHARE * window_ns) if is_carried else 0
+def _record_interruption(series: Any, progress: Any, timestamp: int, period: int) -> None:
+    """Track the instants that a lost or new carrier has skipped. Call this before `_record_reading`."""
+    if timestamp > series["latest_ns"]:
+        is_skip = timestamp - series["latest_ns"] > period + period // 2
+        if is_skip and (series["is_interrupted"] or not progress["is_carrier"]):
+            series["bridged_ns"] = series["bridged_ns"] if series["resumed_ns"] else series["latest_ns"]
+            series["resumed_ns"] = timestamp
+        series["is_interrupted"] = 0
+    elif series["resumed_ns"] and 0 < timestamp - series["bridged_ns"] <= series["period_ns"] * 3 // 2:
+        series["bridged_ns"] = timestamp
+        if series["resumed_ns"] - timestamp <= series["period_ns"] * 3 // 2:
+            series["resumed_ns"] = 0
+
+
+@compile_inline
+def _is_unbridged(series: Any, timestamp: int, window_ns: int, lateness_ns: int) -> bool:
+    """Whether skipped instants can no longer be expected from a backup, or `timestamp` would seal their window."""
+    if not series["resumed_ns"]:
+        return False
+    boundary = ((series["bridged_ns"] + series["period_ns"]) // window_ns + 1) * window_ns
+    return bool(timestamp >= min(series["resumed_ns"] + max(lateness_ns, _MAX_CARRIER_LAG_NS), boundary + lateness_ns))
 
 
 @compile_inline
 def _record_reading(series: Any, progress: Any, timestamp: int, period: int, window_ns: int, is_tracked: bool) -> bool:
     """Record a usable reading, and return whether it ends a gap of its series."""
-    max_missing_ns = _get_max_missing_ns(series, window_ns)
+    max_missing_ns = int(MAX_MISSING_SHARE * window_ns) if series["carrier_count"] else 0
     if period > 1:  # whole frames; `period` is rounded up
         max_missing_ns = max_missing_ns // (period - 1) * period
-    max_step, series["is_interrupted"] = period + period // 2 + max_missing_ns, 0
+    max_step = period + period // 2 + max_missing_ns
     ends_gap = (period > 0 or not progress["is_carrier"]) and timestamp - series["latest_ns"] > max_step
     series["carrier_count"] += 1 - progress["is_carrier"]
     progress["is_carrier"] = 1
     if is_tracked:
-        if timestamp <= series["latest_ns"]:
-            series["copy_ns"] = timestamp
         if abs(timestamp - progress["latest_ns"] - period) >= period // 2:
             progress["run_start_ns"] = timestamp
         progress["latest_ns"], series["latest_ns"] = timestamp, max(series["latest_ns"], timestamp)
@@ -341,12 +359,15 @@ def _record_window_end(series: Any, progress: Any, timestamp: int, boundary: int
     if progress["boundary_ns"] < boundary == series["boundary_ns"]:
         progress["boundary_ns"] = boundary
         series["reached_count"] += 1
+    if series["resumed_ns"]:
+        return False
     first_instant_limit = boundary - window_ns + series["period_ns"] - 1
     if progress["latest_ns"] == timestamp and progress["run_start_ns"] < first_instant_limit:
         return True
     is_reached = series["boundary_ns"] == boundary and series["reached_count"] >= series["carrier_count"]
     # A longer run without readings is a gap, which only the next reading declares.
-    return bool(is_reached and timestamp - series["latest_ns"] <= _get_max_missing_ns(series, window_ns))
+    max_missing_ns = 0 if series["is_interrupted"] else MAX_MISSING_SHARE * window_ns
+    return bool(is_reached and timestamp - series["latest_ns"] <= max_missing_ns)
 
 
 @compile_kernel
@@ -360,6 +381,7 @@ def _decode_frames(
     is_shed: BoolArray,
     required_metrics: BoolArray,
     window_ns: int,
+    lateness_ns: int,
     times: tuple[int, int, int],
     output: _Output,
 ) -> None:
@@ -403,11 +425,15 @@ def _decode_frames(
                 and max(frame_error, station_error) <= device["max_time_error_s"]
             )
             is_recorded = is_usable and timestamp <= latest_ns
-            if not is_usable and progress["is_carrier"]:
-                series["copy_ns"] = 0
+            if is_recorded and is_tracked:
+                _record_interruption(series, progress, timestamp, period)
             ends_gap = is_recorded and _record_reading(series, progress, stream_ns, period, window_ns, is_tracked)
             if (is_recorded and is_tracked and _record_period(series, timestamp, period, now_ns)) or ends_gap:
-                _append_row(output.gaps, counts, _GAP_COUNT, source, stream_ns)
+                _append_row(output.gaps, counts, _GAP_COUNT, source, max(stream_ns, series["resumed_ns"]))
+                series["resumed_ns"] = 0
+            elif is_recorded and _is_unbridged(series, timestamp, window_ns, lateness_ns):
+                _append_row(output.gaps, counts, _GAP_COUNT, source, series["resumed_ns"])
+                series["resumed_ns"] = 0
             if timestamp < earliest_ns:
                 counts[_LATE] += 1
                 continue

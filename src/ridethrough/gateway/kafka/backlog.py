@@ -6,9 +6,11 @@ The topic's last message tells that only while it is recent: an empty or idle to
 import asyncio
 import hashlib
 import logging
+import math
 import os
+import time
 from collections.abc import Collection
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -18,58 +20,65 @@ from ridethrough.gateway.results import OutputKey
 logger = logging.getLogger(__name__)
 
 _READ_TIMEOUT_S = 3.0
-
-
-class _Backlog(msgspec.Struct):
-    window_start_ms: int  # of the oldest queued result
-    outputs: list[OutputKey]
+_RETRY_DELAY_S = 1.0
+_Entries = list[tuple[OutputKey, int]]
 
 
 class BacklogRecord:
-    """The file exists from a producer's start or stall until its queue is empty. A disk fault delays no write."""
+    """The file exists from a producer's start or stall until its queue is empty. A disk fault delays no result."""
 
     def __init__(self, directory: str, topic: str, outputs: Collection[OutputKey]) -> None:
         self._path = Path(directory, f"kafka-{hashlib.sha256(topic.encode()).hexdigest()[:16]}.json")
         self._outputs = outputs
         self._executor = ThreadPoolExecutor(1)
-        self._write: Future[None] | None = None  # None if the file is absent
-
-    async def load_starts(self) -> dict[OutputKey, int]:
-        """Return the `window_start_ms` from which each configured output's results may be absent from the topic."""
-        try:
-            read = self._executor.submit(self._path.read_bytes)
-            backlog = msgspec.json.decode(
-                await asyncio.wait_for(asyncio.wrap_future(read), _READ_TIMEOUT_S), type=_Backlog
-            )
-        except FileNotFoundError:
-            return {}
-        except (OSError, ValueError) as error:
-            logger.error("cannot read the record of a Kafka backlog", extra={"path": self._path, "error": repr(error)})
-            return {}
-        self._write = self._executor.submit(lambda: None)
-        return {output: backlog.window_start_ms for output in backlog.outputs if output in self._outputs}
+        self._starts: dict[OutputKey, int] = {}  # the `window_start_ms` of each output's oldest queued result
+        self._is_scheduled = False  # a write that has not yet read `_starts`
+        self._retry_time = math.inf  # monotonic; finite after a failed write
 
     @property
-    def needs_write(self) -> bool:
-        """False while the file exists, whose start is earlier than any later one."""
-        return self._write is None or (self._write.done() and self._write.exception() is not None)
+    def is_empty(self) -> bool:
+        return not self._starts
 
-    def save_start(self, window_start_ms: int) -> None:
-        """Create the file in the background."""
-        self._write = self._executor.submit(self._write_file, _Backlog(window_start_ms, sorted(self._outputs)))
-
-    def delete_file(self) -> None:
-        if self._write is not None:
-            self._write = None
-            self._executor.submit(self._path.unlink, missing_ok=True)
-
-    def _write_file(self, backlog: _Backlog) -> None:
+    async def load_starts(self) -> dict[OutputKey, int]:
+        """Return the time from which each configured output's results may be absent from the topic. Call this first."""
         try:
+            read = asyncio.wrap_future(self._executor.submit(self._path.read_bytes))
+            entries = msgspec.json.decode(await asyncio.wait_for(read, _READ_TIMEOUT_S), type=_Entries)
+            self._starts = dict(entries)
+        except FileNotFoundError:
+            pass
+        except (OSError, ValueError) as error:
+            logger.error("cannot read the record of a Kafka backlog", extra={"path": self._path, "error": repr(error)})
+        return {output: start_ms for output, start_ms in self._starts.items() if output in self._outputs}
+
+    def add_window(self, output: OutputKey, window_start_ms: int) -> None:
+        if window_start_ms < self._starts.get(output, math.inf):
+            self._starts[output] = window_start_ms
+            self._schedule_write()
+        elif time.monotonic() > self._retry_time:
+            self._schedule_write()
+
+    def clear_windows(self) -> None:
+        if self._starts:
+            self._starts = {}
+            self._schedule_write()
+
+    def _schedule_write(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled, self._retry_time = True, math.inf
+            self._executor.submit(self._write_file)
+
+    def _write_file(self) -> None:
+        self._is_scheduled = False
+        try:
+            if not (starts := self._starts.copy()):
+                self._path.unlink(missing_ok=True)
+                return
             with self._path.with_suffix(".tmp").open("wb") as file:
-                file.write(msgspec.json.encode(backlog))
+                file.write(msgspec.json.encode(list(starts.items())))
                 file.flush()
                 os.fsync(file.fileno())
             os.replace(file.name, self._path)
         except OSError as error:
+            self._retry_time = time.monotonic() + _RETRY_DELAY_S
             logger.error("cannot record a Kafka backlog", extra={"path": self._path, "error": repr(error)})
-            raise

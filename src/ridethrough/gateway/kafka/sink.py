@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 import zlib
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import closing, suppress
 from functools import partial
 from itertools import chain
@@ -83,7 +83,7 @@ class KafkaSink:
         self._written: set[_WindowKey] = set()  # before the current producer started
         self._read_since_ms = 0  # `_written` has at least the windows that end at or after this time
         self._needs_read = False  # a queued window ends before that
-        self._last_start_ms = 0  # of the latest acknowledged window
+        self._last_starts_ms: dict[OutputKey, int] = {}  # of the latest acknowledged windows
         self._failure: object = None
         self._wakeup = asyncio.Event()
         self._is_stopping = False
@@ -103,8 +103,9 @@ class KafkaSink:
         if self._pending_bytes > MAX_PENDING_BYTES:
             self._remove_result(key, "the queue is full")
             return
-        if key.window_start_ms > self._last_start_ms + MAX_LEAD_MS:  # the topic's last message may not be recent
-            self._save_backlog()
+        has_recent_message = key.window_start_ms <= self._last_starts_ms.get(result[:2], 0) + MAX_LEAD_MS
+        if self._backlog and not (has_recent_message and self._backlog.is_empty):
+            self._save_backlog([key])
         self._needs_read |= result.window_end_ms < self._read_since_ms
         if self._producer is not None and self._failure is None and not self._needs_read:
             self._send_result(self._producer, key)
@@ -123,7 +124,7 @@ class KafkaSink:
             await self._wakeup.wait()
         if self._is_stopping and not self._pending:
             return
-        self._save_backlog()
+        self._save_backlog(self._pending)
         try:
             await self._run_producer(await asyncio.to_thread(check_advertised_hosts, self._properties))
         except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
@@ -156,17 +157,18 @@ class KafkaSink:
             self._delete_backlog()
         finally:
             self._producer = None
-            self._save_backlog()
+            self._save_backlog(self._pending)
             producer.purge(blocking=False)
             await asyncio.to_thread(monitor.close)
 
-    def _save_backlog(self) -> None:
-        if self._backlog and self._pending and self._backlog_starts is not None and self._backlog.needs_write:
-            self._backlog.save_start(min(key.window_start_ms for key in self._pending))
+    def _save_backlog(self, keys: Iterable[_WindowKey]) -> None:
+        if self._backlog and self._backlog_starts is not None:
+            for key in keys:
+                self._backlog.add_window((key.pipeline, key.output), key.window_start_ms)
 
     def _delete_backlog(self) -> None:
         if self._backlog and not self._pending:
-            self._backlog.delete_file()
+            self._backlog.clear_windows()
 
     async def _poll_producer(self, producer: Producer, monitor: TopicMonitor) -> None:
         """Run the delivery callbacks until a stop, a failure or `_needs_read`. Report a result that stays queued."""
@@ -180,7 +182,7 @@ class KafkaSink:
                 self._failure = "its leader advertises a new host"
             if (key := next(iter(self._pending), None)) != oldest_key or time.monotonic() >= report_time:
                 if key is not None and key == oldest_key:
-                    self._save_backlog()
+                    self._save_backlog(self._pending)
                     self._metrics.errors.labels(PROTOCOL).inc()
                     fields = {"topic": self._topic, "timeout_s": _STALL_TIMEOUT_S, "queued_results": len(self._pending)}
                     logger.error("Kafka has not acknowledged the oldest queued result", extra=fields)
@@ -355,7 +357,7 @@ class KafkaSink:
         if error is not None and error.code() not in _PERMANENT_ERRORS:
             self._failure = self._failure or error
         elif key in self._pending:
-            self._last_start_ms = key.window_start_ms
+            self._last_starts_ms[key.pipeline, key.output] = key.window_start_ms
             self._remove_result(key, error)
 
     def _remove_result(self, key: _WindowKey, error: object = None) -> None:
