@@ -7,6 +7,7 @@ import pytest
 
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.transport.messages import Batch, CopyConflict
+from ridethrough.worker.copy_table import CopyTable
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
@@ -73,6 +74,22 @@ def test_a_redundant_producer_that_lags_beyond_the_wait_refuses_what_the_result_
     senders.send_schedule(lambda _, tick: {1: lag} if tick == 39 else {0: 0, 1: lag})
     assert senders.get_sums() == dict.fromkeys(range(1, 6), 1023) | {3: 511}
     assert senders.list_wrong_results() == []
+
+
+@pytest.mark.parametrize("lag", [85, 110])
+def test_a_redundant_producer_that_cannot_finish_in_time_delays_no_result_and_causes_no_union(lag, monkeypatch):
+    monkeypatch.delattr(CopyTable, "_unite_copies")
+    senders = Senders()
+    senders.send_schedule(lambda _, tick: {0: 0, 1: lag})
+    assert senders.get_sums() == dict.fromkeys(range(1, 6), 1023)
+    assert max(result.latency_ms for result in list(senders.results[0])[2:]) < 450
+
+
+@pytest.mark.parametrize("missed_tick", [30, 32, 34])
+def test_a_shorter_copy_that_is_no_prefix_of_the_sealed_one_is_united(missed_tick):
+    senders = Senders(source_count=3)
+    senders.send_schedule(lambda source, tick: {1: 85} if (source, tick) == (1, missed_tick) else {0: 0, 1: 85})
+    assert [senders.get_sums(source)[3] for source in range(3)] == [1023] * 3
 
 
 @pytest.mark.parametrize("lag", [50, 76, 80])

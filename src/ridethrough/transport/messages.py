@@ -332,6 +332,7 @@ class CopyConflict(DataMessage, frozen=True):
     required_peers: PeerSources = ()  # those with readings of `window` that the receiver may lack
     final_sources: BitMap | None = None  # redundant ones that need their last row now, even if they are LAGGING
     predecessors: PeerSources = ()  # like `required_peers`, but only for a RESUMED row
+    redundant_sources: BitMap | None = None  # of `awaited_sources`; final at once if they lag beyond the leaf's wait
 
 
 class Stage(IntEnum):

@@ -301,6 +301,7 @@ class CopySelector:
             message = CopyConflict(
                 *(self._layout.schema_digest, self._window, sources, split, transient, parts, shared, awaited),
                 final_sources=self._final.pop(producer, None),
+                redundant_sources=awaited and awaited & self._history.redundant,
                 **reports.get(producer, PeerReport())._asdict(),
             )
             conflicts.append((producer, message))

@@ -18,6 +18,7 @@ from ridethrough.model.arrays import (
     IndexArray,
     IntArray,
     compute_offsets,
+    expand_ranges,
     find_run_starts,
     take_ranges,
 )
@@ -45,6 +46,12 @@ class SourceBatch(NamedTuple):
             return SourceBatch(self.producer, self.rows.take(indices))
         starts, rate_counts = self.reading_starts[indices], self.rate_counts[indices]
         return SourceBatch(self.producer, self.rows.take(indices), self.readings, starts, rate_counts)
+
+    def take_first_offsets(self, counts: IndexArray) -> FloatArray:
+        """Return the offsets of the first `counts` readings of each row and metric. Every row must have HAS_RAW."""
+        starts = self.reading_starts[:, None] + self.rows["counts"].cumsum(axis=1) - self.rows["counts"]
+        offsets: FloatArray = self.readings[expand_ranges(starts[counts > 0], counts[counts > 0].astype(np.int64)), 1]
+        return offsets
 
     def take_readings(self, indices: IntArray) -> moments.SourceWindows:
         rows, readings = self.rows.take(indices), self.readings
@@ -177,14 +184,22 @@ class CopyTable:
         has_raw = differs & ~is_excessive & (count_copies(copies.flags & HAS_RAW == 0) == 0)
         sizes = np.add.reduceat(copies.reading_counts, choices)
         largest_sizes = np.maximum.reduceat(copies.reading_counts, choices)
-        is_united = has_raw & (compute_offsets(sizes * has_raw)[:-1] < MAX_UNION_READINGS)
         is_largest = copies.reading_counts == largest_sizes[groups]
+        is_container = is_largest & (copies.flags & PARTIAL == 0)
+        # A lagging redundant producer's copy is usually a prefix of the sealed one, which is then their union.
+        is_contained = has_raw & (distinct_counts == 2) & (sizes < 2 * largest_sizes) & (count_copies(is_container) > 0)
+        pairs = (copies.take_copies(is_contained[groups] & mask) for mask in (~is_container, is_container))
+        is_contained[is_contained] = self._mark_prefixes(*pairs)
+        needs_union = has_raw & ~is_contained
+        is_united = needs_union & (compute_offsets(sizes * needs_union)[:-1] < MAX_UNION_READINGS)
         is_at_rate = is_largest & (copies.flags & AT_RATE > 0)
-        has_full_copy = (count_copies(is_largest) == 1) & (count_copies(is_at_rate) == 1) & ~is_united
+        has_full_copy = (count_copies(is_largest) == 1) & (count_copies(is_at_rate) == 1) & ~(is_united | is_contained)
         has_full_copy &= np.isin(source_array, convert_bitmap(waits.timed_out))
         is_split, is_chosen = differs & ~has_full_copy, ~differs | has_full_copy
         choices[groups[is_at_rate]] = is_at_rate.nonzero()[0]
-        is_conflicting = ~(is_chosen | is_united) | (whole_counts + empty_counts < min_part_counts) | is_excessive
+        is_conflicting = (
+            ~(is_chosen | is_united | is_contained) | (whole_counts + empty_counts < min_part_counts) | is_excessive
+        )
         is_conflicting |= np.isin(source_array, convert_bitmap(waits.pending))
         is_blocked = np.isin(source_array, convert_bitmap(waits.lagging & waits.unverified)) & (producer_counts < 2)
         is_awaited = np.isin(source_array, convert_bitmap(waits.awaited))
@@ -202,6 +217,11 @@ class CopyTable:
             is_blocked[is_united] = is_extended | is_awaited[is_united]
             changes.append(union.take_rows((~(is_conflicting | is_blocked)[is_united]).nonzero()[0]))
             blocked_rows.append(union.take_rows(is_blocked[is_united].nonzero()[0]))
+        if is_contained.any():
+            union_sizes[is_contained], is_split[is_contained] = largest_sizes[is_contained], False
+            is_united, is_container = is_united | is_contained, is_container & is_contained[groups]
+            changes += self._take_batches(copies.take_copies(is_container & ~(is_conflicting | is_blocked)[groups]))
+            blocked_rows += self._take_batches(copies.take_copies(is_container & is_blocked[groups]))
         is_blocked &= uses_partial
         blocked_rows += self._take_batches(copies.take_copies(choices[is_blocked & ~differs]))
         is_conflicting |= is_blocked
@@ -242,6 +262,19 @@ class CopyTable:
             is_own = copies.producers == self._producers.get(producer, -1)
             is_abandoned &= ~(is_own & np.isin(copies.sources, convert_bitmap(acknowledged)))
         return is_abandoned
+
+    def _mark_prefixes(self, shorter: _Copies, longer: _Copies) -> BoolArray:
+        """Mark the pairs in which each series of `shorter` has the first timestamps of that of `longer`."""
+        is_prefix = np.zeros(len(shorter.sources), dtype=np.bool_)
+        for _, pairs in _group_indices(shorter.batches * len(self._batches) + longer.batches):
+            short, long = (
+                self._batches[side.batches.item(pairs[0])].take_rows(side.rows[pairs]) for side in (shorter, longer)
+            )
+            counts = np.minimum(short.rows["counts"], long.rows["counts"])
+            mismatches = (short.take_first_offsets(counts) != long.take_first_offsets(counts)).nonzero()[0]
+            is_prefix[pairs] = (counts == short.rows["counts"]).all(axis=1)
+            is_prefix[pairs[counts.sum(axis=1).cumsum().searchsorted(mismatches, side="right")]] = False
+        return is_prefix
 
     def _find_copies(self, sources: IndexArray) -> _Copies:
         if self._unindexed:

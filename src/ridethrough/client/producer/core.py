@@ -170,6 +170,8 @@ class ProducerCore:
         window, requested = conflict.window, self._router.record_conflict(conflict, sender, now)
         awaited = self._router.convert_listed_sources(conflict, conflict.awaited_sources, sender, now)
         final = self._router.convert_listed_sources(conflict, conflict.final_sources, sender, now)
+        redundant = self._router.convert_listed_sources(conflict, conflict.redundant_sources, sender, now)
+        final = np.union1d(final, self.sealer.select_overdue_sources(window, redundant))
         self.sealer.record_request(window, requested)
         self.sealer.record_awaited(window, awaited)
         sources = np.concatenate([requested, awaited, final])

@@ -18,6 +18,7 @@ from ridethrough.model.arrays import (
     expand_ranges,
     find_run_starts,
 )
+from ridethrough.model.layout import MAX_WAIT_SHARE
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS
 from ridethrough.operators.moments import MOMENT_COUNT, RECENT_WINDOW_COUNT
 
@@ -221,6 +222,11 @@ class ReadingLog:
         if now_ns < end_ns + min(int(STALL_SHARE * arrays.deadline_ns), MAX_STALL_NS):
             is_lagging |= (event_times >= end_ns - arrays.window_ns) & (event_times < end_ns)
         return np.asarray(is_lagging.any(axis=1) & (arrays.sealed_until[sources] < end_ns))
+
+    def mark_overdue(self, sources: IntArray) -> BoolArray:
+        """Mark the `sources` with a series whose newest reading arrived over MAX_WAIT_SHARE of the deadline late."""
+        lags = self.arrays.jumps[self._list_series(sources), kernels.NEWEST_LAG]
+        return np.asarray((lags > MAX_WAIT_SHARE * self.arrays.deadline_ns).any(axis=1))
 
     def peek_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """Like `remove_window`, but on a copy of the segments of `sources`, which may have older windows."""

@@ -334,6 +334,15 @@ class WindowSealer:
             self.record_request(window, lagging[self._log.find_newest_times(lagging) >= window * self._window_ns])
         return copies
 
+    def select_overdue_sources(self, window: int, sources: IntArray) -> IntArray:
+        """Return the `sources` whose sender, at its latest lag, reaches the end of `window` after a leaf's wait.
+
+        Those without a reading of it are sampled in turn, because only readings show whether they are still redundant.
+        """
+        sources = sources[self._log.mark_overdue(sources)]
+        has_readings = self._log.find_newest_times(sources) >= window * self._window_ns
+        return sources.compress(has_readings | (sources % _SAMPLING_PERIOD != window % _SAMPLING_PERIOD))
+
     def copy_final_readings(self, window: int, sources: IntArray, wall_time: float) -> list[SealedWindow]:
         """Return the last rows of those of `sources` that have not sealed `window`, even if they are lagging."""
         sources = sources[self._log.arrays.sealed_until[sources] < (window + 1) * self._window_ns]
