@@ -18,6 +18,9 @@ prefix of a sealed one needs no union. A producer that lags by over 80% of the d
 for a quarter of the sources of which it has no reading yet. On crowded cores, with a deadline of 1 s, results then took 850 to 1,030 ms at a
 lag of 0.6 s, and 510 to 870 ms at 1.5 s. 0.2.2, on less crowded ones, took about 700 and 390 ms.
 
+The lagging producer also recorded each refused reading in a loop over its sources, which made it lag further. That is now an array
+operation. At 500,000 readings/s and lags of 0.7 to 1.4 s, it uses 140 to 180 ms of CPU time per second: 270 to 380 with the loop, and 50 to 70 in 0.2.2.
+
 **Tests:**
 
 - `tests/worker/test_sender_patterns.py::test_a_window_includes_the_last_reading_that_only_a_lagging_redundant_producer_gets`

@@ -8,8 +8,11 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
+from pyroaring import BitMap
 
+from ridethrough.client.producer.overdue import add_sources
 from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.data.result import convert_bitmap
 
 MAX_RANGE_COUNT = 1_000_000
 MAX_TIMESTAMP_BYTES = 128 << 20
@@ -28,6 +31,7 @@ class RefusalTable:
         self._metric_count = metric_count
         self._ranges: dict[int, dict[int, _RefusedRange]] = {}  # by window and series
         self._byte_count = 0  # of their timestamps
+        self._permanent: dict[int, BitMap] = {}  # by window: the sources with a refusal that no retry can undo
 
     @property
     def is_full(self) -> bool:
@@ -37,6 +41,10 @@ class RefusalTable:
         shifts = (order.argsort() - np.arange(len(order))).tolist()
         for window, ranges in self._ranges.items():
             self._ranges[window] = {series + shifts[series % len(order)]: item for series, item in ranges.items()}
+
+    def record_permanent(self, sources: IntArray, timestamps: IntArray) -> None:
+        """A lagging producer has these for every source in each call, so this needs no loop over the sources."""
+        add_sources(self._permanent, sources, timestamps // self._window_ns)
 
     def record_readings(self, series: IntArray, timestamps: IntArray, is_distant: BoolArray) -> None:
         order = np.lexsort((timestamps, series))
@@ -64,7 +72,7 @@ class RefusalTable:
         self, window: int, sources: IntArray, has_readings: Callable[[int, IntArray], bool], now_ns: int
     ) -> BoolArray:
         """Mark the `sources` that lack a refused reading. A window that is sealed before a timestamp has no stray."""
-        is_truncated = np.zeros(len(sources), dtype=np.bool_)
+        is_truncated = self._mark_permanent(window, sources)
         ranges = self._ranges.get(window, {})
         for row, source in enumerate(sources.tolist() if ranges else ()):
             for series in range(source * self._metric_count, (source + 1) * self._metric_count):
@@ -75,8 +83,15 @@ class RefusalTable:
         return is_truncated
 
     def mark_refused(self, window: int, sources: IntArray) -> BoolArray:
-        return np.isin(sources, np.fromiter(self._ranges.get(window, ()), np.int64) // self._metric_count)
+        refused = np.fromiter(self._ranges.get(window, ()), np.int64) // self._metric_count
+        return np.isin(sources, refused) | self._mark_permanent(window, sources)
+
+    def _mark_permanent(self, window: int, sources: IntArray) -> BoolArray:
+        if window not in self._permanent:
+            return np.zeros(len(sources), dtype=np.bool_)
+        return np.isin(sources, convert_bitmap(self._permanent[window]))
 
     def discard_windows(self, first_open_window: int) -> None:
+        self._permanent = {window: item for window, item in self._permanent.items() if window >= first_open_window}
         for window in [window for window in self._ranges if window < first_open_window]:
             self._byte_count -= sum(len(refused.timestamps) for refused in self._ranges.pop(window).values())

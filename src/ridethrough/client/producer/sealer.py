@@ -519,7 +519,8 @@ class WindowSealer:
         is_open = (timestamps >= earliest) & (timestamps <= now_ns + MAX_LEAD_MS * 10**6 + self._window_ns)
         is_invalid = is_open & ((outcomes == kernels.NON_FINITE) | (outcomes == kernels.OUT_OF_RANGE))
         self._overdue.record_invalid_values(sources[is_invalid], timestamps[is_invalid] // self._window_ns)
-        rows = (is_open & (is_folded | (outcomes == kernels.FUTURE))).nonzero()[0]
+        self._refusals.record_permanent(sources[is_open & is_folded], timestamps[is_open & is_folded])
+        rows = (is_open & (outcomes == kernels.FUTURE)).nonzero()[0]
         outcomes[is_folded] = kernels.LATE
         if len(rows) and self._refusals.is_full:
             np.maximum.at(self._gap_ends, sources[rows], timestamps[rows] + 1)
