@@ -7,8 +7,8 @@ with a retired token also authenticated the revoked one, but had no data to serv
 
 **Cause:** The placers refuse the gateway, so it never receives their tokens. Each new connection also began with the file's tokens.
 
-**Fix:** The keychain counts the placers whose last answer refused its token. With a majority, a gateway's HTTP port answers 503,
-and a placer's or worker's 401, until those placers accept it again. An unreachable placer or another protocol version is no refusal.
+**Fix:** The keychain counts the placers whose last answer refused its token. With a majority, a server's HTTP port answers 503,
+until those placers accept it again. An unreachable placer or another protocol version is no refusal.
 The votes outlive a reconnection. A gateway opens its port once a majority has given one answer, and ends an open response whose
 token it no longer accepts. The tester's script passes.
 

@@ -6,7 +6,8 @@ import pytest
 from aiohttp import ClientSession, web
 from msgspec.structs import replace
 
-from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, ServerConfig, hash_token
+from ridethrough.deployment.credentials import Authority, create_authority, sign_certificate
+from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, ServerConfig, TlsConfig, hash_token
 from ridethrough.model.encoding import ENCODER
 from ridethrough.transport import messages
 from ridethrough.transport.http import require_role, serve_http
@@ -265,6 +266,44 @@ def test_http_accepts_no_token_while_a_majority_of_the_placers_refuse_the_server
     assert not successor.get_config().find_roles("reader-secret") and successor.has_token_majority
     successor.accept_grant(addresses[1], grant, ())
     assert successor.get_config().find_roles("reader-secret")
+
+
+@pytest.mark.parametrize(
+    ("certificate_host", "is_rotated", "expected_status"),
+    [("127.0.0.1", True, 503), ("127.0.0.1", False, 200), ("other.test", False, 200)],
+)
+async def test_http_is_unavailable_if_the_placers_certificates_have_an_unknown_authority(
+    tmp_path, certificate_host, is_rotated, expected_status
+):
+    """The status is not 401, because a client with a valid token must try another server."""
+
+    async def answer_request(request):
+        return web.Response()
+
+    authority = create_authority(Authority.CLUSTER)
+    key_pair = sign_certificate(authority, "placer", [certificate_host])
+    trusted = create_authority(Authority.CLUSTER) if is_rotated else authority
+    paths = [tmp_path / name for name in ("ca.crt", "placer.crt", "placer.key")]
+    for path, text in zip(paths, (trusted.certificate, key_pair.certificate, key_pair.key), strict=True):
+        path.write_text(text)
+    tls, application = TlsConfig(*map(str, paths)), web.Application()
+    with contextlib.ExitStack() as stack:
+        placer = TcpNetwork(make_config(Role.PLACER, placers=(), tls=tls), Role.PLACER)
+        await placer.listen("127.0.0.1:0")
+        endpoints = (PlacerEndpoint(placer.keychain.address, ""),)
+        config = make_config(Role.READER, placers=endpoints, follows_placer_tokens=True)
+        gateway = TcpNetwork(replace(config, tls=tls))
+        for network in (placer, gateway):
+            network.start(EventRecorder())
+            stack.callback(network.stop)
+        gateway.connect(placer.keychain.address).send(messages.Watch(0))
+        await asyncio.wait_for(gateway.node.events.get(), 30)
+        application.router.add_get("/", require_role(config, Role.READER, answer_request))
+        async with (
+            serve_http(application, config, config.listen, gateway.keychain.get_config) as port,
+            ClientSession(headers={"Authorization": "Bearer reader-secret"}) as session,
+        ):
+            assert (await session.get(f"http://127.0.0.1:{port}/")).status == expected_status
 
 
 def test_a_gateway_that_does_not_follow_the_placers_keeps_its_tokens_when_they_refuse_it():

@@ -71,7 +71,7 @@ class Gateway:
 
     def _check_own_token(self) -> None:
         if self._client.keychain and self._client.keychain.is_token_refused:
-            raise HttpError(503, "most placers refuse the gateway's token; install its current files")
+            raise HttpError(503, "most placers refuse the gateway's credentials; install its current files")
 
     def _get_config(self) -> ServerConfig:
         self._check_own_token()  # a client's token may be valid, so 401 would be wrong

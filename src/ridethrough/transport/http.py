@@ -74,11 +74,13 @@ def require_role(config: ServerConfig, role: Role, handler: Handler, alternative
     """Wrap `handler` so that it runs only for a bearer token that grants `role` or `alternative_role`."""
 
     async def handle_authorized(request: web.Request) -> web.StreamResponse:
-        roles = find_request_roles(config, request)
-        if roles and (access := request.app.get(_ACCESS)):
+        roles, access = find_request_roles(config, request), request.app.get(_ACCESS)
+        if roles and access:
             access.listener.record_authentication(request.transport)
         if role in roles or alternative_role in roles:
             return await handler(request)
+        if config.token_digests and access and not access.get_config().token_digests:  # see `Keychain.get_config`
+            raise RidethroughError("most placers refuse this server's credentials; install its current files")
         if roles:
             reason = f"this request needs a token with the {role} role"
             response = create_json_response(ErrorResponse(reason), 403)

@@ -180,6 +180,10 @@ class Keychain:
         if self._follows_placers and reason in (INVALID_TOKEN_REASON, RETIRED_TOKEN_REASON):
             self._refusing_addresses |= self.placer_addresses & {address}
 
+    def record_unknown_authority(self, address: str) -> None:
+        """A placer's certificate from an unknown authority shows a missed rotation, and prevents any `Refusal`."""
+        self.record_refusal(address, INVALID_TOKEN_REASON)
+
     def copy_token_votes(self, previous: "Keychain") -> None:
         """Adopt the placers' answers to `previous`, so that a reconnection does not restore the file's tokens."""
         self._granted_tokens = previous._granted_tokens.copy()

@@ -42,6 +42,7 @@ from ridethrough.transport.tls import (
     check_encryption,
     create_client_context,
     create_server_context,
+    has_unknown_authority,
     read_certificate_expiry,
 )
 
@@ -423,6 +424,8 @@ class TcpNetwork:
         except (OSError, InvalidInputError) as error:
             if not isinstance(error, ConnectionError | TimeoutError):
                 logger.warning("cannot connect to %s: %s", address, error)
+            if has_unknown_authority(error):
+                self.keychain.record_unknown_authority(address)
             link.connection_lost(error)
 
     def _handle_timer(self) -> None:

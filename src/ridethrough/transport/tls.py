@@ -14,6 +14,9 @@ from ridethrough.model.errors import InvalidInputError
 KEY_EXCHANGE_GROUP = "prime256v1"
 # From this version on, selecting a group would disable the default post-quantum key exchange.
 _HYBRID_OPENSSL_VERSION = (3, 5)
+# X509_V_ERR_ CERT_SIGNATURE_FAILURE (another authority of the same name), SELF_SIGNED_CERT_IN_CHAIN,
+# UNABLE_TO_GET_ISSUER_CERT_LOCALLY and UNABLE_TO_VERIFY_LEAF_SIGNATURE. An expired certificate has another code.
+_UNKNOWN_AUTHORITY_CODES = (7, 19, 20, 21)
 
 
 @lru_cache(maxsize=1024)
@@ -39,6 +42,11 @@ def create_client_context(config: ClientConfig) -> ssl.SSLContext | None:
     if ssl.OPENSSL_VERSION_INFO < _HYBRID_OPENSSL_VERSION:
         context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     return context
+
+
+def has_unknown_authority(error: Exception) -> bool:
+    """Whether a handshake failed because no authority in `tls.ca_file` signed the server's certificate."""
+    return isinstance(error, ssl.SSLCertVerificationError) and error.verify_code in _UNKNOWN_AUTHORITY_CODES
 
 
 def read_certificate_expiry(ca_file: str, certificate_file: str) -> datetime:
