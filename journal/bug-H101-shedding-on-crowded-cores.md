@@ -8,18 +8,20 @@
 **Cause:** Waiting for a core counts as busy, so the gateway seemed saturated at any load. It then shed to reduce a lag that was not
 its own. Only idle time raised the budget enough to readmit a whole client.
 
-**Fix:** A lag of up to 55% of the deadline that is steady at the start, or while the gateway is idle, raises the target to 25% above it.
-A busy gateway without a backlog also probes for a larger budget, at doubling intervals. Four runs then covered all 150 windows.
+**Fix:** A lag of 20 to 55% of the deadline that is steady while the gateway is idle raises the target to 25% above it.
+A busy gateway without a backlog also probes for a larger budget, at doubling intervals. Two runs that began idle then covered all 150 windows.
 
 **Failed attempts:** With the raised target alone, one late interval still shed two clients for the rest of a run. Raising it only
-once nothing more could be shed never applied, because the budget settled above that.
+once nothing more could be shed never applied, because the budget settled above that. Taking a steady lag at the start for the
+senders' covered all windows in two runs, but a restarted gateway's backlog looks the same. It then held that lag for good, at which a
+redundant producer sends raw readings.
 
 **Cost:** Probes disturb a real overload. In single runs of H11's benchmarks on a shared machine, mean coverage went from 0.31 to 0.28
 (`kafka-json`), from 0.26 to 0.25 (`http-arrow`) and from 0.28 to 0.32 (concentrators).
 
-**Limit:** A larger lag cannot be told from a backlog, so a fully busy gateway sheds for it.
+**Still open:** A gateway that has never been idle with those senders, or whose senders lag by more, sheds for their lag while it is fully busy.
 
 **Tests:**
 
-- `tests/gateway/test_overload.py::test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores`
+- `tests/gateway/test_overload.py::test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores` (expected to fail without idle intervals)
 - `tests/gateway/test_overload.py::test_shedding_ends_after_a_stall_on_crowded_cores`

@@ -6,6 +6,10 @@ from ridethrough.gateway.ingest import FORMAT_COSTS
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, SourceRanking
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 
+NEVER_IDLE = pytest.mark.xfail(
+    reason="H101: a busy gateway takes any lag for its backlog", raises=AssertionError, strict=True
+)
+
 
 def simulate_gateway(demands, lag_s=0.0, sender_delay_s=0.0, max_utilization=1.0):
     """Return each interval's budget and lag. A demand is the utilization that the offered load needs."""
@@ -41,7 +45,7 @@ def test_a_draining_backlog_a_slow_sender_and_a_busy_gateway_shed_nothing(demand
     assert (simulate_gateway([demand] * 20, lag_s, sender_delay_s)[0] == 1).all()
 
 
-@pytest.mark.parametrize("idle_count", [0, 6])
+@pytest.mark.parametrize("idle_count", [pytest.param(0, marks=NEVER_IDLE), 6])
 @pytest.mark.parametrize("sender_delay_s", [0.35, 0.5])
 def test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores(idle_count, sender_delay_s):
     """Waiting for a core keeps the gateway fully busy, whatever it sheds."""
@@ -74,6 +78,13 @@ def test_shedding_ends_after_a_stall_on_crowded_cores():
 def test_probes_keep_an_overloaded_gateway_on_crowded_cores_on_time():
     shares, lags = simulate_crowded_cores(capacity=0.5)
     assert shares[30:].mean() >= 0.4 and lags[30:].max() < 0.6
+
+
+@pytest.mark.parametrize(("demands", "lag_s", "limit_s"), [([1.05] * 80, 0.4, 0.4), ([0.3] * 10 + [2] * 70, 0, 0.35)])
+def test_a_backlog_at_the_start_and_a_prompt_sender_raise_no_target(demands, lag_s, limit_s):
+    """A redundant producer that lags sends raw readings, which adds to its load."""
+    _, lags = simulate_gateway(demands, lag_s, sender_delay_s=0.12)
+    assert lags[50:].mean() + 0.12 < limit_s
 
 
 def test_an_overload_adds_little_to_a_sender_s_steady_lag():

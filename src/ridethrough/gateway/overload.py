@@ -18,7 +18,7 @@ SATURATED_UTILIZATION = 0.95
 MIN_SATURATED_UTILIZATION = 0.75  # below it, a growing lag is the sender's or the network's
 TARGET_LAG_SHARE = 0.3  # of the deadline
 # Shares of the deadline: the lag is held this far above the senders' own, if that is steady and leaves such a margin.
-_SENDER_LAG_MARGIN, _MAX_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SPREAD = 0.25, 0.55, 0.15
+_SENDER_LAG_MARGIN, _MIN_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SPREAD = 0.25, 0.2, 0.55, 0.15
 _SENDER_LAG_SAMPLE_COUNT = 3
 # A busy gateway raises its budget by this factor per interval, after this many with a lag that far below the target.
 _PROBE_FACTOR, _MIN_PROBE_DELAY, _MAX_PROBE_DELAY, _PROBE_LAG_MARGIN = 1.1, 3, 120, 0.1
@@ -57,7 +57,7 @@ class OverloadController:
     Lag alone would shed for a sender with a slow link or clock. Utilization alone would shed while a backlog drains.
     A sender that waits for each reply saturates the gateway below full utilization. That shows as a lag of nearly all
     input that keeps growing, and the utilization at that time becomes the limit.
-    On crowded cores a gateway can be fully busy at any load. So a lag that is steady at its start, or while it is idle,
+    On crowded cores a gateway can be fully busy at any load. So a lag that is steady while it is idle
     counts as the senders' own, which shedding cannot reduce, and raises the target. Without a backlog, it then also
     probes for a larger budget, and doubles the delay before that after each probe that exceeds the target.
     """
@@ -125,14 +125,12 @@ class OverloadController:
 
     def _update_target(self, is_idle: bool) -> None:
         """Lower the target with the lag, or raise it with the senders' own."""
-        shares, is_starting = self._lag_shares, len(self._lag_shares) < _SENDER_LAG_SAMPLE_COUNT
+        shares = self._lag_shares
         shares.append(self._weighted_share / self._reading_count)
-        target_share = max(min(shares) + _SENDER_LAG_MARGIN, TARGET_LAG_SHARE)
-        is_steady = max(shares) - min(shares) <= _MAX_SENDER_LAG_SPREAD and min(shares) <= _MAX_SENDER_LAG_SHARE
-        if is_steady and (is_idle or is_starting):
+        target_share = min(shares) + _SENDER_LAG_MARGIN if min(shares) > _MIN_SENDER_LAG_SHARE else TARGET_LAG_SHARE
+        is_steady = len(shares) == shares.maxlen and max(shares) - min(shares) <= _MAX_SENDER_LAG_SPREAD
+        if target_share < self._target_share or (is_idle and is_steady and min(shares) <= _MAX_SENDER_LAG_SHARE):
             self._target_share = target_share
-        else:
-            self._target_share = TARGET_LAG_SHARE if is_starting else min(target_share, self._target_share)
 
     def _update_budget(self, capacity: float, excess_lag_s: float, idle_share: float) -> None:
         """The gain grows with the error, so that noise changes little and an overload is ended quickly."""
