@@ -1,5 +1,7 @@
 """A window is not covered without the part of a producer that cannot seal it, or that has crashed."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -172,3 +174,41 @@ def test_a_sender_that_moves_from_a_producer_that_crashes_with_its_leaf_does_not
             producers.send_watermark(1, 30, is_forwarded=True)
         producers.send_reading(int(tick >= 35), tick)
     assert producers.get_counts().get(3, 10) == 10
+
+
+@pytest.mark.parametrize("move_tick", [39, 41, 44])
+@pytest.mark.parametrize("stop_tick", [32, 36, 38])
+@pytest.mark.parametrize("has_closed", [False, True])
+def test_a_redundant_producer_s_restart_and_a_move_of_the_leaf_lose_no_window(has_closed, stop_tick, move_tick):
+    producers = Producers()
+    for tick in producers.iterate_ticks(80):
+        if tick == stop_tick:
+            if has_closed:
+                producers.cores[1].end_input(producers.plane.now)
+                producers.plane.run_at(producers.plane.now.monotonic)
+            producers.crash_producer(1)
+        if tick == move_tick:
+            producers.plane.assign_operators([1] * 3)
+        for index in [0, 1] if tick < stop_tick else [0, 2] if tick >= stop_tick + 7 else [0]:
+            producers.send_reading(index, tick)
+    assert producers.get_counts() == dict.fromkeys(range(1, 7), 10)
+
+
+@pytest.mark.parametrize("move_tick", [41, 42])
+def test_a_copy_that_precedes_a_required_handover_does_not_also_require_a_restarted_producer(move_tick):
+    producers = Producers()
+    handovers = next(iter(producers.plane.workers.values()))._dataflow.handovers
+    for tick in producers.iterate_ticks(80):
+        if tick == 36:
+            producers.cores[1].end_input(producers.plane.now)
+            producers.plane.run_at(producers.plane.now.monotonic)
+            producers.crash_producer(1)
+            next(reversed(producers.plane.workers.values()))._dataflow.handovers._batches.clear()  # it is no backup
+        elif tick == move_tick:
+            handovers.advance = lambda now: math.inf
+            producers.plane.assign_operators([1] * 3)
+        elif tick == move_tick + 1:
+            del handovers.advance
+        for index in [0, 1] if tick < 36 else [0, 2] if tick >= 40 else [0]:
+            producers.send_reading(index, tick)
+    assert producers.get_counts() == dict.fromkeys(range(1, 7), 10)

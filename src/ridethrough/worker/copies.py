@@ -111,6 +111,10 @@ class CopySelector:
         self._waiting_sources = BitMap()  # that have had a row in `_waiting`
         self._held_back: list[_HeldBackBatch] = []
         self._reviews: list[tuple[float, BitMap]] = []  # Unix times, for sources that are held back without a timeout
+        self._reviewed = BitMap()
+        self._resumed: dict[int, BitMap] = {}  # by producer: those whose copy depends on every awaited producer
+        self._claimants: dict[int, BitMap] = {}  # by producer: those whose copies depend on it, because of its claim
+        self._long_waits = BitMap()  # those whose ordinary timeout is that of a contested source
         self._reported: dict[int, BitMap] = {}  # by producer: the sources that it has sent or released
         self._conflicts: dict[int, BitMap] = {}  # by producer: the sources to list in its next `CopyConflict`
         self._shared: dict[int, BitMap] = {}  # the same for its `shared_sources`
@@ -223,7 +227,9 @@ class CopySelector:
             taken_over |= self._find_recently_divided()
             is_resumed = (rows["flags"] & RESUMED > 0) & _mark_rows(rows, taken_over & awaited)
             is_resumed |= rows["flags"] & moments.REOPENED > 0
-            if diverted := self._history.find_diverted(batch.producer, self._window, awaited):
+            self._resumed.setdefault(batch.producer, BitMap()).update(_create_bitmap(rows["source"][is_resumed]))
+            for claimant, diverted in self._history.find_diverted(batch.producer, self._window, awaited).items():
+                self._claimants.setdefault(claimant, BitMap()).update(diverted)
                 is_resumed |= _mark_rows(rows, diverted)
             if required := _unite_sources(self._find_unreported(self._required_peers, awaited)):
                 is_resumed |= _mark_rows(rows, required)
@@ -246,6 +252,7 @@ class CopySelector:
             resumed = batch.take_rows((is_awaited & is_resumed).nonzero()[0])
             self._hold_back(resumed, request_time, math.inf)
             if len(resumed.rows):
+                self._long_waits |= _create_bitmap(rows["source"][is_awaited & is_resumed & is_contested])
                 self._reviews.append((timeout_time, _create_bitmap(resumed.rows["source"])))
             partial_rows = resumed.rows.copy()
             partial_rows["flags"] |= INCOMPLETE | PARTIAL
@@ -254,12 +261,14 @@ class CopySelector:
         else:
             self._schedule_merge(batch, sources)
         self._release_copies(reported)
+        if reviewed := reported & self._reviewed:
+            self._reviews.append((wall_time, reviewed))
         return sources
 
     def merge_due(self, wall_time: float) -> None:
         if due := [sources for time, sources in self._reviews if time <= wall_time]:
             self._reviews = [entry for entry in self._reviews if entry[0] > wall_time]
-            self._review_copies(BitMap.union(BitMap(), *due))
+            self._review_copies(BitMap.union(BitMap(), *due), wall_time)
         self._extend_timeouts(wall_time)
         if expired := [item.sources for item in self._held_back if item.timeout_time <= wall_time]:
             self._expire_copies(BitMap.union(BitMap(), *expired))
@@ -391,20 +400,30 @@ class CopySelector:
         awaited = self._find_awaited_producers(sources)
         return _unite_sources({key: share for key, share in awaited.items() if not self._history.has_ended(key)})
 
-    def _review_copies(self, sources: BitMap) -> None:
-        """End the wait of `sources` for producers that have ended, and ask the required ones for their rows."""
+    def _review_copies(self, sources: BitMap, wall_time: float) -> None:
+        """Give the copies of `sources` their ordinary timeout once the producers that they depend on have reported."""
         required = self._find_unreported(self._required_peers, sources)
         for peer, share in required.items():  # it may have released them at the previous worker
-            self._request_last_rows(peer, share)
-        ended = sources - self._find_open_sources(sources) - _unite_sources(required)
+            self._request_last_rows(peer, share - self._reviewed)
+        self._reviewed |= sources
+        claimants = self._find_unreported(self._claimants, sources)
+        dependent = _unite_sources({key: share for key, share in claimants.items() if not self._history.has_ended(key)})
+        independent, open_sources = sources - dependent - _unite_sources(required), self._find_open_sources(sources)
+        long_timeout_time = max(wall_time, self._find_contested_time(self._merge_delay))
         entries, self._held_back = self._held_back, []
         for entry in entries:
-            if entry.timeout_time < math.inf or not entry.sources.intersect(ended):
+            timed = (entry.sources & independent) - (self._resumed.get(entry.batch.producer, BitMap()) & open_sources)
+            if entry.timeout_time < math.inf or not timed:
                 self._held_back.append(entry)
                 continue
-            is_ended = _mark_rows(entry.batch.rows, entry.sources & ended)
-            self._hold_back(entry.batch.take_rows((~is_ended).nonzero()[0]), *entry[:2])
-            self._hold_back(entry.batch.take_rows(is_ended.nonzero()[0]), math.inf, -math.inf)
+            long = timed & self._long_waits & open_sources
+            for share, time in (
+                (entry.sources - timed, math.inf),
+                (timed - long, wall_time),
+                (long, long_timeout_time),
+            ):
+                indices = _mark_rows(entry.batch.rows, share).nonzero()[0]
+                self._hold_back(entry.batch.take_rows(indices), entry.request_time, time)
 
     def _record_lag(self, batch: SourceBatch, sources: BitMap) -> None:
         flags, rows = batch.rows["flags"], batch.rows

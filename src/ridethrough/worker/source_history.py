@@ -24,7 +24,7 @@ class SourceHistory:
         self._united: dict[int, BitMap] = {}  # the same, if their union has shown that
         self._lacking: dict[int, dict[int, BitMap]] = {}  # by window and producer: its copy was less than the union
         self._closed: dict[int, set[int]] = {}  # by window: the producers that closed with unsealed readings of it
-        self._ended: dict[int, set[int]] = {}  # by window: the producers that have sent `Batch.is_last`
+        self._ended: dict[int, set[int]] = {}  # by window: the producers that have sent `Batch.is_last` or a handover
         self._replayable: dict[int, dict[int, BitMap]] = {}  # by window and closed producer; see `record_replayable`
         self._parts: dict[
             int, dict[int, BitMap]
@@ -74,12 +74,12 @@ class SourceHistory:
         self._ended.setdefault(window, set()).add(producer)
 
     def has_ended(self, producer: int) -> bool:
-        """Whether `producer` has closed and sent all of its rows, so that its silence hides no reading."""
+        """Whether `producer` has closed, so that its last rows arrive within the ordinary wait."""
         return any(producer in producers for producers in self._ended.values())
 
     def record_replayable(self, producer: int, window: int, sources: BitMap) -> None:
         """Workers replay these rows of the closed `producer`, so a new leaf can require them of a redundant source."""
-        self.record_close(producer, window)
+        self.record_last_batch(producer, window)
         self._replayable.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)
 
     def get_replayable_sources(self, producer: int, window: int) -> BitMap:
@@ -135,12 +135,12 @@ class SourceHistory:
             taken_over = BitMap.union(taken_over, *sent.values()) - sent.get(producer, BitMap())
         return taken_over & sources
 
-    def find_diverted(self, producer: int, window: int, sources: BitMap) -> BitMap:
-        """Return the `sources` that are not redundant, that `producer` has just sent, and that a new one claims."""
-        others = ((other, claimed) for other, claimed in self._claimed.get(window, {}).items() if other != producer)
-        claims = (claimed - self.get_sent_sources(other, window - 1) for other, claimed in others)
-        diverted = (BitMap.union(BitMap(), *claims) & sources) - self.redundant
-        return diverted & self.get_sent_sources(producer, window - 1)
+    def find_diverted(self, producer: int, window: int, sources: BitMap) -> dict[int, BitMap]:
+        """Return, by a new claimant, the `sources` that are not redundant and that `producer` has just sent."""
+        others = [(other, claimed) for other, claimed in self._claimed.get(window, {}).items() if other != producer]
+        sent = (sources & self.get_sent_sources(producer, window - 1)) - self.redundant if others else BitMap()
+        shares = ((other, (claimed & sent) - self.get_sent_sources(other, window - 1)) for other, claimed in others)
+        return {other: share for other, share in shares if share}
 
     def record_rows(self, producer: int, window: int, sources: BitMap) -> None:
         self._sent.setdefault(window, {}).setdefault(producer, BitMap()).update(sources)

@@ -20,6 +20,7 @@ from ridethrough.transport.messages import Partial, Stage
 _NO_PROVENANCE = Provenance()
 # Of the deadline, and in seconds: how long after a leaf's failure its sources' producers may take to replay.
 REPLAY_WAIT_SHARE, MAX_REPLAY_WAIT = 0.35, 1.0
+MAX_REPLAY_END_SHARE = 0.7  # of the deadline, after which no window waits for that, so that a busy client is on time
 
 
 def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
@@ -181,8 +182,9 @@ class ResultSelector:
         state_end = candidate.provenance.max_last_window
         if state_end is not None and self._state_end is not None and state_end < self._state_end:
             return layout.get_release_time(window)  # the operator is evaluating it again, on the newer state
+        max_wait_time = ((window + 1) * layout.window_ms + MAX_REPLAY_END_SHARE * layout.deadline_ms) / 1000
         replay_times = (time for number, time in self._replay_end_times.items() if number <= epoch.number)
-        release_time = min(max(replay_times, default=-math.inf), layout.get_release_time(window))
+        release_time = min(max(replay_times, default=-math.inf), max_wait_time)
         if self._last_window is not None and window > self._last_window + 1 and not self._has_restarted_windows:
             return max(release_time, layout.get_release_time(window - 1))  # a replay may still deliver that window
         return release_time
