@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from ridethrough.client.producer import reading_log
+from ridethrough.transport.messages import Batch
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
@@ -212,3 +213,19 @@ def test_a_copy_that_precedes_a_required_handover_does_not_also_require_a_restar
         for index in [0, 1] if tick < 36 else [0, 2] if tick >= 40 else [0]:
             producers.send_reading(index, tick)
     assert producers.get_counts() == dict.fromkeys(range(1, 7), 10)
+
+
+@pytest.mark.parametrize("update_tick", [60, 61, 63])
+def test_a_shorter_deadline_does_not_skip_the_report_of_a_part_that_lacks_a_metric(update_tick):
+    metrics = ("value", "frequency")
+    producers = Producers(metrics=metrics, deadline_ms=4000)
+    for tick in producers.iterate_ticks(90):
+        if tick == update_tick:
+            producers.plane.update_pipeline(make_pipeline(1, 1, metrics=metrics))
+        producers.send_reading(int(tick == 55), tick)
+        producers.send_reading(0, tick, metric=1)
+    assert producers.get_counts().get(5, 10) == 10
+    senders = {
+        batch.incarnation for batch in producers.plane.list_delivered(Batch) if batch.window == WINDOW + 5 and batch.raw
+    }
+    assert len(senders) == 2

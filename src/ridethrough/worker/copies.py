@@ -215,7 +215,12 @@ class CopySelector:
         has_readings = rows["fingerprint"] != 0
         held = sources if has_readings.all() else _create_bitmap(rows["source"][has_readings])
         self._peer_reporter.record_readings(batch.producer, held)
-        reported = sources | released if released else sources
+        reported = sources
+        if not has_readings.all():  # such a row only explains a missing source, and its producer may have readings
+            reported = _create_bitmap(
+                rows["source"][has_readings | (rows["flags"] & (INCOMPLETE | PARTIAL) != INCOMPLETE)]
+            )
+        reported = reported | released if released else reported
         self._reported.setdefault(batch.producer, BitMap()).update(reported)
         self._merge_delay = max(self._merge_delay, merge_delay)
         end_time = (self._window + 1) * self._layout.window_ms / 1000

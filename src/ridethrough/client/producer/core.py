@@ -71,6 +71,7 @@ class ProducerCore:
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
         self._next_silence_time = self._next_claim_time = self._next_arrival_time = -math.inf
         self._last_claim_time = self._next_reply_time = -math.inf
+        self._last_arrival_window = math.inf  # the latest whose unsealed readings have been reported
         self._arrival_delay = 0.0  # after a window's end, until which its copies are expected
 
     def reset_source_indices(self, now: Instant) -> None:
@@ -146,8 +147,12 @@ class ProducerCore:
             self._next_arrival_time = now.find_next_multiple(window_seconds, self._arrival_delay)
             window = int((now.wall + SEAL_INTERVAL - self._arrival_delay) / window_seconds) - 1
             self._route_sealed(now)
-            for snapshot in self.sealer.describe_unsealed_readings(window, now.wall):
-                self._router.add_window(snapshot, now)
+            # A stall or a shorter deadline can skip a window's turn.
+            first_window = max(self._last_arrival_window + 1, self.view.layout.find_first_open_window(now.wall))
+            for due_window in range(int(min(first_window, window)), window + 1):
+                for snapshot in self.sealer.describe_unsealed_readings(due_window, now.wall):
+                    self._router.add_window(snapshot, now)
+            self._last_arrival_window = window
         if self._has_pending_replies and now.monotonic >= self._next_reply_time:
             self._next_reply_time = now.monotonic + REPLY_INTERVAL
             self._route_sealed(now)
@@ -263,6 +268,8 @@ class ProducerCore:
         self._arrival_delay = min(
             max(self._time_limits[0] / 1000, MIN_ARRIVAL_SHARE * scale), MAX_ARRIVAL_SHARE * deadline
         )
+        if previous is not None and previous.layout.deadline_ms != layout.deadline_ms:
+            self._next_arrival_time = self._next_silence_time = -math.inf
         if previous is None:
             self._replace_sealer(view, now)
         elif _get_row_format(previous.layout) != _get_row_format(layout):
