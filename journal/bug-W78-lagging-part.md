@@ -20,7 +20,7 @@ redundant producer that lags beyond the deadline causes raw readings of a quarte
 
 **Fix for a part that begins and ends while the leaf is down:** No leaf has seen that producer's claim, so the first replayed copy
 was delivered. After an epoch that replaces an upstream leaf's failed worker, a subscriber now holds its results for 35% of the deadline,
-at most 1 s and never beyond the release time. The leaf does not wait, so the replay keeps all of its time. W109 passes the correction on
+at most 1 s and never beyond 70% of a window's deadline. The leaf does not wait, so the replay keeps all of its time. W109 passes the correction on
 at once. Cost: the results of that interval are up to that much later. A producer that gets the epoch later still counts as cut off (W71).
 
 **Still open, and impossible to fix:** A part of which no producer has a reading when the result leaves. Take two runs in which producer
@@ -31,7 +31,7 @@ first run's window must be covered on time. That applies to:
   was redundant and the lag exceeds a window and 70% of the deadline;
 - a part that stalls from before the window's start until after the result, in a source that has not recently had two sealed parts. Its
   twin run is a sender that has moved to A for good. W84 covers the other stalls;
-- a new part whose claim has not reached the leaf yet, where only B's state differs. A tester's random senders had 2 such results
+- a new part that B gets, or claims, only after A has sealed the window, where at most B's state differs. A tester's random senders had 2 such results
   in 3,684, both just after a pause of every worker.
 
 Waiting until the deadline for every source would narrow this, but leave no time for a failover or an operator. B cannot refuse the late

@@ -14,3 +14,7 @@ results. The records have no workers' logs.
 | 101, +66.5 s | D9: six sealed sources were not in the result | **Lost to a wait, no wrong result.** All six were split, and one of their producers had closed just before the window. Leaves waited for it until 70% of the deadline, while the machine took 250 to 340 ms for a request. That wait repeats on a virtual clock, and now ends at 35% (H94). |
 
 The other entries for split sources coincide with a gateway's crash, pause, partition or delay, as in W71.
+
+After the fixes, seed 101 ran again at a load average of about 70. It had no unexplained wrong result. A producer closed while no worker was up,
+and its successor covered that window without its reading (W71). The entries for split sources that were traced were requests of unknown outcome to a
+delayed gateway, over 4 s after their window. Three sources whose copies differed were `conflicting` in the window of an update; that is not explained.

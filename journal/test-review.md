@@ -348,3 +348,9 @@ one. Where the failed cluster shares a domain with each copy, it can still choos
 
 The quota test failed once because a supervisor restarted etcd before the test's next write was refused. It now requires the supervisor's
 log of the alarm instead of that refusal. The same reviewer found the original wrong and the replacement as strict.
+
+## Bounds that 0.2.3 relaxed
+
+- The simulation's idle check counts a planned change and the preparation before it once, so up to 6 epochs pass instead of 3. The limit
+  predates preparations, and 0.2.2 exceeds it with seed 8 of the paused domain's test.
+- In `test_copies.py`, a redundant producer that lags beyond 70% of the deadline may cause two unions in each window instead of one (W101).

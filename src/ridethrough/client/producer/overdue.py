@@ -26,6 +26,7 @@ class OverdueSources:
         self._claim_times = NO_INDICES  # the same, when the oldest unsealed window last needed a claim
         self._later_claims: dict[int, BitMap] = {}  # by window, for those that follow a source's oldest unsealed one
         self._pending_claims: dict[int, BitMap] = {}  # the same, until `take_claims`
+        self._latest_claims = NO_INDICES  # by source: a window that needs no further entry there
         self.has_claims = False  # whether `take_claims` may return any
         self._requested_sources: dict[int, BitMap] = {}  # by window: those whose unsealed readings a leaf has asked for
         self._pending_requests: dict[int, BitMap] = {}  # the same, until `take_requests`
@@ -40,6 +41,7 @@ class OverdueSources:
         self._released_windows = extend_array(self._released_windows, source_count)
         self._empty_ends = extend_array(self._empty_ends, source_count)
         self._first_arrivals = extend_array(self._first_arrivals, source_count, NEVER)
+        self._latest_claims = extend_array(self._latest_claims, source_count)
         self._claim_times = extend_array(self._claim_times, source_count)
 
     def record_window(self, window: int, sources: IntArray, has_expired: bool) -> None:
@@ -95,16 +97,17 @@ class OverdueSources:
         self, sources: IndexArray, timestamps: IntArray, outcomes: OutcomeArray, changed: IntArray, log: LogArrays
     ) -> None:
         """Claim the windows after a source's oldest unsealed one, unless its last row makes its leaf wait in them."""
-        if (
-            not len(changed)
-            or self._sent_windows[changed].min() + RECENT_WINDOW_COUNT >= timestamps.max() // log.window_ns
-        ):
+        last_window = int(timestamps.max(initial=0)) // log.window_ns
+        if not len(changed) or self._sent_windows[changed].min() + RECENT_WINDOW_COUNT >= last_window:
             return
-        is_accepted = outcomes == ACCEPTED
-        sources, windows = sources[is_accepted], timestamps[is_accepted] // log.window_ns
-        is_later = windows > np.maximum(
-            self._sent_windows[sources] + RECENT_WINDOW_COUNT, log.oldest_times[sources] // log.window_ns
-        )
+        if timestamps.min() >= last_window * log.window_ns:  # a lagging producer cannot afford work for each reading
+            sources = changed.compress(self._latest_claims[changed] != last_window)
+            windows = np.full(len(sources), last_window)
+            self._latest_claims[sources] = last_window
+        else:
+            sources, windows = sources[outcomes == ACCEPTED], timestamps[outcomes == ACCEPTED] // log.window_ns
+        is_later = windows > self._sent_windows[sources] + RECENT_WINDOW_COUNT
+        is_later &= windows > log.oldest_times[sources] // log.window_ns
         claims: dict[int, BitMap] = {}
         add_sources(claims, sources[is_later], windows[is_later])
         for window, claimed in claims.items():
