@@ -186,6 +186,20 @@ async def test_an_epoch_that_the_store_lacks_is_stored_before_it_is_acknowledged
     assert (await recovered_log.read_verified_record()).epoch.drained_targets == ("c0",)
 
 
+async def test_a_retry_is_told_that_its_recovered_epoch_was_committed(placer, store, tmp_path):
+    request, backup = requests.create_drain_request("c0"), await export_backup(store)
+    attempt = request, (await placer.applier.read_version(request.target))[0], "recovered"
+    first = await placer.submit_request(*attempt)
+    restored = Placer(restored_store := SqliteStore(tmp_path / "restored.sqlite"))
+    await restored_store.put_all(decode_backup(backup))
+    await restored.controller.load_record(placer.controller.state.record)
+    retries = [await restored.submit_request(*attempt) for _ in range(2)]
+    other = await restored.submit_request(request)
+    await restored_store.close()
+    assert [(item.epoch, item.committed, item.is_repeat) for item in retries] == [(first.epoch, True, True)] * 2
+    assert not other.committed
+
+
 async def test_the_history_lists_a_recovered_epoch(recovered_log):
     assert [entry.cause for entry in await recovered_log.read_history(2)] == ["drain: c0", "restore"]
 

@@ -25,8 +25,9 @@ from ridethrough.placer.api.requests import AdminObject, ChangeRequest, Draft
 from ridethrough.placer.api.resources import list_measured_demands
 from ridethrough.placer.api.versions import ObjectVersion, RequestRecord, compute_version, format_version_key
 from ridethrough.placer.epochs.controller import Controller, Runtime
-from ridethrough.placer.epochs.log import Transaction
+from ridethrough.placer.epochs.log import Head, Transaction, format_report_prefix
 from ridethrough.placer.epochs.planned import preview_placement
+from ridethrough.placer.epochs.recent_history import list_carried_entries
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.liveness.membership import MembershipChange
@@ -174,14 +175,14 @@ class ChangeApplier:
     async def _confirm_unchanged(self, base: State, submission: Submission, current: ObjectVersion) -> None:
         """Acknowledge a repeated request, or one that `base` already satisfies unless its object changes meanwhile."""
         if (record := current.find_record(submission.audit.request_id)) is None:
-            record = submission.create_record(current, base.epoch.number)
+            record = _recover_record(base, submission, current) or submission.create_record(current, base.epoch.number)
             key, value = format_version_key(current.target), current.encode_successor(record)
             if (
                 _refuse_abandoned([submission])
                 or await self._store.compare_and_swap(key, current.stored, value) != value
             ):
                 return
-            _log_change(submission, record.epoch, False)
+            _log_change(submission, record.epoch, record.report_key is not None)
         await self._controller.confirm_epoch(base, base.epoch.number)
         if record.report_key is None and record.content == Draft(base).get_content(current.target):
             submission.outcome = await self._runtime.compute(partial(build_report, base, base, False))
@@ -254,6 +255,17 @@ def _edit_specification(
             draft = edited
             changing.append(item)
     return draft.build_specification() if changing else base.specification, changing
+
+
+def _recover_record(base: State, submission: Submission, current: ObjectVersion) -> RequestRecord | None:
+    """Return the record of an earlier attempt whose epoch was recovered from the workers, and so lacks its record."""
+    identity = submission.audit.request_id, submission.audit.action
+    for entry in list_carried_entries(base.record):
+        if any((change.request_id, change.action) == identity for change in entry.changes):
+            report_key = format_report_prefix(Head(entry.epoch, bytes.fromhex(entry.digest)))
+            record = submission.create_record(current, entry.epoch)
+            return replace(record, report_key=report_key, shares_epoch=len(entry.changes) > 1)
+    return None
 
 
 def _describe_requests(requests: Sequence[ChangeRequest]) -> str:

@@ -79,6 +79,10 @@ def decode_head(value: bytes) -> Head:
     return Head(int(number), bytes.fromhex(digest))
 
 
+def format_report_prefix(head: Head) -> str:
+    return f"epochs/{head.encode().decode()}/report"
+
+
 def _split_chunks(prefix: str, data: bytes) -> dict[str, bytes]:
     """The last chunk is the only one shorter than CHUNK_BYTES, and may be empty."""
     starts = range(0, len(data) + 1, CHUNK_BYTES)
@@ -122,7 +126,7 @@ class EpochLog:
 
     async def write_report(self, state: State, report: bytes) -> str:
         """Store `report` for as long as the epoch of `state`, and return the argument of `read_report`."""
-        prefix = f"epochs/{_get_head(state.record).encode().decode()}/report"
+        prefix = format_report_prefix(_get_head(state.record))
         for key, value in _split_chunks(prefix, report).items():
             await self._store.put(key, value)
         return prefix
