@@ -65,6 +65,8 @@ class Router:
         self._peers = PeerTable()
         self._predecessors = PeerTable()  # its required peers are required only for RESUMED rows
         self._route_digests = NO_INDICES
+        self._routes: tuple[IntArray, IntArray, IntArray] | None = None  # of every pipeline source; filled on demand
+        self._routed_sources: dict[str | int | None, BitMap] = {}  # by a worker's address or incarnation; the same
         self._last_conflict_end = 0
         self._retained: list[RetainedWindow] = []
         self._send_times: dict[RetainedWindow, float] = {}
@@ -89,6 +91,7 @@ class Router:
             view.layout.schema_digest,
         )
         self._view, self._pipeline_indices, self._merge_delay = view, pipeline_indices, merge_delay
+        self._routes, self._routed_sources = None, {}
         if not is_same_schema:
             self._own_indices = pipeline_indices.argsort()[-view.layout.source_count :]
         self._conflict_ends = extend_array(self._conflict_ends, len(pipeline_indices))
@@ -281,13 +284,16 @@ class Router:
 
     def _find_routed_sources(self, sender: str | int | None, sources: BitMap) -> IntArray:
         """Return the own indices of those pipeline `sources` that this epoch routes to `sender`."""
-        epoch = self._view.record.epoch
-        is_sender = (
-            epoch.get_address_table() == sender.encode() if isinstance(sender, str) else epoch.incarnations == sender
-        )
-        known = convert_bitmap(sources & BitMap(range(self._view.layout.source_count)))
-        indices, _, slots = self._find_receivers(known)
-        own_indices: IntArray = self._own_indices[known[indices[is_sender[slots]]]]
+        if sender not in self._routed_sources:  # a lagging producer gets thousands of source lists a second
+            epoch = self._view.record.epoch
+            if isinstance(sender, str):
+                is_sender = epoch.get_address_table() == sender.encode()
+            else:
+                is_sender = epoch.incarnations == sender
+            self._routes = self._routes or self._find_receivers(np.arange(self._view.layout.source_count))
+            indices, _, slots = self._routes
+            self._routed_sources[sender] = BitMap(convert_sources(indices[is_sender[slots]]))
+        own_indices: IntArray = self._own_indices[convert_bitmap(sources & self._routed_sources[sender])]
         return own_indices
 
     def _compute_route_digests(self) -> IntArray:
