@@ -44,6 +44,8 @@ root's worker after every worker had stalled once lost coverage in 7 of 10 runs 
 
 **Cost:** With a deadline under 1.25 s, a worker that keeps stalling can be removed twice instead of once.
 
+A rerun of `redundant_gateways --seed 2` on crowded cores lost coverage for another reason, which is H111.
+
 ## Still open
 
 A worker that has stalled repeatedly keeps a timeout of up to 0.7 s for minutes. Every worker has one of 0.35 s just after an epoch,

@@ -12,6 +12,11 @@ each missed readings, windows and a deadline of 200 ms, and one core shared with
 reading. After the fixes of W99 to W101, 73 of 2,270 did. In each of those windows, one producer's process was so delayed that it
 sealed at least 194 ms after the window's end, which is W71's trigger. Without the busy loops, and with a deadline of 500 ms, none of 3,588 did.
 
+## Seen once in the fault campaign
+
+In seed 225, on crowded cores, a rebalance moved 379 operators 0.5 s after a partial partition began. Coverage fell from 0.991 to
+0.988 for two windows. The cause was not traced.
+
 ## Ruled out
 
 `placers proceed` does end with a placer's restart, and must: while the placer is down, the unreachable workers may move to a restored
