@@ -351,6 +351,6 @@ log of the alarm instead of that refusal. The same reviewer found the original w
 
 ## Bounds that 0.2.3 relaxed
 
-- The simulation's idle check counts a planned change and the preparation before it once, so up to 6 epochs pass instead of 3. The limit
+- The simulation's idle check counts one adjustment and one rebalance once with their preparations, so up to 5 epochs pass instead of 3. The limit
   predates preparations, and 0.2.2 exceeds it with seed 8 of the paused domain's test.
 - In `test_copies.py`, a redundant producer that lags beyond 70% of the deadline may cause two unions in each window instead of one (W101).

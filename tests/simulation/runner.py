@@ -28,7 +28,7 @@ from tests.simulation.scheduler import START_WALL_TIME, Scheduler
 POLL_INTERVAL = 0.05
 RECOVERY_TIMEOUT = 60.0  # the longest probation, a quarantine and the connection timeouts
 MAX_IDLE_EPOCH_COUNT = 3  # an eviction for reports that predate the recovery, the worker's return, and a rebalance
-PLANNED_CAUSES = (CauseKind.ADJUSTMENT, CauseKind.REBALANCE)
+PLANNED_CAUSES = {CauseKind.ADJUSTMENT, CauseKind.REBALANCE}
 DETOUR_TIMEOUT = 2.0  # seconds until coverage must have returned; a timeout per hop exceeds the shortest deadlines
 MAX_EPOCHS_PER_FAULT = 6
 MAX_EPOCHS_PER_SECOND = 2
@@ -203,11 +203,9 @@ class Simulation:
         previous_count = len(monitor.epochs)
         self._scheduler.run_for(self._schedule.idle_duration)
         causes = [epoch.cause_kind for epoch in list(monitor.epochs.values())[previous_count:]]
-        # A planned change and the preparation that directly precedes it count once.
-        prepared_count = sum(
-            first is CauseKind.PREPARATION and second in PLANNED_CAUSES for first, second in pairwise(causes)
-        )
-        if (epoch_count := len(causes) - prepared_count) > MAX_IDLE_EPOCH_COUNT:
+        # One change of each planned cause counts once with the preparation that directly precedes it.
+        prepared = {second for first, second in pairwise(causes) if first is CauseKind.PREPARATION} & PLANNED_CAUSES
+        if (epoch_count := len(causes) - len(prepared)) > MAX_IDLE_EPOCH_COUNT:
             monitor.report_violation(LIVENESS, f"{epoch_count} epochs were committed without a fault")
         self._wait_for_recovery()
         for host in self._cluster.network.hosts.values():

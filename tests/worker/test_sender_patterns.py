@@ -1,6 +1,7 @@
 """A covered source has every reading that a running producer has accepted, whatever its senders' lags and losses."""
 
 import random
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -126,6 +127,24 @@ def test_a_draining_leaf_does_not_time_out_a_producer_that_answers_its_successor
         select_stopping_feed, on_step=lambda step: step == move_step and senders.plane.assign_operators([1])
     )
     assert senders.get_sums()[3] == 1023
+
+
+def test_a_draining_leaf_does_not_repeat_a_comparison_that_no_producer_answers(monkeypatch):
+    senders, tables, compare_copies = Senders(), [], CopyTable.compare_copies
+
+    def record_table(table, *arguments):
+        tables.append(table)
+        return compare_copies(table, *arguments)
+
+    def move_leaf(step):
+        if step == 430:
+            senders.plane.assign_operators([1])
+
+    monkeypatch.setattr(CopyTable, "compare_copies", record_table)
+    senders.send_schedule(
+        lambda _, tick: {0: 0} if tick == 24 else {0: 0, 1: 40} if tick < 42 else {0: 0}, 9, move_leaf
+    )
+    assert 0 < max(Counter(tables).values()) <= 4
 
 
 def test_a_producer_that_has_acknowledged_the_request_for_its_readings_is_not_timed_out():

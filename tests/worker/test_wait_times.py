@@ -44,6 +44,7 @@ def create_model(name, seconds, **fields):
     return Operator(name, "model", 1, parameters={"evaluation_seconds": seconds}, **fields)
 
 
+AGGREGATE = [Operator("root", "aggregate", 1, ("sub-0",))]
 GRAPHS = {
     "consumer": lambda names: [Operator("leaf", "aggregate", 1, names), create_model("root", 0.4, inputs=("leaf",))],
     "raw_leaf": lambda names: [create_model("root", 0.4, sources=names)],
@@ -58,7 +59,8 @@ GRAPHS = {
 
 def run_senders(routes, graph="consumer", crash_tick=None, **options):
     """`routes[source](tick)` maps each producer of that reading, 2**(tick % 10), to its lag in ticks."""
-    operators = tuple(GRAPHS[graph](tuple(f"sub-{index}" for index in range(len(routes)))))
+    names = tuple(f"sub-{index}" for index in range(len(routes)))
+    operators = tuple(GRAPHS[graph](names) if graph else AGGREGATE)
     pipeline = make_pipeline(1, len(routes), operators=operators, outputs=(Output("root", 1.0),))
     plane = DataPlane(pipeline, worker_count=2, producer_count=2, **options)
     results, producers = plane.add_subscriber().add_subscription("root").results, list(plane.producers)
@@ -119,6 +121,11 @@ def route_lagging(tick):
 def test_a_leaf_leaves_time_for_a_slow_consumer(route, crash_tick, expected_sum, source_count, graph):
     results = run_senders([route] * source_count, graph, crash_tick)
     assert list_sums(results) == [source_count * expected_sum] * len(WINDOWS)
+
+
+def test_a_copy_that_has_lacked_no_reading_does_not_wait_long_for_a_crashed_producer():
+    results = run_senders([route_redundant], None, crash_tick=65)
+    assert all(results[window].metrics["value"].sum == 1023 and results[window].latency_ms <= 600 for window in WINDOWS)
 
 
 @pytest.mark.parametrize("graph", GRAPHS)

@@ -288,7 +288,8 @@ class CopySelector:
                 self._held_back[index] = item._replace(request_time=math.inf)
         while self._reply_timeouts and self._reply_timeouts[0][0] <= wall_time:
             sources = self._reply_timeouts.pop(0)[1]
-            self._timed_out |= sources - self._find_departed(sources)
+            sources -= self._find_departed(sources)
+            self._timed_out |= sources
             self._uncompared |= sources
         self._advance_lag_waits(wall_time)
         pending = self._find_pending_sources() & self._merged

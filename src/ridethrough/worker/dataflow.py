@@ -219,7 +219,8 @@ class Dataflow:
             emitted, self._pending[computation] = computation.emit_partials(now)
             self._send_partials(computation, emitted, now)
             self._report_conflicts(computation.assignment.layout, computation.window, now)
-            if self._pending[computation] == math.inf:
+            is_open = computation.assignment.layout.is_window_open(computation.window, now.wall)
+            if self._pending[computation] == math.inf or not is_open:
                 del self._pending[computation]
 
     def expire_windows(self, now: Instant) -> float:
