@@ -11,7 +11,8 @@ unsealed row of 10.
 if its producer has not acknowledged the request. A late copy's wait ends only once the awaited producer has sent nothing for 35% of
 the deadline.
 
-**Cost:** A copy that arrives in the last 5% of the deadline is lost if another producer is awaited and silent.
+**Cost:** A copy that arrives in the last 5% of the deadline is lost if another producer is awaited and silent. A redundant producer that
+crashes between its acknowledgement and its reply costs that window.
 
 **Tests:**
 
