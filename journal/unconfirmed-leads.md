@@ -3,6 +3,12 @@
 Independent model testers saw each of these without a control run, or only read it from the code. A lead that
 repeats gets a bug's ID.
 
+## Open
+
+- With random senders, producers that reopened every second, drains and updates, one of six runs on crowded cores covered windows
+  without accepted readings. Its senders had stalled. In the one window that was read, the sender moved to a new producer after
+  the window's end, which resembles W78.
+
 ## Confirmed
 
 A source stayed uncovered after its sender moved between producers with watermarks. That is H102.
