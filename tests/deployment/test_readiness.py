@@ -1,6 +1,7 @@
 """`wait` against a simulated placer."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -51,3 +52,16 @@ def test_no_limit_excuses_placers_that_cannot_commit():
             run_wait(cluster, is_stale=True)
 
     run_script(check_placers, **FLEET)
+
+
+@pytest.mark.parametrize("placer_count", [1, 3])
+async def test_refused_changes_fail_the_wait_only_with_a_single_placer(placer_count):
+    """A restore onto several placers must complete while most clusters are down."""
+    placers = [mock.Mock(index=index, is_ready=True) for index in range(placer_count)]
+    admin = mock.AsyncMock()
+    admin.get_health.return_value = placers
+    admin.get_status.return_value = mock.Mock(
+        is_stale=False, placers=placers, clusters={}, unreplicated_operators=[], change_refusal="no relays"
+    )
+    with pytest.raises(RidethroughError, match="no relays") if placer_count == 1 else contextlib.nullcontext():
+        await wait_until_ready(admin, 0)

@@ -66,7 +66,8 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
         for name, cluster in status.clusters.items()
     }
     if sum(down_counts.values()) <= max_down_workers:
-        if status.change_refusal:
+        # Several placers refuse changes even if those workers are merely stopped, which `max_down_workers` permits.
+        if status.change_refusal and len(members) == 1:
             return f"the placers refuse changes: {status.change_refusal}"
         names = status.unreplicated_operators[:_LISTED_OPERATOR_COUNT]  # the next host may have their only copy
         return f"operators are loading, or copying their states: {', '.join(names)}" if names else None
