@@ -8,6 +8,10 @@
 
 **Fix:** Both read the history in ranges of 500.
 
+**The script's duration:** Its set-up makes 5,000 changes in sequence. Each acknowledgement waits for the replicas and for a relay's
+report: 230 ms on crowded cores, where the limit of 600 s allows 120 ms. With three clients, the set-up took 555 s there, and then
+`history` took 4 s and `backup` 5 s.
+
 **Tests:**
 
 - `tests/placer/api/test_changes.py::test_a_full_history_is_read_in_few_requests`

@@ -36,6 +36,10 @@ Its two waits allow 60 s each. In 12 runs they took up to 35 and 25 s, and an ea
 
 In 24 runs afterwards, the waits took up to 28 and 16 s. `tests/store/test_quorum_timer.py` shows both causes.
 
+In four more runs of both slow-disk tests on crowded cores, no wait exceeded 24 s. While any member has a quorum, however briefly,
+another that times out rejoins instead of raising the timeout, and a join on slow disks takes over 10 s. That was left unchanged:
+a more eager rule would also restart the stores of machines that are merely busy.
+
 With that change, `test_writes_are_accepted_up_to_the_limits_and_refused_beyond[etcd]` failed once, on a shared disk at a load
 of 80: its only member restarted with a longer timeout during a call. A sole member holds no election, so it no longer does.
 The log does not exclude the other cause, a single stall of over 5 s. A sole voter now gets 30 s, since a restart only fails its
