@@ -351,6 +351,6 @@ log of the alarm instead of that refusal. The same reviewer found the original w
 
 ## Bounds that 0.2.3 relaxed
 
-- The simulation's idle check counts one adjustment and one rebalance once with their preparations, so up to 5 epochs pass instead of 3. The limit
-  predates preparations, and 0.2.2 exceeds it with seed 8 of the paused domain's test.
-- In `test_copies.py`, a redundant producer that lags beyond 70% of the deadline may cause two unions in each window instead of one (W101).
+- The simulation's idle check allows a fourth epoch, only if the four are an adjustment and a rebalance with their preparations. The
+  limit of 3 predates preparations, and 0.2.2 exceeds it in that way with seed 8 of the paused domain's test.
+- `test_wait_times.py` runs slow operators instead of bounding a leaf's latency. It keeps the bound of 600 ms for the case that met it.

@@ -203,9 +203,9 @@ class Simulation:
         previous_count = len(monitor.epochs)
         self._scheduler.run_for(self._schedule.idle_duration)
         causes = [epoch.cause_kind for epoch in list(monitor.epochs.values())[previous_count:]]
-        # One change of each planned cause counts once with the preparation that directly precedes it.
+        # An adjustment and a rebalance, each directly after its preparation, are two changes in four epochs.
         prepared = {second for first, second in pairwise(causes) if first is CauseKind.PREPARATION} & PLANNED_CAUSES
-        if (epoch_count := len(causes) - len(prepared)) > MAX_IDLE_EPOCH_COUNT:
+        if (epoch_count := len(causes)) > MAX_IDLE_EPOCH_COUNT + (prepared == PLANNED_CAUSES):
             monitor.report_violation(LIVENESS, f"{epoch_count} epochs were committed without a fault")
         self._wait_for_recovery()
         for host in self._cluster.network.hosts.values():

@@ -336,7 +336,7 @@ def test_a_restarted_producer_causes_raw_readings_for_one_window_only():
 
 
 @pytest.mark.parametrize("lag_ticks", [5, 10, 15])
-def test_a_lagging_redundant_producer_costs_no_coverage_and_at_most_two_unions_for_each_window(union_sizes, lag_ticks):
+def test_a_lagging_redundant_producer_costs_no_coverage_and_one_union_for_each_window(union_sizes, lag_ticks):
     pair = ProducerPair(make_pipeline(1, 1000))
     for tick in range(60):
         pair.run_until(tick / 10 + 0.01)
@@ -344,9 +344,7 @@ def test_a_lagging_redundant_producer_costs_no_coverage_and_at_most_two_unions_f
             timestamps = np.full(1000, WINDOW * 10**9 + (tick - lag) * 10**8)
             producer.sealer.add_readings(np.arange(1000), timestamps, np.ones(1000), 0, pair.now.wall)
     assert [result.metrics["value"].count for result in pair.results] == [10_000] * 5
-    lagging_counts = [max(14 - lag_ticks, 1)] + [17 - lag_ticks] * (lag_ticks > 6)  # at 35% and 70% of the deadline
-    assert len(union_sizes) <= 5 * len(lagging_counts)
-    assert sum(union_sizes) <= 5 * 1000 * sum(10 + count for count in lagging_counts)
+    assert len(union_sizes) <= 5 and sum(union_sizes) <= 5 * 1000 * (10 + max(14 - lag_ticks, 1))
 
 
 def test_a_successor_that_replays_a_window_and_closes_at_once_covers_it():
