@@ -22,3 +22,13 @@ about 70%. This may also be H17's loss of 12.4 coverage-seconds in the same benc
 **Still open:** The raw readings remain, so gateways without spare CPU time can still stay overloaded. Omitting them would bring back
 W101's wrong results. A digest of the lagging copy could replace them while it is a prefix of the other, which was not built.
 `test_a_lag_does_not_make_redundant_producers_send_most_of_their_readings_raw` shows the extra work, not the overload.
+
+**Cost:** The partial fix did not restore 0.2.2's figures. Three runs each of `redundant_gateways --seed 2 --actions crash --phases 50 500`
+alternated on an otherwise idle VM, whose host was busy at times. No checked result was wrong. In coverage-seconds, for six faults each:
+
+| | 62745e0 | 9fecdff |
+|---|---|---|
+| A gateway crashes with the root's domain | 0 in all | 0 in four; 1.1 and 1.7 |
+| It returns | 0 to 0.15 | 0.09 to 1.8 |
+
+In an earlier series, 62745e0 lost up to 0.77 at a return and once timed out, on a starved VM. W101's fix is kept, because its wrong results are worse.

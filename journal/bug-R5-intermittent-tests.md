@@ -22,9 +22,10 @@ their own. Its 60 workers, 5 placers and 5 etcd members used these cores, sample
 | 2e1f414 | 2.1 | 4.0 |
 | 62745e0 | 3.2 | 4.8 |
 
-Two cores cannot carry either. The test can pass there only with a smaller workload, which would weaken it, or with half the CPU
-time, which was not attempted. The expected failure `test_the_fleet_of_the_full_size_solve_fits_on_two_cores` measures 2.5 cores
-without etcd or a solve.
+The machine's other cores were busy, which inflates CPU time. On a quieter one, 0.2.3 used 2.2 cores before the solve, and the test
+failed on two again. It can pass there only with a smaller workload, which would weaken it, or with much less CPU time, which was not
+attempted. The expected failure `test_the_fleet_of_the_full_size_solve_fits_on_two_cores` measures that use. It is not strict, because
+the figure depends on the machine.
 
 ## The slow-disk test's duration
 

@@ -13,3 +13,6 @@ gets its record back and is answered as a repeat of that epoch. The campaign's r
 **Limit:** An epoch carries at most 16 entries. A later retry is still answered as one that changes nothing.
 
 **Test:** `tests/placer/api/test_changes.py::test_a_retry_is_told_that_its_recovered_epoch_was_committed`
+
+**Changed test:** `test_forgetting_request_ids_tells_a_sender_that_its_change_was_not_applied` disables the placer's memory of request IDs, and
+requires the checker to notice. This fix added a second memory, so the test now disables both. Its assertion is unchanged.

@@ -8,6 +8,9 @@ repeats gets a bug's ID.
 - With random senders, producers that reopened every second, drains and updates, one of six runs on crowded cores covered windows
   without accepted readings. Its senders had stalled. In the one window that was read, the sender moved to a new producer after
   the window's end, which resembles W78.
+- In one promise check, four split sources were `conflicting` for a window when a rebalance moved their leaves just after a producer's restart.
+  That run preceded the fix of H106. Another left three sources `conflicting` at an update. Neither gave a wrong result.
+- A placer logged uvloop's "the handler is closed" from a TLS link in two runs, and kept running.
 
 ## Confirmed
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -152,10 +153,17 @@ async def test_the_fleet_of_the_full_size_solve_fits_on_two_cores():
     workload = make_grid_workload(readings_per_second=200_000, machines=1, utilization=0.97)
     async with ScenarioRun(*workload, ScenarioOptions(cluster=ClusterOptions(placer_count=5))) as run:
         await sleep_until(run.start_time + 2)
-        processes = list(map(psutil.Process, (await run.cluster.get_process_status()).process_ids.values()))
+        parents = list(map(psutil.Process, (await run.cluster.get_process_status()).process_ids.values()))
+        processes = {*parents, *(child for parent in parents for child in parent.children(recursive=True))}
+        cpu_seconds = {}
 
         def get_cpu_seconds():
-            return sum(sum(process.cpu_times()[:2]) for process in processes)
+            total = 0
+            for process in processes:
+                with suppress(psutil.NoSuchProcess):  # an operator's process exits when it moves
+                    cpu_seconds[process] = sum(process.cpu_times()[:2])
+                total += cpu_seconds.get(process, 0)
+            return total
 
         start_time, start_cpu_seconds = time.monotonic(), get_cpu_seconds()
         await asyncio.sleep(3)

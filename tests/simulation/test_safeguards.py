@@ -68,6 +68,7 @@ def test_ignoring_versions_lets_a_delayed_request_undo_a_later_one(monkeypatch, 
 
 def test_forgetting_request_ids_tells_a_sender_that_its_change_was_not_applied(monkeypatch, expect_violation):
     monkeypatch.setattr("ridethrough.placer.api.versions.ObjectVersion.find_record", lambda *_: None)
+    monkeypatch.setattr("ridethrough.placer.api.changes._recover_record", lambda *_: None)  # epochs name the IDs too
     expect_violation(Promise.EPOCH_DURABILITY, "by a request that was refused", repeat_fault("drain_target"))
 
 
