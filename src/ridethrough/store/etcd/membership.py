@@ -12,8 +12,10 @@ from typing import Any
 
 import msgspec
 
+from ridethrough.store.base import StoreUnavailableError
 from ridethrough.store.etcd.api import EtcdApi, MemberStatus, Response, fetch_status
 
+_LEADER_CHANGED_MESSAGE = "etcdserver: leader changed"  # fails each pending read once a new leader is known
 _CATCH_UP_ENTRIES = 5000  # etcd keeps this many log entries before its last snapshot
 
 
@@ -61,7 +63,13 @@ class Membership:
 
     async def confirm_quorum(self) -> None:
         """Succeeds only on a voter of a live quorum."""
-        await self._call_method("kv/range", {"key": b"\0", "count_only": True})
+        request = {"key": b"\0", "count_only": True}
+        try:
+            await self._call_method("kv/range", request)
+        except StoreUnavailableError as error:
+            if _LEADER_CHANGED_MESSAGE not in str(error):
+                raise
+            await self._call_method("kv/range", request)
 
     async def list_members(self) -> list[RaftMember]:
         await self.confirm_quorum()
