@@ -11,6 +11,10 @@ repeats gets a bug's ID.
 - In one promise check, four split sources were `conflicting` for a window when a rebalance moved their leaves just after a producer's restart.
   That run preceded the fix of H106. Another left three sources `conflicting` at an update. Neither gave a wrong result.
 - A placer logged uvloop's "the handler is closed" from a TLS link in two runs, and kept running.
+- On aa759ae, the promise check found three windows that lacked an accepted reading. Their faults match W71 and W78, but they were not traced.
+- On a virtual clock, lowering `deadline_ms` from 3000 to 1000 soon after a redundant producer's restart lost one window in 3 of 254 seeds.
+  0.2.2 lost it in two of those.
+- A C37.118 fuzzer left 1 to 3 of 60 windows uncovered at several rates, without a cause that it knew.
 
 ## Confirmed
 
