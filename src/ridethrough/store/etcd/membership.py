@@ -71,6 +71,10 @@ class Membership:
                 raise
             await self._call_method("kv/range", request)
 
+    async def append_log_entry(self) -> None:
+        """Add a Raft entry that changes no key."""
+        await self._call_method("kv/deleterange", {"key": b"\0"})
+
     async def list_members(self) -> list[RaftMember]:
         await self.confirm_quorum()
         return await self._list_local_members()

@@ -45,6 +45,7 @@ _LOSS_CONFIRMATION_PERIOD = 0.3  # longer than the reports need to show a change
 _CALL_TIMEOUT, _QUORUM_TIMEOUT = 10, 50
 # A sole voter is usually waiting for its disk. A restart would fail its pending writes, and write 128 MB to that disk.
 _SOLE_VOTER_TIMEOUT = 300
+_LEARNER_ENTRY_INTERVAL = 0.5
 _ELECTION_TIMEOUT_FACTOR = 4
 _MAX_ELECTION_TIMEOUT_MS = 5000
 _MIN_TRANSFER_INTERVAL, _MAX_TRANSFER_INTERVAL = 0.25, 60.0
@@ -233,7 +234,16 @@ class EtcdSupervisor:
     async def _run_member(self, cluster: dict[str, str], promote: Callable[[], Awaitable[None]] | None = None) -> str:
         token = None if promote else f"{self.report.generation:x}"
         etcd = self._process.run_etcd(cluster, token, self.report.election_timeout_ms)
-        return await race_coroutines(self._watch_quorum(), self._watch_peer_url(), self._maintain_member(promote), etcd)
+        watchers = self._watch_quorum(), self._watch_peer_url(), self._advance_learner()
+        return await race_coroutines(*watchers, self._maintain_member(promote), etcd)
+
+    async def _advance_learner(self) -> NoReturn:
+        """A learner whose snapshot is the end of the log refuses its own start until it has applied a later entry."""
+        while True:
+            await asyncio.sleep(_LEARNER_ENTRY_INTERVAL)
+            if self.report.state == "learner" and (peers := self._get_view().list_live_peers()):
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._open_membership(random.choice(peers)).append_log_entry()
 
     async def _watch_peer_url(self) -> str:
         """Return if the member cannot catch up. Restoring its URL needs a quorum, which may depend on the member."""
