@@ -20,7 +20,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import uvloop
 
-from ridethrough.gateway.c37118.frames import FrameType, encode_frame
+from ridethrough.gateway.connectors.c37118.frames import FrameType, encode_frame
 from ridethrough.testbed.load.model import LoadModel
 from ridethrough.testbed.load.schedule import WindowSchedule
 

@@ -42,7 +42,7 @@ from ridethrough.testbed.hosting.ports import PortAllocator
 from ridethrough.testbed.load.model import LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.workload import make_grid_workload
-from tests.gateway.kafka.brokers import KafkaCluster
+from tests.gateway.connectors.kafka.brokers import KafkaCluster
 
 CONNECTION_SECONDS = 30  # at most; meanwhile a gateway has its whole capacity
 CASES = {

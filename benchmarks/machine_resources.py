@@ -16,8 +16,8 @@ from benchmarks import analytics_workload
 from ridethrough.model.epoch import UNASSIGNED, CauseKind
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline, encode_document
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.solver import planner
 from ridethrough.solver.objective import compute_live_value

@@ -13,8 +13,8 @@ import numpy as np
 from ridethrough.client.producer.api import load_kernels
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.model.compiled_graph import build_catalog, build_layout
 from ridethrough.model.graph import build_graph
-from ridethrough.model.layout import build_catalog, build_layout
 from ridethrough.operators.moments import SUM
 from tests.pipelines import make_pipeline
 

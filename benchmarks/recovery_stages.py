@@ -14,7 +14,7 @@ import numpy as np
 from benchmarks.trials import make_scaled_workload
 from ridethrough.client.producer.core import ProducerCore
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.process.setup import retain_freed_memory
 from ridethrough.solver.planner import plan, warm_up

@@ -8,8 +8,8 @@ from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.config import Role
 from ridethrough.operators.moments import SourceWindows, reduce_sources
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant

@@ -2,14 +2,14 @@
 
 import msgspec
 
+from ridethrough.model.compiled_graph import Catalog
 from ridethrough.model.config import Role
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import ENCODER, compute_digest, decode_blob
 from ridethrough.model.epoch import decode_record
-from ridethrough.model.layout import Catalog
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline, encode_document
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.preparation import PREPARED_REPAIR_COUNT, prepare_repair
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.transport.messages import Proof, Register

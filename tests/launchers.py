@@ -1,8 +1,8 @@
 """Runs operators inside the test's process, with the production executor."""
 
 from ridethrough.operators import execution
-from ridethrough.worker.dataflow import Dataflow
-from ridethrough.worker.operators.host import OperatorHost
+from ridethrough.worker.dataflow.core import Dataflow
+from ridethrough.worker.operator_host.host import OperatorHost
 
 
 class InlineProcess:

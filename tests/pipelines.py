@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
+from ridethrough.model.compiled_graph import build_layout
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Cluster, FailureDomain, Inventory
-from ridethrough.model.layout import build_layout
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
 
 

@@ -3,7 +3,7 @@
 from unittest import mock
 
 from ridethrough.model.errors import RidethroughError
-from ridethrough.worker.operators import instance
+from ridethrough.worker.operator_host import instance
 from tests.deployment.test_readiness import run_wait
 from tests.simulation.test_operator_state import (
     collect_results,

@@ -8,10 +8,10 @@ import pytest
 
 from ridethrough.client.producer.api import Producer
 from ridethrough.gateway.config import GatewayConfig, KafkaInput
+from ridethrough.gateway.connectors.kafka.reader import _MessageReader
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
-from ridethrough.gateway.kafka.reader import _MessageReader
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController
 from ridethrough.model.config import PlacerEndpoint
@@ -143,7 +143,7 @@ def test_a_padded_watermark_in_another_unit_is_refused_before_its_readings_are_a
 
 
 async def test_a_kafka_watermark_applies_to_a_source_whose_rows_have_expired(plane, pipeline, monkeypatch):
-    monkeypatch.setattr("ridethrough.gateway.kafka.reader._UNFILTERED_READING_COUNT", 0)
+    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.reader._UNFILTERED_READING_COUNT", 0)
     await post_readings(pipeline, 1000, "ab")
     plane.run_until(2)
     body = encode_json(make_rows(START_NS - 60 * 10**9, dict.fromkeys(["a", "b", *map(str, range(500))], 1)))

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from ridethrough.gateway.c37118.receiver import _FIXED_COST
+from ridethrough.gateway.connectors.c37118.receiver import _FIXED_COST
 from ridethrough.gateway.ingest import FORMAT_COSTS
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, SourceRanking
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable

@@ -9,10 +9,10 @@ from aiohttp import web
 from aiohttp.test_utils import TestClient, TestServer
 
 from ridethrough.gateway.config import ArchiveConfig
-from ridethrough.gateway.http.results import ResultHandlers
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import MAX_BUFFERED_RESULTS, UNREAD_LIMIT_FACTOR, ResultBuffer, ResultHub
 from ridethrough.gateway.sinks.archive import FILE_NAME, ArchiveWriter, EncodedResult
+from ridethrough.gateway.sinks.http.results import ResultHandlers
 from tests.polling import wait_until
 
 START_MS = 1_800_000_000_000
@@ -64,8 +64,8 @@ async def test_a_stream_continues_from_memory_if_the_archive_cannot_be_read(tmp_
     (tmp_path / FILE_NAME).write_bytes(b"damaged" * 1000)
     if is_hung:
         request.addfinalizer((released := threading.Event()).set)
-        monkeypatch.setattr("ridethrough.gateway.http.results.read_pages", lambda *_: iter(released.wait, True))
-        monkeypatch.setattr("ridethrough.gateway.http.results.ARCHIVE_READ_TIMEOUT_S", 0.01)
+        monkeypatch.setattr("ridethrough.gateway.sinks.http.results.read_pages", lambda *_: iter(released.wait, True))
+        monkeypatch.setattr("ridethrough.gateway.sinks.http.results.ARCHIVE_READ_TIMEOUT_S", 0.01)
     gap = b'{"start_ms":%d,"end_ms":%d}' % (START_MS + 1, START_MS + 2)
     assert await resume_stream(tmp_path, [0, 2]) == [b"0", gap, b"2"]
 

@@ -11,10 +11,10 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.gateway.http.proxy import OutputProxy
-from ridethrough.gateway.http.results import ARCHIVE_PATH
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.server import Gateway
+from ridethrough.gateway.sinks.http.proxy import OutputProxy
+from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH
 from ridethrough.model.config import Role, hash_token
 from ridethrough.testbed.hosting.ports import PortAllocator
 from ridethrough.transport.keychain import INVALID_TOKEN_REASON, Keychain

@@ -26,14 +26,14 @@ from ridethrough.gateway.config import (
     PmuChannel,
     PmuConfig,
 )
-from ridethrough.gateway.http.ingest import IngestHandlers
+from ridethrough.gateway.connectors.http.handlers import IngestHandlers
 from ridethrough.gateway.inputs import InputRegistry
 from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.config import ClientConfig, load_config, write_config
 from ridethrough.model.pipeline import Source
-from tests.gateway.devices import STREAM_ID, Device, encode_data, make_block, make_configuration
+from tests.gateway.connectors.c37118.devices import STREAM_ID, Device, encode_data, make_block, make_configuration
 from tests.gateway.encoding import ARROW_HEADERS, encode_arrow, encode_json, encode_table
 from tests.gateway.pipelines import (
     WINDOW_MS,

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from ridethrough.client.producer.router import Router
-from ridethrough.placer.liveness.membership import MembershipChange, MembershipPolicy
+from ridethrough.placer.detection.membership import MembershipChange, MembershipPolicy
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.node import Instant

@@ -1,6 +1,6 @@
 import pytest
 
-from ridethrough.placer.liveness.election import Election
+from ridethrough.placer.election.elector import Election
 from ridethrough.transport.messages import PlacerHeartbeat, Votes
 from tests.epochs import RecordingLink
 

@@ -8,8 +8,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.clock import ObserverClock
 from ridethrough.placer.epochs.controller import MAX_PREPARATION_BACKOFF, Controller
-from ridethrough.placer.liveness.clock import ObserverClock
 from ridethrough.transport.node import Instant
 from tests.epochs import make_state
 

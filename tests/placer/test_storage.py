@@ -12,8 +12,8 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.placers import PlacerSet, StoreReport
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.log import EpochLog
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.placer.storage import PlacerStorage
 from ridethrough.process.tasks import race_coroutines

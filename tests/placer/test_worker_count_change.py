@@ -1,6 +1,6 @@
 import pytest
 
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from tests.epochs import apply_change, make_state
 from tests.placer.planning.test_proposal import make_workload
 

@@ -196,7 +196,7 @@ def test_the_rest_of_a_partly_evacuated_domain_does_not_wait_for_the_interval(mo
         report_late_links(cluster, cluster.producers, list_workers(cluster, "c1"), 3.0)
         assert "c1" not in list_evacuated(cluster)
 
-    monkeypatch.setattr("ridethrough.placer.liveness.evacuation.EVACUATION_INTERVAL", 30.0)
+    monkeypatch.setattr("ridethrough.placer.detection.evacuation.EVACUATION_INTERVAL", 30.0)
     run_script(send_reports, producer_mode="split", **FLEET)
 
 

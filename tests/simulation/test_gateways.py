@@ -5,7 +5,7 @@ import pytest
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
 from ridethrough.testbed.history.report import Promise
-from ridethrough.worker.source_history import SourceHistory
+from ridethrough.worker.dataflow.source_history import SourceHistory
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule
 

@@ -18,7 +18,7 @@ from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.placer.planning.replicas import PRIMARY, STANDBY
 from ridethrough.transport.messages import StateRecords
-from ridethrough.worker.operators import instance
+from ridethrough.worker.operator_host import instance
 from tests.simulation import clients, workload
 from tests.simulation.faults import FaultInjector
 from tests.simulation.monitor import Monitor

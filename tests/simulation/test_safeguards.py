@@ -7,17 +7,17 @@ from pyroaring import BitMap
 
 from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.operators import aggregate
+from ridethrough.placer.detection.membership import MembershipPolicy
+from ridethrough.placer.detection.startup import StartupGuard
 from ridethrough.placer.epochs.log import HEAD_KEY, EpochLog
-from ridethrough.placer.liveness.membership import MembershipPolicy
-from ridethrough.placer.liveness.startup import StartupGuard
 from ridethrough.placer.planning import proposal
 from ridethrough.solver.repair import context
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
 from ridethrough.transport.feed import EpochFeed
-from ridethrough.worker.computation import Computation
-from ridethrough.worker.dataflow import Dataflow
-from ridethrough.worker.readings import WindowReadings
+from ridethrough.worker.dataflow.computation import Computation
+from ridethrough.worker.dataflow.core import Dataflow
+from ridethrough.worker.dataflow.readings import WindowReadings
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule, draw_schedule

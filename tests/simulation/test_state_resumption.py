@@ -11,9 +11,9 @@ from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.placer.api.requests import create_drain_request, create_undeploy_request
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.handover import Handover
-from ridethrough.worker.operators import resumption
-from ridethrough.worker.operators.replica import OperatorReplica
-from ridethrough.worker.operators.routes import StreamRoutes
+from ridethrough.worker.operator_host.replica import OperatorReplica
+from ridethrough.worker.replication import resumption
+from ridethrough.worker.replication.routes import StreamRoutes
 from tests.simulation import workload
 from tests.simulation.test_operator_state import (
     SLOW,

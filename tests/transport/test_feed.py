@@ -1,6 +1,6 @@
 import pytest
 
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.transport.feed import EpochFeed, encode_update
 from ridethrough.transport.messages import Watch
 from tests.epochs import RecordingLink, apply_change, make_state, replace_epoch_fields

@@ -1,7 +1,7 @@
 import pytest
 
 from ridethrough.transport.node import NodeFailure
-from ridethrough.worker import dataflow
+from ridethrough.worker.dataflow import core as dataflow
 from tests.dataplane import DataPlane
 from tests.pipelines import make_pipeline
 

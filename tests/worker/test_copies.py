@@ -6,9 +6,9 @@ from ridethrough.operators.moments import HAS_RAW, SourceWindows, reduce_sources
 from ridethrough.transport.batches import encode_raw_readings, pack_rows
 from ridethrough.transport.messages import Batch, CopyConflict
 from ridethrough.transport.node import ProtocolError
-from ridethrough.worker import copy_table
-from ridethrough.worker.readings import WindowReadings
-from ridethrough.worker.source_history import SourceHistory
+from ridethrough.worker.dataflow import copy_table
+from ridethrough.worker.dataflow.readings import WindowReadings
+from ridethrough.worker.dataflow.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_layout, make_pipeline

@@ -3,7 +3,7 @@ import pytest
 
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.messages import Partials
-from ridethrough.worker.dataflow import MAX_DRAINING_EPOCHS
+from ridethrough.worker.dataflow.core import MAX_DRAINING_EPOCHS
 from tests.dataplane import WINDOW, DataPlane
 from tests.epochs import RecordingLink, replace_epoch_fields, reverse_sources
 from tests.pipelines import make_pipeline

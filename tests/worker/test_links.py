@@ -7,7 +7,7 @@ from benchmarks.required_links import add_detour_links, list_epoch_links
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.graph import build_graph
 from ridethrough.transport.delivery.forwarders import FORWARDER_COUNT, PREPARED_DETOUR_COUNT
-from ridethrough.worker.dataflow import MAX_DRAINING_EPOCHS
+from ridethrough.worker.dataflow.core import MAX_DRAINING_EPOCHS
 from tests.dataplane import DataPlane
 from tests.pipelines import make_pipeline
 

@@ -7,8 +7,8 @@ from pyroaring import BitMap
 
 from ridethrough.operators.moments import CONTESTED, HAS_RAW
 from ridethrough.transport.messages import CopyConflict
-from ridethrough.worker.copies import CopySelector, decode_batch
-from ridethrough.worker.source_history import SourceHistory
+from ridethrough.worker.dataflow.copies import CopySelector, decode_batch
+from ridethrough.worker.dataflow.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
 from tests.pipelines import make_layout, make_pipeline

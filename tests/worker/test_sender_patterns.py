@@ -8,7 +8,7 @@ import pytest
 
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.transport.messages import Batch, CopyConflict
-from ridethrough.worker.copy_table import CopyTable
+from ridethrough.worker.dataflow.copy_table import CopyTable
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 

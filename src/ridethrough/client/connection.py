@@ -14,11 +14,11 @@ from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT
 from ridethrough.client.reachability import ReachabilityProbe
 from ridethrough.client.subscriber.api import Subscriber
 from ridethrough.client.subscriber.core import SubscriberCore
+from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import ClientConfig, Role
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch import Epoch, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.layout import MAX_LEAD_MS
 from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.keychain import Keychain

@@ -6,11 +6,11 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from ridethrough.client.confirmation import EpochConfirmation
+from ridethrough.model.compiled_graph import Catalog
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.layout import Catalog
 from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.messages import (

@@ -5,9 +5,9 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import ServerConfig, split_address
 from ridethrough.model.fields import PositiveFloat, Probability
-from ridethrough.model.layout import MAX_LEAD_MS
 
 MEBIBYTE = 2**20
 

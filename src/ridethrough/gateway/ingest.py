@@ -26,15 +26,15 @@ from ridethrough.gateway.formats.readings import (
     select_used_rows,
 )
 from ridethrough.gateway.formats.records import TimestampNs
-from ridethrough.gateway.http.common import HttpError
+from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController
 from ridethrough.gateway.request_log import RequestLog
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.layout import Layout
 
 logger = logging.getLogger(__name__)
 

@@ -8,11 +8,11 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from ridethrough.client.connection import Client
-from ridethrough.gateway.c37118.adapter import receive_pmu_streams
-from ridethrough.gateway.c37118.standby import StandbyMonitor
 from ridethrough.gateway.config import GatewayConfig
+from ridethrough.gateway.connectors.c37118.adapter import receive_pmu_streams
+from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
 from ridethrough.gateway.early_readings import EarlyReadingRecord, find_default_path
-from ridethrough.gateway.http.common import HttpError
+from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_busy_seconds
@@ -135,8 +135,8 @@ class InputRegistry:
             standby = StandbyMonitor(pipeline, client.subscribe, lambda: not client.is_cut_off, self._metrics)
             yield "c37118", "C37.118.2", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
         if self._config.kafka is not None:
-            from ridethrough.gateway.kafka.clients import build_properties
-            from ridethrough.gateway.kafka.reader import read_topic
+            from ridethrough.gateway.connectors.kafka.clients import build_properties
+            from ridethrough.gateway.connectors.kafka.reader import read_topic
 
             properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
             for entry in self._config.kafka.inputs:

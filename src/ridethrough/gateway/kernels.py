@@ -3,7 +3,7 @@
 import numpy as np
 
 from ridethrough.client.producer import api
-from ridethrough.gateway.c37118 import receiver
+from ridethrough.gateway.connectors.c37118 import receiver
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
 from ridethrough.gateway.formats.line_parser import parse_lines
 from ridethrough.gateway.formats.readings import Schema, select_used_rows

@@ -16,9 +16,7 @@ from prometheus_client import generate_latest
 
 from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.gateway.http.common import HttpError
-from ridethrough.gateway.http.proxy import EPOCH_HEADER, ERROR_COUNTS_HEADER, PROCESS_ID_PATH, START_PATH, STOP_PATH
-from ridethrough.gateway.http.results import ARCHIVE_PATH, STREAM_PATH, ResultHandlers
+from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import require_extra
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -26,6 +24,14 @@ from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import PipelineTiming
 from ridethrough.gateway.sinks.archive_sink import MAX_COMMIT_DELAY_S, ArchiveSink
+from ridethrough.gateway.sinks.http.proxy import (
+    EPOCH_HEADER,
+    ERROR_COUNTS_HEADER,
+    PROCESS_ID_PATH,
+    START_PATH,
+    STOP_PATH,
+)
+from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH, STREAM_PATH, ResultHandlers
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import RidethroughError
 from ridethrough.transport.http import Handler
@@ -182,8 +188,8 @@ def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> list[
     if config.kafka is None:
         return []
     require_extra("confluent_kafka", "kafka")
-    from ridethrough.gateway.kafka.clients import build_properties, check_properties, create_consumer
-    from ridethrough.gateway.kafka.sink import KafkaSink
+    from ridethrough.gateway.connectors.kafka.clients import build_properties, check_properties, create_consumer
+    from ridethrough.gateway.sinks.kafka.sink import KafkaSink
 
     properties = build_properties(config.kafka, config.allow_plaintext, metrics)
     if config.kafka.inputs:

@@ -10,16 +10,16 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from ridethrough.client.connection import Client, connect
 from ridethrough.gateway.config import MEBIBYTE, GatewayConfig
-from ridethrough.gateway.http.common import HttpError, convert_routing_errors
-from ridethrough.gateway.http.ingest import IngestHandlers
-from ridethrough.gateway.http.proxy import OutputProxy, connect_outputs
-from ridethrough.gateway.http.results import ARCHIVE_PATH, STREAM_PATH
+from ridethrough.gateway.connectors.http.handlers import IngestHandlers
+from ridethrough.gateway.http_errors import HttpError, convert_routing_errors
 from ridethrough.gateway.ingest import load_decoder
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S, InputRegistry
 from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.output_process import create_output_application
 from ridethrough.gateway.retry import run_with_retries
+from ridethrough.gateway.sinks.http.proxy import OutputProxy, connect_outputs
+from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH, STREAM_PATH
 from ridethrough.model.config import Role, ServerConfig
 from ridethrough.process.setup import run_process
 from ridethrough.process.sidecars import fork_sidecars

@@ -20,9 +20,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.encoding import compute_digest, decode_blob, make_decoder
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.layout import Layout
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.model.resources import select_memory

@@ -12,9 +12,9 @@ from ridethrough.model.arrays import (
     IntArray,
     find_run_starts,
 )
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.data.result import convert_sources
 from ridethrough.model.data.summary import Annotation, Moments, Summary, merge_provenances
-from ridethrough.model.layout import Layout
 from ridethrough.operators import moments
 from ridethrough.operators.moments import INCOMPLETE, SQUARES, SUM, X_SUM, Y_SUM, SourceRows, merge_runs
 

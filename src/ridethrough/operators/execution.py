@@ -10,9 +10,9 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
+from ridethrough.model.compiled_graph import Layout, OperatorSpec
 from ridethrough.model.data.operator_state import OperatorOutput
 from ridethrough.model.encoding import compute_digest, decode_blob
-from ridethrough.model.layout import Layout, OperatorSpec
 from ridethrough.model.pipeline import ANOMALY_KIND, OPERATOR_ENTRY_POINT_GROUP
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.inputs import decode_window

@@ -12,19 +12,19 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.placers import Placer
 from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.detection.clock import TICK_INTERVAL, ObserverClock
+from ridethrough.placer.detection.detector import STARTUP_GRACE_PERIOD, FailureDetector
+from ridethrough.placer.detection.detours import DetourTable
+from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.detection.startup import StartupGuard
+from ridethrough.placer.election.elector import Election
+from ridethrough.placer.election.heartbeats import HeartbeatSender
+from ridethrough.placer.election.leadership import Leadership
 from ridethrough.placer.epochs.controller import Controller, Runtime
 from ridethrough.placer.epochs.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.clock import TICK_INTERVAL, ObserverClock
-from ridethrough.placer.liveness.detector import STARTUP_GRACE_PERIOD, FailureDetector
-from ridethrough.placer.liveness.detours import DetourTable
-from ridethrough.placer.liveness.election import Election
-from ridethrough.placer.liveness.fleet_time import TimeServer
-from ridethrough.placer.liveness.heartbeats import HeartbeatSender
-from ridethrough.placer.liveness.leadership import Leadership
-from ridethrough.placer.liveness.membership import MembershipChange
-from ridethrough.placer.liveness.startup import StartupGuard
+from ridethrough.placer.fleet_time import TimeServer
 from ridethrough.placer.members import PlacerMembers
 from ridethrough.placer.reconciler import Reconciler
 from ridethrough.placer.tasks import TASK_RETRY_DELAY, TaskRunner

@@ -8,8 +8,8 @@ from ridethrough.model.epoch import Epoch
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.placers import Placer, PlacerSet
 from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.evidence import StoreEvidence
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.store.etcd.recovery import ClusterView
 from ridethrough.transport.messages import PlacerHeartbeat
 

@@ -16,15 +16,15 @@ from numpy.typing import NDArray
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import CauseKind, Epoch, Symptom
 from ridethrough.model.reports.operator_report import REPORT_INTERVAL
+from ridethrough.placer.detection.admission import EVACUATED, Admission
+from ridethrough.placer.detection.data_paths import LateLinks, PathVerifier
+from ridethrough.placer.detection.detector import FailureDetector
+from ridethrough.placer.detection.evacuation import EvacuationPolicy, explain_lateness
+from ridethrough.placer.detection.membership import MembershipChange, MembershipPolicy
+from ridethrough.placer.election.leadership import Leadership
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.planned import PREPARATION_TIMEOUT
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.admission import EVACUATED, Admission
-from ridethrough.placer.liveness.data_paths import LateLinks, PathVerifier
-from ridethrough.placer.liveness.detector import FailureDetector
-from ridethrough.placer.liveness.evacuation import EvacuationPolicy, explain_lateness
-from ridethrough.placer.liveness.leadership import Leadership
-from ridethrough.placer.liveness.membership import MembershipChange, MembershipPolicy
 from ridethrough.placer.tasks import TaskRunner
 from ridethrough.transport.messages import Diagnosis, Votes
 from ridethrough.transport.node import Instant

@@ -5,8 +5,8 @@ import math
 from collections.abc import Awaitable, Callable
 
 from ridethrough.model.errors import RidethroughError
+from ridethrough.placer.detection.clock import ObserverClock
 from ridethrough.placer.epochs.controller import Runtime
-from ridethrough.placer.liveness.clock import ObserverClock
 from ridethrough.transport.node import Instant
 
 logger = logging.getLogger(__name__)

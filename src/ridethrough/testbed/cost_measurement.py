@@ -12,10 +12,10 @@ from collections.abc import Callable
 import numpy as np
 
 from ridethrough.importers.cost_model import CostModel
+from ridethrough.model.compiled_graph import Layout, build_layout
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.model.graph import build_graph
-from ridethrough.model.layout import Layout, build_layout
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, Operator, Output, Pipeline, Source
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
 from ridethrough.operators.execution import Executor, build_context, build_definition, load_kind
@@ -23,7 +23,7 @@ from ridethrough.operators.inputs import encode_input, unite_summaries
 from ridethrough.operators.moments import SourceWindows, reduce_sources
 from ridethrough.process.setup import retain_freed_memory
 from ridethrough.transport.messages import Batch
-from ridethrough.worker.copies import decode_batch
+from ridethrough.worker.dataflow.copies import decode_batch
 
 WindowTask = Callable[[], None]
 

@@ -15,9 +15,9 @@ from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Instant, Link, Network, NodeFailure
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker.catalogs import CatalogProxy
-from ridethrough.worker.dataflow import Dataflow
-from ridethrough.worker.operators.host import OperatorHost
-from ridethrough.worker.operators.instance import ProcessLauncher
+from ridethrough.worker.dataflow.core import Dataflow
+from ridethrough.worker.operator_host.host import OperatorHost
+from ridethrough.worker.operator_host.instance import ProcessLauncher
 from ridethrough.worker.path_probe import PathProber, TrafficMeter
 from ridethrough.worker.relay import Relay
 

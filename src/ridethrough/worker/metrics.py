@@ -13,7 +13,7 @@ from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.http import require_role, serve_http
 from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.metrics import ProcessMetrics, create_gauge, create_metrics_response, encode_metrics
-from ridethrough.worker.assignment import compute_capacity_share
+from ridethrough.worker.dataflow.assignment import compute_capacity_share
 
 LOOP_SAMPLE_INTERVAL = 0.25
 

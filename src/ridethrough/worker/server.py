@@ -12,8 +12,8 @@ from ridethrough.transport.messages import Register
 from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.config import WorkerConfig
 from ridethrough.worker.core import WorkerCore
-from ridethrough.worker.operators.host import OperatorHost
-from ridethrough.worker.operators.processes import ForkLauncher
+from ridethrough.worker.operator_host.host import OperatorHost
+from ridethrough.worker.operator_host.processes import ForkLauncher
 
 logger = logging.getLogger(__name__)
 

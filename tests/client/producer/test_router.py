@@ -7,7 +7,7 @@ from ridethrough.model.pipeline import Operator, Output
 from ridethrough.operators.moments import HAS_RAW
 from ridethrough.transport.messages import Batch, CopyConflict
 from ridethrough.transport.node import Instant
-from ridethrough.worker.copies import decode_batch
+from ridethrough.worker.dataflow.copies import decode_batch
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
 from tests.pipelines import make_pipeline

@@ -6,10 +6,10 @@ import pytest
 from ridethrough.client.producer import reading_log
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.model.compiled_graph import build_catalog, build_layout
 from ridethrough.model.data.result import build_statistics
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
-from ridethrough.model.layout import build_catalog, build_layout
 from ridethrough.model.pipeline import Source
 from ridethrough.operators.aggregate import summarize_leaves
 from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, PARTIAL

@@ -5,7 +5,7 @@ from pyroaring import BitMap
 from ridethrough.client.subscriber.delivery import ResultSelector
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.pipeline import Source
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.transport.messages import Partial, Stage
 from tests.epochs import apply_change, make_state, make_view
 from tests.pipelines import make_pipeline

@@ -16,13 +16,13 @@ from ridethrough.placer.api import queue, requests
 from ridethrough.placer.api.changes import ChangeApplier, Submission
 from ridethrough.placer.api.versions import RETAINED_REQUEST_COUNT
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.election.elector import Election
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import RETAINED_EPOCH_COUNT, EpochLog
 from ridethrough.placer.epochs.recent_history import MAX_CARRIED_ENTRIES
 from ridethrough.placer.epochs.specification import compile_pipeline
-from ridethrough.placer.liveness.election import Election
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.server import AsyncioRuntime
 from ridethrough.store.backup import decode_backup, export_backup

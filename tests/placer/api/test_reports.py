@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from ridethrough.model.pipeline import Operator
 from ridethrough.placer.api import requests
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.store.base import StoreUnavailableError
 from tests.epochs import list_identities

@@ -12,8 +12,8 @@ from ridethrough.model.pipeline import Operator, Output
 from ridethrough.placer.config import PlacerSettings
 from tests.monitoring.cluster import INVENTORY, PIPELINE, SOURCE_COUNT, start_cluster
 from tests.pipelines import make_pipeline
-from tests.worker.operators import faulty_kinds
-from tests.worker.operators.test_running_cluster import install_faulty_kind
+from tests.worker.operator_host import faulty_kinds
+from tests.worker.operator_host.test_running_cluster import install_faulty_kind
 
 pytestmark = pytest.mark.cluster
 

@@ -11,8 +11,8 @@ from ridethrough.model.data.summary import Anomaly
 from ridethrough.model.pipeline import Operator, Output, Source
 from ridethrough.placer.dashboard.missing import summarize_missing
 from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, select_outputs
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.transport.messages import CatalogRequest
 from ridethrough.transport.node import Instant
 from tests.epochs import apply_change, make_state

@@ -11,7 +11,7 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.pipeline import Operator, Output, Source
 from ridethrough.placer.dashboard.explanation import MAX_LISTED_PATHS, explain_source
 from ridethrough.placer.dashboard.search import SourceQuery, export_sources, quote_name, search_sources
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.transport.node import Instant
 from tests.epochs import apply_change, make_state, make_view, reverse_sources
 from tests.pipelines import make_inventory, make_pipeline

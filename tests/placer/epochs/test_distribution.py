@@ -3,9 +3,9 @@ from collections import Counter
 
 import pytest
 
+from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.election.elector import Election
 from ridethrough.placer.epochs import distribution
-from ridethrough.placer.liveness.election import Election
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.messages import PlacerHeartbeat, Votes, Watch
 from tests.epochs import RecordingLink, apply_change, make_state

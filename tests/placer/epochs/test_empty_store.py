@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.model.placers import StoreReport
+from ridethrough.placer.election.elector import Election
 from ridethrough.placer.epochs.evidence import StoreEvidence
-from ridethrough.placer.liveness.election import Election
 from ridethrough.placer.storage import initialize_empty_store
 from ridethrough.store.etcd.recovery import ClusterView
 from ridethrough.transport.messages import PlacerHeartbeat

@@ -10,8 +10,8 @@ from ridethrough.deployment.readiness import wait_until_ready
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.placers import StoreReport
 from ridethrough.placer.api.requests import create_inventory_request
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs import controller
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.store.sqlite import SqliteStore
 from tests.epochs import list_identities
 from tests.placer.api.test_changes import Placer, make_deploy, make_inventory

@@ -8,17 +8,17 @@ from ridethrough.model.epoch import CauseKind
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.model.reports.operator_report import OperatorPhase, OperatorReport, OperatorRole
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.planned import _plan_preparation
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.placer.planning.standbys import StandbyPlanner
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport.messages import OperatorReports
-from ridethrough.worker.assignment import check_capacity
+from ridethrough.worker.dataflow.assignment import check_capacity
 from tests.epochs import apply_change, list_identities, make_state, replace_epoch_fields
 from tests.pipelines import make_inventory, make_pipeline
 from tests.placer.planning.test_proposal import make_workload

@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, expand_entry
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.history import build_history_entry
 from ridethrough.testbed.history.index import list_operator_workers
 from ridethrough.testbed.workload import make_grid_workload

@@ -5,11 +5,11 @@ import pytest
 from ridethrough import repair_placement
 from ridethrough.model.documents.placement import Placement
 from ridethrough.placer.api.status import build_pipeline_statuses
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.solver.what_if import compute_what_if
 from ridethrough.testbed.workload import make_grid_workload
-from ridethrough.worker.assignment import check_capacity
+from ridethrough.worker.dataflow.assignment import check_capacity
 from tests.epochs import apply_change, list_identities, make_state, prepare_repairs, replace_epoch_fields
 from tests.pipelines import make_inventory, make_pipeline
 

@@ -8,8 +8,8 @@ from ridethrough.model.errors import PlacementRefusedError
 from ridethrough.model.inventory import Cluster, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline, encode_document
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.proposal import Proposal
 from tests.epochs import apply_change, list_identities, make_state
 

@@ -6,8 +6,8 @@ import pytest
 from ridethrough.model.epoch import CauseKind
 from ridethrough.placer.api.status import build_pipeline_statuses
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.proposal import Proposal
 from tests.epochs import apply_change, make_state, replace_epoch_fields

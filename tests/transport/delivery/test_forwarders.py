@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport.delivery.forwarders import FORWARDER_COUNT, ForwarderMap
 from tests.epochs import apply_change, make_state

@@ -15,9 +15,9 @@ from pyroaring import AbstractBitMap
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
+from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.layout import MAX_LEAD_MS
 from ridethrough.transport.tcp import TcpNetwork
 
 if TYPE_CHECKING:

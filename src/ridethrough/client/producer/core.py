@@ -11,8 +11,8 @@ from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
 from ridethrough.client.producer.router import Router
 from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.data.result import PipelineView
-from ridethrough.model.layout import Layout
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.peer import Frame

@@ -15,8 +15,8 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.compiled_graph import MAX_WAIT_SHARE
 from ridethrough.model.fields import MAX_MAGNITUDE
-from ridethrough.model.layout import MAX_WAIT_SHARE
 from ridethrough.model.pipeline import REORDER_LIMIT_NS
 from ridethrough.operators.moments import IS_EXPECTED, MAXIMUM, MINIMUM, SQUARES, SUM, X_SUM, Y_SUM
 from ridethrough.solver.jit import compile_inline, compile_kernel

@@ -18,7 +18,7 @@ from ridethrough.model.arrays import (
     expand_ranges,
     find_run_starts,
 )
-from ridethrough.model.layout import MAX_WAIT_SHARE
+from ridethrough.model.compiled_graph import MAX_WAIT_SHARE
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS
 from ridethrough.operators.moments import MOMENT_COUNT, RECENT_WINDOW_COUNT
 

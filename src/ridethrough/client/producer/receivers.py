@@ -3,8 +3,8 @@
 import numpy as np
 
 from ridethrough.model.arrays import IntArray
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.epoch import UNASSIGNED, Deployment, Epoch
-from ridethrough.model.layout import Layout
 from ridethrough.transport.delivery.forwarders import ForwarderMap
 
 

@@ -31,8 +31,8 @@ from ridethrough.model.arrays import (
     compute_offsets,
     take_ranges,
 )
+from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog, Layout
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.model.layout import MAX_LEAD_MS, Catalog, Layout
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators.moments import (
     COMPLETENESS_FLAGS,

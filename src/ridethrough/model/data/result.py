@@ -12,10 +12,10 @@ import numpy as np
 from pyroaring import AbstractBitMap, FrozenBitMap
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.model.compiled_graph import Catalog, Layout
 from ridethrough.model.data.summary import Annotation, Moments, Provenance, Summary
 from ridethrough.model.data.summary import Anomaly as Anomaly
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
-from ridethrough.model.layout import Catalog, Layout
 
 MissingReason = Literal["silent", "incomplete", "shed", "cut_off", "operator_failed"]
 MISSING_REASONS: tuple[MissingReason, ...] = ("shed", "incomplete", "silent", "cut_off", "operator_failed")

@@ -24,13 +24,13 @@ from ridethrough.placer.api.reports import build_report, select_pipeline
 from ridethrough.placer.api.requests import AdminObject, ChangeRequest, Draft
 from ridethrough.placer.api.resources import list_measured_demands
 from ridethrough.placer.api.versions import ObjectVersion, RequestRecord, compute_version, format_version_key
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.controller import Controller, Runtime
 from ridethrough.placer.epochs.log import Head, Transaction, format_report_prefix
 from ridethrough.placer.epochs.planned import preview_placement
 from ridethrough.placer.epochs.recent_history import list_carried_entries
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.fleet import translate_indices
 from ridethrough.placer.planning.measurements import Measurements
 from ridethrough.placer.planning.proposal import Proposal

@@ -6,10 +6,10 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.layout import Layout
 from ridethrough.model.reports.explanation import (
     NO_RESULT_REASON,
     NOT_UPSTREAM_REASON,

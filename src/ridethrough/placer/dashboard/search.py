@@ -11,8 +11,8 @@ import msgspec
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.compiled_graph import Catalog
 from ridethrough.model.fields import MAX_NAME_LENGTH
-from ridethrough.model.layout import Catalog
 from ridethrough.placer.dashboard.sources import COVERED, SOURCE_STATES, SourceState, SourceTable
 
 MAX_PAGE_SIZE = 1000

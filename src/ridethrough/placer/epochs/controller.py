@@ -20,6 +20,8 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.evacuation import is_worthwhile
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
@@ -27,8 +29,6 @@ from ridethrough.placer.epochs.planned import prepare_replicas
 from ridethrough.placer.epochs.restoration import adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.evacuation import is_worthwhile
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.placer.planning.preparation import PREPARED_REPAIR_COUNT, prepare_repair
 from ridethrough.placer.planning.proposal import Proposal

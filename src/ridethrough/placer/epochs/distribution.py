@@ -7,7 +7,7 @@ from collections.abc import Callable
 import numpy as np
 
 from ridethrough.model.epoch import Epoch
-from ridethrough.placer.liveness.election import Election
+from ridethrough.placer.election.elector import Election
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Link
 

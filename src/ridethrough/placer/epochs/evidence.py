@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from ridethrough.model.epoch import CauseKind, Epoch
 from ridethrough.model.placers import StoreReport
-from ridethrough.placer.liveness.election import Election
+from ridethrough.placer.election.elector import Election
 from ridethrough.transport.node import Instant
 
 RELAY_REPORT_LIFETIME = 2.0

@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import UNASSIGNED, CauseKind
 from ridethrough.model.errors import PlacementRefusedError, RidethroughError
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.log import Transaction
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.handover import Handover, plan_handover
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.solver.planner import Solution

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.fleet import build_fleet
 from ridethrough.placer.planning.replicas import read_replicas
 

@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable
 
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.layout import Layout
 from ridethrough.model.pipeline import ANOMALY_KIND
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
 from ridethrough.transport.framing import MAX_FRAME_BYTES

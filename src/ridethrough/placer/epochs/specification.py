@@ -12,11 +12,11 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.compiled_graph import Layout, build_catalog, build_layout
 from ridethrough.model.encoding import compress, compute_digest, decode_blob, decompress, encode_blob
 from ridethrough.model.epoch import UNASSIGNED, Deployment
 from ridethrough.model.graph import PipelineGraph, build_graph, build_operator_graph
 from ridethrough.model.inventory import Inventory
-from ridethrough.model.layout import Layout, build_catalog, build_layout
 from ridethrough.model.pipeline import AGGREGATE_KIND, Operator, Pipeline
 from ridethrough.solver.problem import Problem
 

@@ -6,9 +6,9 @@ from functools import cached_property
 import numpy as np
 
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, sum_by_index
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
-from ridethrough.model.layout import Layout
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.planning.fleet import list_machine_indices

@@ -10,9 +10,9 @@ from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArr
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch
 from ridethrough.model.errors import PlacementRefusedError
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State, compute_ranks, load_layouts
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.cold_operators import place_cold_operators, select_cold_operators
 from ridethrough.placer.planning.fleet import Fleet, translate_indices
 from ridethrough.placer.planning.handover import Handover

@@ -10,7 +10,7 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray, compute_offsets
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.inventory import Inventory
-from ridethrough.placer.liveness.membership import MembershipChange
+from ridethrough.placer.detection.membership import MembershipChange
 
 RELAYS_PER_CLUSTER = 2
 

@@ -6,9 +6,9 @@ from ridethrough.model.arrays import BoolArray
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.reports.outage import name_clusters
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.fleet import Fleet, find_target_slots, list_machine_indices
 
 MAX_NAMES_IN_CAUSE = 12

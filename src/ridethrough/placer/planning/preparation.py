@@ -1,8 +1,8 @@
 """Computes repairs before their failures, which takes them off the recovery path."""
 
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.proposal import Proposal
 
 PREPARED_REPAIR_COUNT = 8

@@ -12,12 +12,12 @@ from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord, E
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
 from ridethrough.placer.epochs.recent_history import append_entry
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.epochs.verification import verify_epoch
-from ridethrough.placer.liveness.membership import MembershipChange
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.fleet import build_fleet, find_target_slots
 from ridethrough.placer.planning.handover import Handover

@@ -9,7 +9,7 @@ import itertools
 import math
 from collections.abc import Callable, Hashable
 
-from ridethrough.model.layout import Layout
+from ridethrough.model.compiled_graph import Layout
 from ridethrough.transport.node import Instant
 
 URGENT_SECONDS = 10.0  # after a window's end, and before its deadline

@@ -1,0 +1,1 @@
+"""The protocols through which readings enter a gateway."""

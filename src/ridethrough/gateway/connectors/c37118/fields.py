@@ -1,0 +1,140 @@
+"""Compiles a device's configuration and its channel mapping to a table of offsets and scales."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ridethrough.gateway.config import PmuChannel, PmuConfig
+from ridethrough.gateway.connectors.c37118.claims import Series
+from ridethrough.gateway.connectors.c37118.frames import Configuration, Station
+from ridethrough.gateway.formats.readings import UNKNOWN, Schema
+from ridethrough.model.documents.messages import quote_value
+
+DATA_ERROR_BITS = 0xC000
+SYNC_LOST_BIT = 0x2000
+SORTED_BY_ARRIVAL_BIT = 0x1000
+
+SCALAR, POLAR_MAGNITUDE, RECTANGULAR_MAGNITUDE, RECTANGULAR_ANGLE = range(4)
+
+# One row describes how to compute one reading from a data frame. A station without readings has one row, whose source
+# is UNKNOWN, so that its STAT is checked too.
+FIELD_DTYPE = np.dtype(
+    [
+        ("source", "i4"),
+        ("metric", "i4"),
+        ("status_offset", "i4"),
+        ("refused_bits", "u2"),
+        ("conversion", "u1"),
+        ("size", "u1"),
+        ("offset", "i8"),
+        ("scale", "f8"),
+        ("bias", "f8"),
+    ]
+)
+
+
+class FieldTable(NamedTuple):
+    rows: NDArray[Any]  # of FIELD_DTYPE
+    problems: list[str]  # stations and channels that yield no readings
+
+
+def find_refused_channels(config: PmuConfig, schema: Schema) -> dict[str, str]:
+    """Return, by metric, why the pipeline cannot take a channel."""
+    refusals = {}
+    for name, channel in config.channels.items():
+        if name not in schema.metrics:
+            refusals[name] = f"the pipeline has no metric {quote_value(name)}"
+        elif channel.quantity == "angle" and name not in schema.angle_metrics:
+            refusals[name] = (
+                f"metric {quote_value(name)} has an angle channel, whose mean would be wrong near ±π; "
+                "add the metric to the pipeline's angle_metrics"
+            )
+    return refusals
+
+
+def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str | None]:
+    """Return each station's source, or None where reading the keys as IDCODEs and as names gives different ones."""
+    mismatched = [station for station in stations if station.name != str(station.id_code)]
+    ambiguous_keys = {station.name for station in mismatched} & {str(station.id_code) for station in stations}
+    ambiguous_keys |= {station.name for station in stations} & {str(station.id_code) for station in mismatched}
+    source_names: list[str | None] = []
+    for station in stations:
+        keys = sources.keys() & {f"id:{station.id_code}", f"name:{station.name}"}
+        keys = keys or sources.keys() & {str(station.id_code), station.name}
+        if station.name.isdecimal():
+            candidates = {sources[key] for key in keys}
+        else:  # the key of such a name is no IDCODE, and the station's IDCODE takes precedence over it
+            candidates = {sources[key] for key in keys - {station.name} or keys}
+        source_names.append(None if keys & ambiguous_keys or len(candidates) > 1 else min(candidates or [station.name]))
+    return source_names
+
+
+def build_field_table(
+    configuration: Configuration,
+    config: PmuConfig,
+    schema: Schema,
+    claim_series: Callable[[Series, int], bool] = lambda *_: True,
+) -> FieldTable:
+    """`claim_series(series, id_code)` returns False if a station with another IDCODE supplies that series."""
+    rows: list[tuple[float, ...]] = []
+    refusals = find_refused_channels(config, schema)
+    problems = list(refusals.values())
+    source_names = _map_stations(configuration.stations, config.sources)
+    name_counts = Counter(source_names)
+    for station, source_name in zip(configuration.stations, source_names, strict=True):
+        rows.append((UNKNOWN, 0, station.status_offset, 0, 0, 0, 0, 0.0, 0.0))
+        label = f"station {station.id_code} {quote_value(station.name)}"
+        if source_name is None:
+            problems.append(f'{label}: its key in sources is ambiguous; write it as "id:IDCODE" or "name:NAME"')
+            continue
+        if source_name not in schema.sources:
+            problems.append(f"{label}: the pipeline has no source {quote_value(source_name)}")
+            continue
+        if name_counts[source_name] > 1:
+            problems.append(f"{label}: another station also maps to source {quote_value(source_name)}")
+            continue
+        for metric_name in config.channels.keys() - refusals:
+            channel = config.channels[metric_name]
+            names = station.analog_names if channel.quantity == "analog" else station.phasor_names
+            if channel.name is not None and (count := names.count(channel.name)) != 1:
+                problems.append(f"{label} has {count} {channel.quantity} channels named {quote_value(channel.name)}")
+                continue
+            index = 0 if channel.name is None else names.index(channel.name)
+            *location, scale, bias = _describe_field(station, channel, index)
+            # An angle is meaningless without synchronization: 26 microseconds are already a 1% error.
+            refused_bits = DATA_ERROR_BITS | SORTED_BY_ARRIVAL_BIT | (channel.quantity == "angle") * SYNC_LOST_BIT
+            indices = schema.sources[source_name], schema.metrics[metric_name]
+            has_id_key = str(station.id_code) in config.sources or f"id:{station.id_code}" in config.sources
+            if not (claim_series(indices, station.id_code) or has_id_key):
+                problems.append(
+                    f"{label}: an earlier device's station with another IDCODE maps to source "
+                    f'{quote_value(source_name)}; if this is its copy, add the key "id:{station.id_code}" to sources'
+                )
+                continue
+            factors = scale * channel.scale, bias * channel.scale
+            if rows[-1][0] == UNKNOWN:
+                rows.pop()
+            rows.append((*indices, station.status_offset, refused_bits, *location, *factors))
+    return FieldTable(np.array(rows, dtype=FIELD_DTYPE), problems)
+
+
+def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[int, int, int, float, float]:
+    """Return the conversion, size, offset, scale and bias that give `channel` in SI units."""
+    if channel.quantity == "analog":
+        return SCALAR, station.analog_field_size, station.get_analog_offset(index), 1.0, 0.0
+    size = station.frequency_field_size
+    if channel.quantity == "frequency":
+        scale, bias = (1e-3, station.nominal_frequency) if size == 2 else (1.0, 0.0)
+        return SCALAR, size, station.frequency_offset, scale, bias
+    if channel.quantity == "rocof":
+        return SCALAR, size, station.frequency_offset + size, 0.01 if size == 2 else 1.0, 0.0
+    size, offset = station.phasor_field_size, station.get_phasor_offset(index)
+    if channel.quantity == "magnitude":
+        conversion = POLAR_MAGNITUDE if station.is_polar else RECTANGULAR_MAGNITUDE
+        return conversion, size, offset, station.phasor_scales[index], 0.0
+    if station.is_polar:
+        return SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, 0.0
+    return RECTANGULAR_ANGLE, size, offset, 1.0, 0.0

@@ -1,0 +1,166 @@
+"""Reads many sockets into one buffer, and finds the ordinary data frames in it.
+
+A read costs the same for one frame as for five, so sockets are polled at intervals instead of being watched by the
+event loop. Whatever is not an ordinary data frame is left to the device's `PmuSession`.
+"""
+
+from binascii import crc_hqx
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ridethrough.gateway.config import MEBIBYTE
+from ridethrough.gateway.connectors.c37118.frames import CHECKSUM_SEED, SYNC_BYTE
+from ridethrough.gateway.connectors.c37118.measurements import FrameDecoder, read_uint16
+from ridethrough.gateway.connectors.c37118.session import CONFIGURATION_CHANGE_BIT
+from ridethrough.gateway.formats.name_table import ByteArray
+from ridethrough.gateway.native import load_word, receive_bytes
+from ridethrough.model.arrays import IntArray
+from ridethrough.solver.jit import compile_inline, compile_kernel
+
+CLOSED = -1
+_MAX_BYTES_PER_SOCKET = MEBIBYTE // 2  # in one poll; it allows 400 frames of the maximum size a second
+_MAX_SESSION_BYTES = 2**16  # in one poll, because a session costs far more per frame
+_BUFFER_BYTES = 3 * MEBIBYTE // 2
+_MIN_FRAME_BYTES = 16
+_MIN_FOLDED_BYTES = 1024
+_MAX_REMAINDER_COUNT = 64  # in one call, which bounds the time for which sessions block the event loop
+# Row `n` has the checksum of each byte followed by `n` zero bytes. A checksum is the XOR of those of its bytes.
+_CHECKSUM_TABLES = np.array(
+    [[crc_hqx(bytes([byte]) + bytes(zero_count), 0) for byte in range(256)] for zero_count in range(8)], np.uint16
+)
+
+SOCKET_DTYPE = np.dtype([("descriptor", "i4"), ("is_steady", "?")], align=True)  # by device
+
+
+class SocketPoller:
+    def __init__(self, socket_count: int, decoder: FrameDecoder) -> None:
+        self.sockets: NDArray[Any] = np.zeros(socket_count, SOCKET_DTYPE)
+        self.sockets["descriptor"] = CLOSED
+        self.buffer = np.empty(_BUFFER_BYTES, np.uint8)
+        self._decoder = decoder
+        self._quotient = np.empty(2**16 // 8 + 16, np.int64)  # for `_fold_words`
+        self._frames = np.empty((_BUFFER_BYTES // _MIN_FRAME_BYTES, 2), np.int64)
+        self._remainders = np.empty((_MAX_REMAINDER_COUNT, 3), np.int64)
+
+    def poll_sockets(self, indices: IntArray) -> tuple[int, IntArray, IntArray]:
+        """Read a prefix of the sockets `indices` into `buffer`. The results are valid until the next call.
+
+        Return the length of that prefix; the device and offset of each verified data frame; and the socket, start and
+        end of each remainder. An empty remainder means that the peer has closed the connection.
+        """
+        tables = self.sockets, self._decoder.devices, self._decoder.fields, self._quotient
+        count, frame_count, remainder_count = _poll_sockets(
+            indices, *tables, self.buffer, self._frames, self._remainders
+        )
+        return count, self._frames[:frame_count], self._remainders[:remainder_count]
+
+    def find_frames(self, device: int, start: int, end: int) -> tuple[IntArray, int]:
+        """Return the ordinary data frames with which `buffer[start:end]` begins, and their end."""
+        tables = self._decoder.devices, self._decoder.fields, self._quotient
+        frame_count, start = _find_frames(self.buffer, start, end, device, *tables, self._frames, 0)
+        return self._frames[:frame_count], start
+
+
+@compile_inline
+def _fold_words(data: ByteArray, start: int, word_count: int, quotient: IntArray) -> int:
+    """Return the checksum of `word_count` 8-byte words, with table look-ups for only the last 16.
+
+    The polynomial P(x) = x^16 + x^12 + x^5 + 1 divides P(x)^64 = P(x^64), and dividing by that XORs whole words.
+    """
+    for index in range(16):
+        quotient[index] = quotient[word_count + index] = 0
+    quotient[0] = CHECKSUM_SEED
+    checksum = 0
+    for index in range(word_count):
+        word = load_word(data, start + 8 * index)
+        word ^= quotient[np.uint64(index)] ^ quotient[np.uint64(index + 5)] ^ quotient[np.uint64(index + 12)]
+        if index + 16 < word_count:
+            quotient[np.uint64(index + 16)] = word
+        else:
+            for shift in range(0, 64, 8):
+                checksum = _CHECKSUM_TABLES[0, (checksum >> 8 ^ word >> shift) & 255] ^ (checksum & 255) << 8
+    return checksum
+
+
+@compile_inline
+def _compute_checksum(data: ByteArray, start: int, end: int, quotient: IntArray) -> int:
+    """Take eight bytes in each step, of which only the first two depend on the previous step."""
+    checksum = CHECKSUM_SEED
+    if end - start >= _MIN_FOLDED_BYTES:
+        checksum, start = _fold_words(data, start, (end - start) // 8, quotient), end - (end - start) % 8
+    while start + 8 <= end:
+        word, checksum = checksum ^ read_uint16(data, start), 0
+        for index in range(2, 8):
+            checksum ^= _CHECKSUM_TABLES[7 - index, data[np.uint64(start + index)]]
+        checksum ^= _CHECKSUM_TABLES[7, np.uint64(word >> 8)] ^ _CHECKSUM_TABLES[6, word & 255]
+        start += 8
+    for position in range(start, end):
+        checksum = _CHECKSUM_TABLES[0, np.uint64(checksum >> 8 ^ data[np.uint64(position)])] ^ (checksum & 255) << 8
+    return checksum
+
+
+@compile_inline
+def _is_ordinary_frame(data: ByteArray, offset: int, device: Any, fields: NDArray[Any], quotient: IntArray) -> bool:
+    size = device["frame_size"]
+    if read_uint16(data, offset) >> 4 != SYNC_BYTE << 4 or read_uint16(data, offset + 2) != size:
+        return False
+    for index in range(device["field_start"], device["field_end"]):
+        if read_uint16(data, offset + fields[index]["status_offset"]) & CONFIGURATION_CHANGE_BIT:
+            return False
+    return bool(
+        _compute_checksum(data, offset, offset + size, quotient) == 0
+        and read_uint16(data, offset + 4) == device["id_code"]
+    )
+
+
+@compile_kernel
+def _find_frames(
+    buffer: ByteArray,
+    start: int,
+    end: int,
+    index: int,
+    devices: NDArray[Any],
+    fields: NDArray[Any],
+    quotient: IntArray,
+    frames: IntArray,
+    frame_count: int,
+) -> tuple[int, int]:
+    size = devices[index]["frame_size"]
+    while start + size <= end and _is_ordinary_frame(buffer, start, devices[index], fields, quotient):
+        frames[frame_count, 0], frames[frame_count, 1] = index, start
+        frame_count, start = frame_count + 1, start + size
+    return frame_count, start
+
+
+@compile_kernel
+def _poll_sockets(
+    indices: IntArray,
+    sockets: NDArray[Any],
+    devices: NDArray[Any],
+    fields: NDArray[Any],
+    quotient: IntArray,
+    buffer: ByteArray,
+    frames: IntArray,
+    remainders: IntArray,
+) -> tuple[int, int, int]:
+    count = frame_count = remainder_count = end = 0
+    while count < len(indices) and end + _MAX_BYTES_PER_SOCKET <= len(buffer) and remainder_count < len(remainders):
+        index, start = indices[count], end
+        entry, count = sockets[index], count + 1
+        if entry["descriptor"] == CLOSED:
+            continue
+        device = devices[index]
+        limit = _MAX_BYTES_PER_SOCKET
+        if not entry["is_steady"]:
+            limit = min(limit, _MAX_SESSION_BYTES + 256 * device["frame_size"])
+        size = receive_bytes(entry["descriptor"], buffer, end, limit)
+        end += max(size, 0)
+        if entry["is_steady"]:
+            frame_count, start = _find_frames(buffer, start, end, index, devices, fields, quotient, frames, frame_count)
+        if start < end or size == 0:
+            remainders[remainder_count, 0] = index
+            remainders[remainder_count, 1], remainders[remainder_count, 2] = start, end
+            remainder_count += 1
+    return count, frame_count, remainder_count

@@ -1,0 +1,154 @@
+"""The client side of one connection to a PMU or a phasor data concentrator. Performs no I/O and reads no clock."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from ridethrough.gateway.connectors.c37118.frames import (
+    Command,
+    Configuration,
+    FrameError,
+    FrameSplitter,
+    FrameType,
+    decode_configuration,
+    get_frame_type,
+    has_valid_checksum,
+)
+
+CONFIGURATION_CHANGE_BIT = 0x0400
+_MAX_HELD_FRAMES = 256
+
+
+class SessionOutput(NamedTuple):
+    commands: list[Command]  # to send to the device
+    frames: list[tuple[bytes, Configuration]]  # verified data frames, each with the configuration that describes it
+    dropped: Counter[str]  # frames, by reason
+
+
+class PmuSession:
+    """Pairs each data frame with its configuration. The caller drains `output` after each call.
+
+    A configuration can change without a change of frame size, for example in a scale factor. The 2005 edition
+    signals that by setting STAT bit 10, and the 2011 edition by clearing it. So the frames after either transition are
+    held, and belong to the next configuration that the device sends. A further change while the bit is set has no
+    signal, nor has one before a connection's first data frame. So those frames are held too, and used only if the
+    configurations before and after them are equal.
+    """
+
+    def __init__(self, id_code: int) -> None:
+        self.output = SessionOutput([Command.SEND_CONFIGURATION_2], [], Counter())
+        self.configuration: Configuration | None = None
+        self._id_code = id_code.to_bytes(2)
+        self._splitter = FrameSplitter()
+        self._is_requested = True
+        self._is_changed = True  # the held frames belong to the next configuration
+        self._held_frames: list[bytes] = []
+        self._change_mask = 0  # STAT bit 10 of every station, for a frame that is read as one integer
+        self._change_bits = 0  # a station without valid data keeps a set bit, because a concentrator fills its STAT
+        self._has_streamed = False  # a data frame has been released
+        self._is_confirmed = False  # a configuration has followed a data frame
+        self._needs_gap = False  # released frames may have had another configuration
+        # The count of the held frames before a transition that the pending reply may predate.
+        self._transition_index: int | None = None
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether the caller may itself decode the next data frames that have the configured size and no bit 10."""
+        is_pending = self._held_frames or self._change_bits or self._needs_gap
+        return self._has_streamed and not (is_pending or self._splitter.remainder)
+
+    @property
+    def missing_byte_count(self) -> int:
+        """The bytes that complete a partly received frame, or 0 if its size is not known."""
+        remainder = self._splitter.remainder
+        return int.from_bytes(remainder[2:4]) - len(remainder) if len(remainder) >= 4 else 0
+
+    def receive_data(self, data: bytes) -> None:
+        """Raise FrameError if the connection must be closed. `output` then has the frames before the error."""
+        for frame in self._splitter.split_frames(data):
+            if not has_valid_checksum(frame):
+                self.output.dropped["checksum"] += 1
+            elif frame[4:6] != self._id_code:
+                received, expected = int.from_bytes(frame[4:6]), int.from_bytes(self._id_code)
+                raise FrameError(f"the device has IDCODE {received}, but id_code is {expected}")
+            elif (frame_type := get_frame_type(frame)) == FrameType.DATA:
+                self._handle_data_frame(frame)
+            elif frame_type == FrameType.CONFIGURATION_2:
+                self._handle_configuration(decode_configuration(frame))
+
+    def repeat_request(self) -> None:
+        """Request the configuration again if it is outstanding. Its reply may have had a wrong checksum."""
+        if self._is_requested:
+            self.output.commands.append(Command.SEND_CONFIGURATION_2)
+
+    def _handle_configuration(self, configuration: Configuration) -> None:
+        if self.configuration is None:
+            self.output.commands.append(Command.START_DATA)
+        self._is_requested, is_equal = False, configuration == self.configuration
+        transition_index, self._transition_index = self._transition_index, None
+        if is_equal and transition_index is not None:
+            self._release_frames(configuration, transition_index)
+            self._is_changed = self._is_changed and not transition_index
+            self._request_configuration()
+            return
+        if not is_equal:
+            self._adopt_change_mask(configuration)
+            self._needs_gap |= self._has_streamed and not self._is_confirmed
+        has_new_size = self.configuration is None or self.configuration.data_frame_size != configuration.data_frame_size
+        self._release_frames(configuration if is_equal or has_new_size or self._is_changed else None)
+        self.configuration, self._is_changed, self._is_confirmed = configuration, False, self._has_streamed
+
+    def _adopt_change_mask(self, configuration: Configuration) -> None:
+        mask = sum(
+            CONFIGURATION_CHANGE_BIT << 8 * (configuration.data_frame_size - station.status_offset - 2)
+            for station in configuration.stations
+        )
+        if mask != self._change_mask:
+            self._change_mask = mask
+            self._change_bits = int.from_bytes(self._held_frames[-1]) & mask if self._held_frames else 0
+
+    def _request_configuration(self) -> None:
+        if not self._is_requested:
+            self._is_requested = True
+            self.output.commands.append(Command.SEND_CONFIGURATION_2)
+
+    def _release_frames(self, configuration: Configuration | None, count: int | None = None) -> None:
+        """Output the first `count` held frames, by default all. Drop those that `configuration` does not describe."""
+        for frame in self._held_frames[:count]:
+            self._has_streamed = True
+            if configuration is not None and len(frame) == configuration.data_frame_size:
+                self.output.frames.append((frame, configuration))
+            else:
+                self.output.dropped["configuration"] += 1
+        del self._held_frames[:count]
+
+    def _handle_data_frame(self, frame: bytes) -> None:
+        configuration = self.configuration
+        is_flagged = configuration is None or self._track_change_bits(frame, configuration)
+        if self._needs_gap or len(self._held_frames) >= _MAX_HELD_FRAMES:  # a dropped frame uncovers the open windows
+            self.output.dropped["configuration"] += 1
+            self._needs_gap = False
+            return
+        self._held_frames.append(frame)
+        # A device that answers no request while it streams gets half a second of frames to confirm its configuration.
+        max_count = 0 if self._has_streamed or configuration is None else min(max(configuration.data_rate // 2, 1), 100)
+        is_pending = is_flagged or self._is_changed or self._transition_index is not None
+        if not is_pending and len(self._held_frames) == max_count + 1:
+            self._release_frames(configuration)
+        else:
+            self._request_configuration()
+
+    def _track_change_bits(self, frame: bytes, configuration: Configuration) -> bool:
+        """Record a transition of STAT bit 10. Return whether `frame` has that bit or an unexpected size."""
+        if len(frame) != configuration.data_frame_size:
+            return True
+        content = int.from_bytes(frame)
+        error_bits = content >> 4 | content >> 5  # STAT bits 14 and 15, in the position of bit 10
+        change_bits = content & self._change_mask | self._change_bits & error_bits
+        if change_bits != self._change_bits:
+            if not (change_bits or self._is_changed) and self._transition_index is None and self._is_confirmed:
+                # A change sets the bit for a minute, so the frames just before it clears had none.
+                self._release_frames(configuration)
+            self._change_bits, self._is_changed = change_bits, not self._held_frames
+            if self._is_requested and self._transition_index is None:
+                self._transition_index = len(self._held_frames)
+        return bool(content & self._change_mask)

@@ -1,0 +1,1 @@
+"""Readings and watermarks over HTTP."""

@@ -1,0 +1,166 @@
+"""HTTP handlers for readings and watermarks, with limits for each client."""
+
+import asyncio
+import gzip
+import io
+import math
+import time
+import zlib
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+
+import msgspec
+from aiohttp import web
+
+from ridethrough.gateway.config import IngestLimits
+from ridethrough.gateway.connectors.http.limits import ExpiringMap, TokenBucket
+from ridethrough.gateway.formats.readings import UNKNOWN
+from ridethrough.gateway.http_errors import HttpError, parse_query
+from ridethrough.gateway.ingest import FORMAT_COSTS, InputFormat, PipelineInput, load_decoder
+from ridethrough.gateway.inputs import InputRegistry
+from ridethrough.gateway.request_log import compute_body_digest
+from ridethrough.gateway.streams import InputStream
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.reports.status import ErrorResponse
+from ridethrough.transport.http import create_json_response
+
+_ARROW_CONTENT_TYPES = ("application/vnd.apache.arrow.stream", "application/vnd.apache.arrow.file")
+_MAX_BUFFERED_REQUESTS = 4  # a client's requests in progress may hold this many times max_request_bytes
+_CLIENT_LIFETIME_S = 300.0
+_REQUEST_COSTS = {name: costs._replace(message=costs.message + 200_000) for name, costs in FORMAT_COSTS.items()}
+
+
+class ReadingParameters(msgspec.Struct, forbid_unknown_fields=True):
+    watermark_ns: str | None = None
+
+
+@dataclass
+class _ClientUsage:
+    request_bucket: TokenBucket
+    byte_bucket: TokenBucket
+    buffered_bytes: int = 0
+    decompression_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class IngestHandlers:
+    def __init__(self, inputs: InputRegistry, limits: IngestLimits) -> None:
+        self._inputs = inputs
+        self._limits = limits
+        self._clients: ExpiringMap[_ClientUsage] = ExpiringMap()
+
+    async def post_readings(self, request: web.Request) -> web.Response:
+        usage = self._admit_request(request)
+        parameters = parse_query(request, ReadingParameters)
+        input_format: InputFormat = "arrow" if request.content_type in _ARROW_CONTENT_TYPES else "json"
+        decode = load_decoder(input_format)
+        if _open_stream(await self._inputs.open_input(request.match_info["pipeline"]), request).is_shed:
+            message = "the gateway is overloaded and has shed this client's sources; the request was not applied"
+            raise _build_limit_error(message, 1, web.HTTPServiceUnavailable)
+        async with self._read_body(request, usage, self._limits.max_request_bytes) as body:
+            pipeline = await self._inputs.open_input(request.match_info["pipeline"])
+            watermark_ns = (
+                None if parameters.watermark_ns is None else pipeline.parse_watermark(parameters.watermark_ns)
+            )
+            stream = _open_stream(pipeline, request)
+            digest = await compute_body_digest(body)
+            readings = await decode(body, pipeline.get_request_schema(watermark_ns))
+            stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
+            return create_json_response(pipeline.submit_request(readings, watermark_ns, stream, digest))
+
+    async def post_watermark(self, request: web.Request) -> web.Response:
+        usage = self._admit_request(request)
+        async with self._read_body(request, usage, self._limits.max_request_bytes) as body:
+            pipeline = await self._inputs.open_input(request.match_info["pipeline"])
+            timestamp_ns, sources, unknown_names = pipeline.decode_watermark(body)
+        pipeline.advance_watermark(timestamp_ns, sources, _open_stream(pipeline, request))
+        return create_json_response({"unknown": int((sources == UNKNOWN).sum()), "unknown_names": unknown_names})
+
+    def _admit_request(self, request: web.Request) -> _ClientUsage:
+        now, limits = time.monotonic(), self._limits
+        key = _get_client_key(request)
+        self._clients.expire_entries(now, _CLIENT_LIFETIME_S)
+        usage = self._clients[key] = self._clients.get(key) or _ClientUsage(
+            TokenBucket(limits.max_requests_per_second, now), TokenBucket(limits.max_bytes_per_second, now)
+        )
+        if delay := max(usage.request_bucket.compute_delay(now), usage.byte_bucket.compute_delay(now)):
+            rates = f"{limits.max_requests_per_second} requests or {limits.max_bytes_per_second} bytes per second"
+            raise _build_limit_error(f"this client exceeds the limit of {rates}", delay)
+        usage.request_bucket.charge_units(1)
+        return usage
+
+    @asynccontextmanager
+    async def _read_body(self, request: web.Request, usage: _ClientUsage, max_bytes: int) -> AsyncIterator[bytes]:
+        """Yield the decompressed body, which counts against the client's buffer limit until the block ends."""
+        encoding = request.headers.get("Content-Encoding", "identity").lower()
+        if encoding not in ("identity", "gzip"):
+            raise HttpError(415, f"Content-Encoding is {quote_value(encoding)}; expected gzip or none")
+        _check_size(request.content_length or 0, max_bytes)
+        reserved_bytes = 0
+
+        def reserve_bytes(total: int) -> None:
+            nonlocal reserved_bytes
+            usage.buffered_bytes += total - reserved_bytes
+            usage.byte_bucket.charge_units(total - reserved_bytes)
+            reserved_bytes = total
+            _check_size(total, max_bytes)
+            if usage.buffered_bytes > (limit := _MAX_BUFFERED_REQUESTS * self._limits.max_request_bytes):
+                raise _build_limit_error(f"this client's requests in progress exceed {limit} bytes", 1)
+
+        try:
+            body = await _receive_body(request, self._limits.request_timeout_s, reserve_bytes)
+            if encoding == "gzip":
+                async with usage.decompression_lock:
+                    body = await asyncio.to_thread(_decompress_body, body, max_bytes + 1)
+                reserve_bytes(max(len(body), reserved_bytes))
+            yield body
+        finally:
+            usage.buffered_bytes -= reserved_bytes
+
+
+def _get_client_key(request: web.Request) -> tuple[str | None, str]:
+    return request.remote, request.headers["Authorization"].split()[-1]
+
+
+def _open_stream(pipeline: PipelineInput, request: web.Request) -> InputStream:
+    return pipeline.streams.open_stream(_get_client_key(request), pipeline.start_ns)
+
+
+async def _receive_body(request: web.Request, timeout_s: float, reserve_bytes: Callable[[int], None]) -> bytes:
+    if not request.body_exists:  # all such requests share one reader, whose `iter_chunks` ends only the first time
+        return b""
+    chunks, byte_count = [], 0
+    try:
+        async with asyncio.timeout(timeout_s):
+            async for chunk, _ in request.content.iter_chunks():  # `iter_any` would copy them once more
+                chunks.append(chunk)
+                byte_count += len(chunk)
+                reserve_bytes(byte_count)
+    except TimeoutError:
+        raise HttpError(408, f"the body did not arrive within {timeout_s:g} s") from None
+    except (web.RequestPayloadError, ConnectionError) as error:
+        raise InvalidInputError(f"cannot read the body: {error}") from None
+    return b"".join(chunks)
+
+
+def _decompress_body(body: bytes, max_bytes: int) -> bytes:
+    try:
+        return gzip.GzipFile(fileobj=io.BytesIO(body)).read(max_bytes)
+    except (OSError, EOFError, zlib.error) as error:
+        raise InvalidInputError(f"the body is not valid gzip data: {error}") from None
+
+
+def _check_size(byte_count: int, max_bytes: int) -> None:
+    if byte_count > max_bytes:
+        raise HttpError(413, f"the body exceeds the limit of {max_bytes} bytes; split the request")
+
+
+def _build_limit_error(
+    message: str, delay: float, error_type: type[web.HTTPError] = web.HTTPTooManyRequests
+) -> web.HTTPException:
+    return error_type(
+        headers={"Retry-After": str(math.ceil(delay))},
+        text=msgspec.json.encode(ErrorResponse(message)).decode(),
+        content_type="application/json",
+    )

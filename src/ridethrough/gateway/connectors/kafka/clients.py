@@ -1,0 +1,125 @@
+"""Creates librdkafka clients whose timeouts suit deadlines of about a second."""
+
+import ipaddress
+import logging
+import socket
+from collections.abc import Callable
+from itertools import chain
+from typing import Any
+
+import psutil
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
+
+from ridethrough.gateway.config import MEBIBYTE, KafkaConfig
+from ridethrough.gateway.connectors.kafka.bootstrap import fetch_advertised_hosts
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.model.config import split_address
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.transport.tls import is_loopback
+
+logger = logging.getLogger(__name__)
+
+PROTOCOL = "kafka"
+REQUEST_TIMEOUT_S = 2.0
+
+
+def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: GatewayMetrics) -> dict[str, Any]:
+    """Return the librdkafka properties that consumers and producers share."""
+
+    def handle_error(error: KafkaError) -> None:
+        metrics.errors.labels(PROTOCOL).inc()
+        logger.warning("Kafka client error", extra={"error": error.str()})
+
+    # Without this property, librdkafka uses plaintext, which `check_advertised_hosts` confines to this host.
+    protocol = {"security.protocol": "plaintext" if allow_plaintext else "ssl"}
+    if not allow_plaintext and all(is_loopback(split_address(broker)[0]) for broker in config.brokers):
+        protocol = {}
+    return {
+        "bootstrap.servers": ",".join(config.brokers),
+        "client.id": "ridethrough-gateway",
+        **protocol,
+        "reconnect.backoff.max.ms": 1000,
+        # With the defaults of these three, a client waits a minute for a paused broker that has been replaced.
+        "socket.timeout.ms": 3000,
+        "socket.connection.setup.timeout.ms": 3000,
+        "topic.metadata.refresh.interval.ms": 2000,
+        "metadata.max.age.ms": 900_000,  # it would otherwise follow the refresh interval
+        **config.properties,
+        "error_cb": handle_error,
+        "logger": logger,
+    }
+
+
+def create_consumer(properties: dict[str, Any], checks_crcs: bool = True) -> Consumer:
+    defaults = {
+        "group.id": "ridethrough-gateway",  # the library needs one, although the group is never joined
+        "fetch.wait.max.ms": 20,
+        "fetch.queue.backoff.ms": 10,  # the default pause of 1 s after a burst would exceed a deadline
+        "max.partition.fetch.bytes": 8 * MEBIBYTE,  # each response ends with a partial batch, which is fetched again
+        "fetch.error.backoff.ms": 50,
+    }
+    # A silent offset reset would hide a gap. A broker does not verify the checksum of a batch that it serves.
+    required = {"enable.auto.commit": False, "auto.offset.reset": "error", "check.crcs": checks_crcs}
+    try:
+        return Consumer({**defaults, **properties, **required})
+    except KafkaException as error:
+        raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
+
+
+def create_producer(properties: dict[str, Any]) -> Producer:
+    defaults = {
+        "enable.idempotence": True,
+        "request.timeout.ms": 3000,
+        # A result that names 40,000 missing sources is near 1 MB. A broker applies its limit after compression.
+        "compression.type": "zstd",
+        "message.max.bytes": 64 * MEBIBYTE,
+    }
+    try:
+        return Producer({**defaults, **properties})
+    except KafkaException as error:
+        raise InvalidInputError(f"kafka.properties: {error.args[0].str()}") from None
+
+
+def check_properties(create_client: Callable[[dict[str, Any]], object], properties: dict[str, Any]) -> None:
+    """Raise InvalidInputError for an invalid property, without connecting to a broker."""
+    create_client(properties | {"bootstrap.servers": ""})
+
+
+def _is_local_host(host: str) -> bool:
+    """A broker advertises its machine's name by default. librdkafka may connect to any address of that name."""
+    try:
+        addresses = {ipaddress.ip_address(entry[4][0]) for entry in socket.getaddrinfo(host, None)}
+        if remote := {str(address) for address in addresses if not (address.is_loopback or address.is_unspecified)}:
+            remote -= {entry.address.partition("%")[0] for entry in chain(*psutil.net_if_addrs().values())}
+    except (OSError, UnicodeError):
+        return False
+    return not remote
+
+
+def _check_hosts(hosts: set[str]) -> None:
+    for host in hosts:
+        if not _is_local_host(host):
+            reason = f"a broker advertises the remote host {host!r}; set security.protocol in kafka.properties"
+            raise KafkaException(KafkaError(KafkaError._INVALID_ARG, reason))
+
+
+def check_advertised_hosts(properties: dict[str, Any]) -> set[str] | None:
+    """Return the brokers' hosts, or None if `security.protocol` permits any. Raise KafkaException for a remote one.
+
+    Blocks. Call it before creating a client: each one sends requests of its own to the brokers that it learns of.
+    """
+    if "security.protocol" in properties:
+        return None
+    _check_hosts(hosts := fetch_advertised_hosts(properties["bootstrap.servers"], REQUEST_TIMEOUT_S))
+    return hosts
+
+
+def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:
+    """Return the broker that leads each partition, or -1. Blocks, and raises KafkaException."""
+    cluster = consumer.list_topics(topic, REQUEST_TIMEOUT_S)
+    if "security.protocol" not in properties:
+        _check_hosts({str(entry.host) for entry in cluster.brokers.values()})
+    metadata = cluster.topics[topic]
+    if metadata.error is not None:
+        raise KafkaException(metadata.error)
+    return {index: entry.leader for index, entry in metadata.partitions.items()}

@@ -1,1 +1,0 @@
-"""Kafka input and output. Needs the `kafka` extra."""

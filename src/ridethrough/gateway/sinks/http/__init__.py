@@ -1,0 +1,1 @@
+"""The result stream and archive queries over HTTP."""

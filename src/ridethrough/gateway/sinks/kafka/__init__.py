@@ -1,0 +1,1 @@
+"""Results to Kafka topics. Needs the `kafka` extra."""

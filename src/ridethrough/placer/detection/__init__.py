@@ -1,0 +1,1 @@
+"""Determines which members are alive."""

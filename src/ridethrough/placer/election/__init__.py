@@ -1,0 +1,1 @@
+"""Determines which placer reacts to failures."""

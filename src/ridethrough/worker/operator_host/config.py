@@ -1,0 +1,151 @@
+"""What an epoch says about the operator replicas of one worker."""
+
+import math
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Deployment, Epoch, EpochRecord, Replica
+from ridethrough.model.reports.operator_report import OperatorRole
+from ridethrough.model.resources import MEMORY, SCALE
+from ridethrough.operators.execution import Definition, build_definition
+from ridethrough.worker.operator_host.instance import MIB, Limits
+from ridethrough.worker.replication.stream import Follower
+
+MIN_CALL_TIMEOUT = 3.0
+MIN_MEMORY_GROWTH_MIB = 2048
+MEMORY_GROWTH_FACTOR = 8  # of the declared demand, which may be understated several times
+LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE = 0.08, 0.4  # left for each later operator, and for all
+
+
+@dataclass(frozen=True, slots=True)
+class ReplicaConfig:
+    incarnation: int  # of this worker
+    layout: Layout
+    definition: Definition
+    staged_definition: Definition | None
+    role: OperatorRole | None  # None while it only drains earlier epochs
+    is_warm: bool
+    start: int
+    term: int
+    first_term: int  # an earlier one belongs to another deployment of the operator; 0 if it is unknown
+    previous_term: int
+    previous_replicas: tuple[tuple[int, int], ...]  # the incarnation and start of that term's primary and standby
+    was_in_previous_term: bool  # as its primary or standby
+    receives_offers: bool  # of former replicas' logs
+    absent_share: float  # of the workers that have ever joined
+    is_repair: bool  # a failure caused the epoch
+    sender_incarnation: int  # of the only worker whose stream this replica accepts, or 0
+    followers: dict[Follower, bool]  # the receivers of its log, and whether each is warm
+    downstream_seconds: float  # that its consumers need before the release time
+    limits: Limits
+
+    @property
+    def drain_seconds(self) -> float:
+        return (self.layout.window_ms + self.layout.deadline_ms) / 1000
+
+
+class OfferTarget(NamedTuple):
+    slot: int  # UNASSIGNED while the operator has no replica
+    term: int
+    definition_digest: bytes
+
+
+def _compute_limits(record: EpochRecord, deployment: Deployment, index: int, slot: int) -> Limits:
+    epoch, layout = record.epoch, record.layouts[deployment.layout_digest]
+    machine_mib = math.inf
+    if MEMORY in epoch.resource_names:
+        capacities = epoch.get_machine_capacities()
+        machine_mib = capacities.item(epoch.find_cluster(slot), epoch.resource_names.index(MEMORY)) / SCALE
+    growth_mib = max(MIN_MEMORY_GROWTH_MIB, MEMORY_GROWTH_FACTOR * layout.specs[index].memory_mib)
+    return Limits(max(MIN_CALL_TIMEOUT, 2 * layout.deadline_ms / 1000), growth_mib * MIB, machine_mib * MIB)
+
+
+def _reserve_downstream_time(layout: Layout, index: int) -> float:
+    share = min(LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE / layout.depth)
+    return layout.heights[index] * share * layout.deadline_ms / 1000
+
+
+def _find_peers(epoch: Epoch, operator: int, replica: Replica) -> tuple[int, dict[Follower, bool]]:
+    """Return the `sender_incarnation` and the `followers` of `replica`."""
+    peers: dict[OperatorRole, tuple[Follower, bool]] = {}
+    for slot in (
+        epoch.operator_slots.item(operator),
+        epoch.get_standby_slot(operator),
+        epoch.get_learner_slot(operator),
+    ):
+        if other := epoch.find_replica(operator, slot):
+            identity = (epoch.get_address(slot), epoch.incarnations.item(slot), other.start, other.term)
+            peers[other.role] = Follower(*identity, other.role == OperatorRole.LEARNER), other.is_warm
+    if OperatorRole.PRIMARY not in peers:
+        return 0, {}
+    primary, standby = peers.pop(OperatorRole.PRIMARY)[0], peers.get(OperatorRole.STANDBY)
+    donor = standby[0].incarnation if standby and standby[0].start < primary.term else 0
+    if replica.role == OperatorRole.PRIMARY:
+        return donor, dict(peers.values())
+    return primary.incarnation, {primary: True} if donor and replica.role == OperatorRole.STANDBY else {}
+
+
+def _find_offer_slot(epoch: Epoch, operator: int) -> int:
+    slot: int = epoch.operator_slots.item(operator)
+    return epoch.get_standby_slot(operator) if slot == UNASSIGNED else slot
+
+
+def find_offer_targets(record: EpochRecord, names: Collection[tuple[str, str]]) -> dict[tuple[str, str], OfferTarget]:
+    """Return the receiver of each operator's offers. Omit the operators without an earlier term."""
+    epoch, targets = record.epoch, {}
+    for deployment in epoch.deployments if names else ():
+        layout = record.layouts[deployment.layout_digest]
+        for index, spec in layout.specs.items():
+            name, operator = (deployment.name, spec.name), deployment.operator_offset + index
+            if name in names and epoch.previous_terms is not None and epoch.previous_terms[operator]:
+                slot, digest = _find_offer_slot(epoch, operator), build_definition(layout, spec).digest
+                receiver = epoch.find_replica(operator, slot)
+                targets[name] = OfferTarget(slot, receiver.term if receiver else 0, digest)
+    return targets
+
+
+def compute_absent_share(epoch: Epoch) -> float:
+    has_joined = epoch.get_address_table() != b""
+    return float((epoch.incarnations[has_joined] == 0).mean())
+
+
+def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
+    epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
+    staged_layouts = {item.name: record.layouts[item.layout_digest] for item in epoch.staged_deployments}
+    absent_share = compute_absent_share(epoch)
+    for deployment in epoch.deployments:
+        layout, staged_layout = record.layouts[deployment.layout_digest], staged_layouts.get(deployment.name)
+        staged_specs = {spec.name: spec for spec in staged_layout.specs.values()} if staged_layout else {}
+        for operator in operators if layout.specs else ():
+            index = operator - deployment.operator_offset
+            if (spec := layout.specs.get(index)) is None or (replica := epoch.find_replica(operator, slot)) is None:
+                continue
+            definition, staged = build_definition(layout, spec), None
+            if staged_layout and (staged_spec := staged_specs.get(spec.name)) and staged_spec.kind == spec.kind:
+                staged = build_definition(staged_layout, staged_spec)
+            sender_incarnation, followers = _find_peers(epoch, operator, replica)
+            previous_replicas = epoch.list_previous_replicas(operator)
+            config = ReplicaConfig(
+                incarnation=epoch.incarnations.item(slot),
+                layout=layout,
+                definition=definition,
+                staged_definition=staged if staged and staged.digest != definition.digest else None,
+                role=replica.role,
+                is_warm=replica.is_warm,
+                start=replica.start,
+                term=replica.term,
+                first_term=epoch.get_first_term(operator),
+                previous_term=replica.previous_term,
+                previous_replicas=previous_replicas,
+                was_in_previous_term=(epoch.incarnations.item(slot), replica.start) in previous_replicas,
+                receives_offers=slot == _find_offer_slot(epoch, operator),
+                absent_share=absent_share,
+                is_repair=epoch.cause_kind is CauseKind.FAILURE,
+                sender_incarnation=sender_incarnation,
+                followers=followers,
+                downstream_seconds=_reserve_downstream_time(layout, index),
+                limits=_compute_limits(record, deployment, index, slot),
+            )
+            yield (deployment.name, spec.name), config
