@@ -1,6 +1,6 @@
 """The alternatives to resending after a timeout that journal/detours.md compares.
 
-DETOUR_VARIANT=two_copies PYTHONPATH=$PWD/experiments/detour_variants python -m benchmarks.broken_links local
+DETOUR_VARIANT=two_copies PYTHONPATH=$PWD/experiments/detour_variants python -m benchmarks.faults.broken_links local
 """
 
 import os

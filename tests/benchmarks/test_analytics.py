@@ -7,8 +7,8 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.analytics_check import AnalyticsHistory
-from benchmarks.analytics_workload import AUDITED_WINDOWS, decode_members, encode_members
+from benchmarks.main_job.analytics_check import AnalyticsHistory
+from benchmarks.main_job.analytics_workload import AUDITED_WINDOWS, decode_members, encode_members
 from ridethrough.testbed.history.files import read_history
 from ridethrough.testbed.history.records import ResultReceived
 
@@ -21,7 +21,7 @@ def test_the_checker_finds_repeated_and_missing_windows_and_wrong_payloads(tmp_p
         "--scale 0.005 --clusters 5 --placers 1 --model-cpu 0.01 --actions crash --phases 0.5 --targets root:power"
     )
     arguments = ["run", tmp_path, "faults", *options.split(), "--warm-up=9", "--outage=2", "--settle=2"]
-    subprocess.run([sys.executable, "-m", "benchmarks.analytics", *arguments], check=True, timeout=600)
+    subprocess.run([sys.executable, "-m", "benchmarks.main_job.analytics", *arguments], check=True, timeout=600)
     records = read_history(tmp_path)
     result = [item for item in records if isinstance(item, ResultReceived) and item.output == OUTPUT][-2]
     window, history = result.window_start_ms // 1000, AnalyticsHistory(records)

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import asdict
 
-from benchmarks.fault_campaign import summarize_run
+from benchmarks.faults.fault_campaign import summarize_run
 from ridethrough.testbed.history.checker import check_history
 from ridethrough.testbed.history.epochs import COMMIT_TIMEOUT
 from ridethrough.testbed.history.records import FaultApplied

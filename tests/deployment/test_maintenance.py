@@ -1,6 +1,6 @@
 import pytest
 
-from benchmarks.maintenance import CASES, run_cases
+from benchmarks.main_job.maintenance import CASES, run_cases
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.scenario import ScenarioOptions
 from tests.faults.workload import make_workload

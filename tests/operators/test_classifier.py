@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from pyroaring import FrozenBitMap
 
-from benchmarks.classifier import (
+from benchmarks.operators.classifier import (
     find_alerts,
     generate_outages,
     generate_signal,

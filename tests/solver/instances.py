@@ -6,7 +6,7 @@ import itertools
 import msgspec
 import numpy as np
 
-from benchmarks.workloads import make_workload
+from benchmarks.placement.workloads import make_workload
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Cluster, FailureDomain, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source

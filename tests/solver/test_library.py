@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import ridethrough
-from benchmarks.workloads import add_machine_resources
+from benchmarks.placement.workloads import add_machine_resources
 from ridethrough.model.graph import build_graph
 from ridethrough.solver import planner
 from ridethrough.solver.analysis.capacity import compute_capacity_plan

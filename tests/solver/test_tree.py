@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.placement_tree import compare_with_exact, compute_spare_capacities, make_tree_problem
-from benchmarks.workloads import FAMILIES, make_workload
+from benchmarks.placement.tree import compare_with_exact, compute_spare_capacities, make_tree_problem
+from benchmarks.placement.workloads import FAMILIES, make_workload
 from ridethrough.model.graph import build_graph
 from ridethrough.solver.bounds.groups import build_output_group
 from ridethrough.solver.bounds.lower_bound import compute_closed_form_bounds

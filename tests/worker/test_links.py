@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.required_links import add_detour_links, list_epoch_links
+from benchmarks.faults.required_links import add_detour_links, list_epoch_links
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.graph import build_graph
 from ridethrough.transport.delivery.forwarders import FORWARDER_COUNT, PREPARED_DETOUR_COUNT

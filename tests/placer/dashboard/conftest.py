@@ -1,7 +1,7 @@
 import pytest
 from playwright.async_api import expect
 
-from benchmarks.browser import open_page
+from benchmarks.control_plane.browser import open_page
 
 expect.set_options(timeout=60_000)
 

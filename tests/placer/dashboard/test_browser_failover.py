@@ -11,7 +11,7 @@ import pytest
 from playwright.async_api import expect
 
 import ridethrough
-from benchmarks.browser import open_page
+from benchmarks.control_plane.browser import open_page
 from ridethrough.model.config import ClientConfig, load_config
 from ridethrough.testbed.hosting.ports import PortAllocator
 from tests.deployment.machines import Machines

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.workloads import FAMILIES, PipelineBuilder, make_inventory, make_workload
+from benchmarks.placement.workloads import FAMILIES, PipelineBuilder, make_inventory, make_workload
 from ridethrough.model.graph import build_graph
 from ridethrough.solver.bounds import lower_bound as bound
 from ridethrough.solver.bounds.cover import compute_cover_bound

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.workloads import FAMILIES
+from benchmarks.placement.workloads import FAMILIES
 from ridethrough.solver.objective import compute_expected_loss
 from ridethrough.solver.planner import plan
 from ridethrough.solver.search.coarsening import choose_demand_limits, coarsen_problem

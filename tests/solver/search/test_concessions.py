@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.workloads import make_workload
+from benchmarks.placement.workloads import make_workload
 from ridethrough.model.pipeline import Output
 from ridethrough.solver import planner
 from ridethrough.solver.analysis.shortfall import estimate_shortfall

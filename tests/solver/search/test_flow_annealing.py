@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.workloads import make_workload
+from benchmarks.placement.workloads import make_workload
 from ridethrough.solver import planner
 from ridethrough.solver.jit import compile_kernel, create_random_state
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value

@@ -14,7 +14,7 @@ from ridethrough.deployment.credentials import Authority, create_authority, sign
 from ridethrough.process.children import wrap_command
 from ridethrough.testbed.hosting.ports import PortAllocator
 
-JAR_DIRECTORY = Path(__file__).parents[3] / ".tools" / "kafka"
+JAR_DIRECTORY = Path(__file__).parents[4] / ".tools" / "kafka"
 TIMEOUT_S = 90
 CLUSTER_ID = "cmlkZXRocm91Z2gtdGVzdA"
 LOG_TAIL_LENGTH = 10_000  # characters

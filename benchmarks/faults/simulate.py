@@ -1,0 +1,81 @@
+"""Runs random fault schedules against the production cores on a virtual clock. Exits with 1 on any violation.
+
+python -m benchmarks.faults.simulate --count 100000
+python -m benchmarks.faults.simulate --replay 4711
+"""
+
+import argparse
+import gc
+import json
+import math
+import multiprocessing
+import os
+import pprint
+import sys
+import time
+from collections import Counter
+from functools import partial
+
+from tests.simulation.runner import run_schedule
+from tests.simulation.schedule import draw_schedule
+
+PROGRESS_INTERVAL = 1000  # schedules
+
+
+def run_seed(seed: int, is_long: bool) -> tuple[int, list[str], Counter[str]]:
+    start = time.process_time()
+    outcome = run_schedule(draw_schedule(seed, is_long))
+    messages = [f"{violation.promise}: {violation.message}" for violation in outcome.violations]
+    return seed, messages, outcome.counts + Counter(schedules=1, cpu_seconds=time.process_time() - start)
+
+
+def replay_seed(seed: int, is_long: bool) -> bool:
+    schedule = draw_schedule(seed, is_long)
+    outcome = run_schedule(schedule)
+    pprint.pp(schedule, width=120)
+    print(*outcome.trace, *outcome.violations, f"digest {outcome.digest}", sep="\n")
+    return not outcome.violations
+
+
+def run_seeds(seeds: range, is_long: bool, process_count: int, time_limit: float) -> bool:
+    run_seed(seeds[0], is_long)  # loads the solver's kernels once, before the fork
+    gc.freeze()
+    gc.set_threshold(50_000)
+    totals: Counter[str] = Counter()
+    failed_seeds, start = [], time.monotonic()
+    with multiprocessing.get_context("fork").Pool(process_count) as pool:
+        for seed, messages, counts in pool.imap(partial(run_seed, is_long=is_long), seeds, chunksize=10):
+            totals.update(counts)
+            if messages:
+                failed_seeds.append(seed)
+                print(f"seed {seed}: {messages[0]}", file=sys.stderr)
+            if totals["schedules"] % PROGRESS_INTERVAL == 0:
+                print(f"{totals['schedules']} of {len(seeds)} schedules, {len(failed_seeds)} failed", file=sys.stderr)
+            if time.monotonic() - start > time_limit:
+                break
+    summary = {name: round(count) for name, count in sorted(totals.items())}
+    print(json.dumps(summary | {"seconds": round(time.monotonic() - start), "failed_seeds": sorted(failed_seeds)}))
+    return not failed_seeds
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--count", type=int, default=100_000, help="number of schedules")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--time-limit", type=float, default=math.inf, metavar="SECONDS", help="stop early")
+    parser.add_argument("--long", action="store_true", help="draw only schedules with faults of several seconds")
+    parser.add_argument("--replay", type=int, metavar="SEED", help="run one schedule and print its trace")
+    arguments = parser.parse_args()
+    if min(arguments.count, arguments.processes) < 1:
+        parser.error("--count and --processes must be positive")
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    if arguments.replay is None:
+        has_passed = run_seeds(seeds, arguments.long, arguments.processes, arguments.time_limit)
+    else:
+        has_passed = replay_seed(arguments.replay, arguments.long)
+    sys.exit(0 if has_passed else 1)
+
+
+if __name__ == "__main__":
+    main()
