@@ -16,4 +16,4 @@ Three runs each of the main job on 62745e0 and cb79db2, alternately, all had LCS
 highest latency from 416 to 518 ms to 647 to 803 ms. The likely cause is the wait for another producer after a leaf's worker fails (W71, W78).
 Median latency and CPU time stayed within the earlier commit's range. docs/benchmarks.md compares a later commit with 2e1f414.
 
-Redundant gateways at the full rate lose more coverage: see [H111](bug-H111-redundant-gateways-stay-overloaded.md).
+Redundant gateways at the full rate lose more coverage: see [H111](bugs/H111-redundant-gateways-stay-overloaded.md).

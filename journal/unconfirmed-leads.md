@@ -33,7 +33,7 @@ In seed 225, on crowded cores, a rebalance moved 379 operators 0.5 s after a par
 ## Ruled out
 
 `placers proceed` does end with a placer's restart, and must: while the placer is down, the unreachable workers may move to a restored
-backup, and a stored override would bring back [L52](bug-L52-old-single-placer.md). Removing the lost clusters ends the refusals for good.
+backup, and a stored override would bring back [L52](bugs/L52-old-single-placer.md). Removing the lost clusters ends the refusals for good.
 `test_a_restart_ends_an_override_so_that_a_replaced_placer_acknowledges_nothing` and
 `test_no_further_override_is_needed_once_the_lost_clusters_are_removed` show both.
 

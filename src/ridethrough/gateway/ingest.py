@@ -40,7 +40,7 @@ logger = logging.getLogger(__name__)
 
 Decoder = Callable[[bytes, Schema], Awaitable[Readings]]
 InputFormat = Literal["json", "arrow"]
-# Nanoseconds of each message, and of each shed and used reading. See journal/bug-H11-*.md.
+# Nanoseconds of each message, and of each shed and used reading. See journal/bugs/H11-*.md.
 FORMAT_COSTS = {"json": InputCosts(3000, 140, 250), "arrow": InputCosts(100_000, 60, 110)}
 MAX_REFUSED_RANGES = 10_000
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step

@@ -33,7 +33,7 @@ _READS_PER_SECOND = 20_000  # above this, the poll interval grows
 _SOCKETS_PER_BATCH = 2000
 _REQUEST_INTERVAL_S = 0.1  # between the configuration requests of one connection
 _PROBE_INTERVAL_S = 1.0
-_FIXED_COST = 0.7  # see `InputStream.fixed_cost`, and journal/bug-H11-*.md for its measurement
+_FIXED_COST = 0.7  # see `InputStream.fixed_cost`, and journal/bugs/H11-*.md for its measurement
 
 
 @dataclass

@@ -6,7 +6,7 @@
 
 **Cause:** etcd restarted on old logs, and timeouts chose between them.
 
-**Fix:** etcd always starts empty, and each request compares the generation. See [store-generations.md](store-generations.md).
+**Fix:** etcd always starts empty, and each request compares the generation. See [store-generations.md](../store-generations.md).
 
 **Tests:**
 

@@ -6,7 +6,7 @@
 
 **Cause:** A bare majority started after a timeout.
 
-**Fix:** A new generation waits for every disk, or for relays in most clusters. See [store-generations.md](store-generations.md).
+**Fix:** A new generation waits for every disk, or for relays in most clusters. See [store-generations.md](../store-generations.md).
 
 **Cost:** Without that evidence the placers wait for `placers proceed`.
 

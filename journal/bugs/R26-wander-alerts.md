@@ -6,7 +6,7 @@ windows, where the test allowed 3. The test was first changed to count runs of a
 **Cause.** The release promises that a lasting shift is reported for 30 windows. Slow wander that crosses the threshold
 looks the same, and the unreleased classifier had met the limit by ending such alerts after 4 windows.
 
-**State.** The released promise was kept. The failed attempt in [R20](bug-R20-young-baseline.md) lowered the test's
+**State.** The released promise was kept. The failed attempt in [R20](R20-young-baseline.md) lowered the test's
 alerting windows from 58 to 38, against a limit of 23. Of seeds 11 to 30, 5 instead of 11 exceeded the limit.
 
 **Young baselines.** Most of these alerts are in the first 50 scored windows. Offline, per 10,000 of those:

@@ -8,7 +8,7 @@ to 47 of 50 frames.
 **Cause:** The backup counted as a carrier for as long as it was connected, so the series kept its allowance for missing frames.
 
 **Fix:** That allowance no longer applies to an interruption: a backup must send every skipped frame. See
-[W117](bug-W117-pmu-reconnection-after-a-backup-stall.md). The tester's script passes.
+[W117](W117-pmu-reconnection-after-a-backup-stall.md). The tester's script passes.
 
 **Tests:**
 

@@ -4,7 +4,7 @@
 
 **Symptom:** After three roll-outs, `estimate-probabilities` found three outages of each cluster that has one host.
 
-**Cause:** Only a drained cluster's downtime was planned ([W15](bug-W15-probability-estimates.md)), and `roll_out` drains nothing.
+**Cause:** Only a drained cluster's downtime was planned ([W15](W15-probability-estimates.md)), and `roll_out` drains nothing.
 
 **Fix:** A cluster that goes down in a `leave` epoch is unobserved until it returns. That also corrects existing exports.
 

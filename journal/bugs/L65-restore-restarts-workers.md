@@ -6,7 +6,7 @@
 
 **Cause:** The certificates differed, so `install_host` restarted those workers while no placer ran.
 
-**Fix:** As for [H87](bug-H87-placer-change-restarts-services.md), the procedure uses `--only-placer`.
+**Fix:** As for [H87](H87-placer-change-restarts-services.md), the procedure uses `--only-placer`.
 
 **Test:** `tests/deployment/test_guide.py::test_a_placers_installation_restarts_no_other_service`
 

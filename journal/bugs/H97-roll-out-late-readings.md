@@ -5,7 +5,7 @@
 **Symptom:** With two redundant gateways, a deadline of 15 s, and readings or an allowed lateness of 10 s, a roll-out lost about four
 windows in 3 of 3 runs.
 
-**Cause:** The pause between gateways ([R38](bug-R38-roll-out-gateway-step.md)) counted only `window_ms`. The windows that the first
+**Cause:** The pause between gateways ([R38](R38-roll-out-gateway-step.md)) counted only `window_ms`. The windows that the first
 gateway missed were still open in the second when it stopped.
 
 **Fix:** `wait --windows` adds each pipeline's deadline, after which no window is open.

@@ -1,6 +1,6 @@
 # H108: `roll_out` stopped a gateway while its peer still omitted the windows of early readings
 
-**Found by:** An independent model tester of the fix for [H97](bug-H97-roll-out-late-readings.md).
+**Found by:** An independent model tester of the fix for [H97](H97-roll-out-late-readings.md).
 
 **Symptom:** With `max_lead_ms = 15000` and senders 12 s ahead, a roll-out lost 7 and 6 windows.
 

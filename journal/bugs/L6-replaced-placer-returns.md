@@ -6,7 +6,7 @@
 
 **Cause:** Both had the same identity.
 
-**Fix:** An index is permanent, each epoch names the members, and a removed index is refused. See [placer-membership.md](placer-membership.md).
+**Fix:** An index is permanent, each epoch names the members, and a removed index is refused. See [placer-membership.md](../placer-membership.md).
 
 **Tests:**
 

@@ -18,7 +18,7 @@ of its true value.
 | 30 sources, correlation 0.5 | 113 | 100 |
 
 The last row is open. A larger limit lowers it to 3, but hides steps in sources at different levels: see
-[W91](bug-W91-rounded-steps-missed.md). The figures are from the tuning seed.
+[W91](W91-rounded-steps-missed.md). The figures are from the tuning seed.
 
 **Test.** `tests/operators/test_classifier.py`: `test_rounded_copies_of_one_signal_rarely_alert_and_their_steps_are_found`, and
 the expected failure `test_rounded_and_partly_correlated_sources_at_one_level_rarely_alert`.

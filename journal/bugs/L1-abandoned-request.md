@@ -6,7 +6,7 @@
 
 **Cause:** The request retried on whatever head it found.
 
-**Fix:** Each object has a version key that the commit compares. A request whose connection closed, or that has no version and waited through a stall, is refused. See [admin-requests.md](admin-requests.md).
+**Fix:** Each object has a version key that the commit compares. A request whose connection closed, or that has no version and waited through a stall, is refused. See [admin-requests.md](../admin-requests.md).
 
 **Tests:**
 

@@ -1,6 +1,6 @@
 # H99: new placers with a much newer etcd stop the only placer's store
 
-**Found by:** An independent model tester of the operator's tools, as a gap in [H86](bug-H86-mixed-etcd-versions.md)'s fix.
+**Found by:** An independent model tester of the operator's tools, as a gap in [H86](H86-mixed-etcd-versions.md)'s fix.
 
 **Symptom:** One placer with etcd 3.4 grew to three, whose new hosts had 3.6. Nothing was committed until the edit was undone, and a
 worker's crash lost all 20 measured windows.

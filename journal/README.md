@@ -1,0 +1,67 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the choice.
+[bugs/](bugs) has one file for each bug, named by its ID. Entries name modules and benchmarks as they were at the time.
+
+- [What a worker may hold](access.md)
+- [Admin requests that arrive late, twice or together](admin-requests.md)
+- [A classifier that ignores coverage](classifier.md)
+- [What the fixes of 0.2.0 cost the main job](cost-of-the-fixes.md)
+- [A full-size update on two cores](cpu-starvation.md)
+- [Default standbys and planned moves](default-standbys.md)
+- [Estimating demands](demand-estimation.md)
+- [Deployment, rotation and planned changes](deployment.md)
+- [A worker's descriptors and memory in the soak](descriptors.md)
+- [Design review](design-review.md)
+- [Detours](detours.md)
+- [Loading and validating documents](document-loading.md)
+- [Evacuating slow groups](evacuation.md)
+- [Estimating failure probabilities](failure-probabilities.md)
+- [Fault tests on real processes](fault-tests.md)
+- [Fleet time](fleet-time.md)
+- [Tuning Flink as a fair peer](flink-tuning.md)
+- [Gateway: one Kafka topic and 40,000 devices](gateway-full-rate.md)
+- [Gateway: gaps in an input](gateway-gaps.md)
+- [Gateway ingest: formats and speed](gateway-ingest.md)
+- [Gateway: overload by value](gateway-overload.md)
+- [Gateway redundancy and repeated input](gateway-redundancy.md)
+- [Searching general DAGs](general-dags.md)
+- [The history checker](history-checker.md)
+- [The lower bound](lower-bound.md)
+- [Machine identity](machine-identity.md)
+- [Named resources](machine-resources.md)
+- [A placer's memory, and its stalls on deployment](memory.md)
+- [Observing results without stalling the placer](monitoring.md)
+- [Operator processes and state](operator-state.md)
+- [Coverage past saturation](overload.md)
+- [How do the placers change?](placer-membership.md)
+- [From a placer's restart to a repair](placer-restarts.md)
+- [Removing the placer's tuning mechanisms](placer-tuning.md)
+- [Do the restore and replacement procedures survive a fault at each step?](procedure-faults.md)
+- [The promise check's unexplained entries](promise-check-entries.md)
+- [Figures of frame protocol 1](protocol-1-figures.md)
+- [Recovery: from a fault to a full result](recovery.md)
+- [Reducing in the producer](reduced-batches.md)
+- [Replication: off by default](replication.md)
+- [Send reports that seemed inconsistent](send-reports.md)
+- [Separate machines, and ten times the size](separate-machines.md)
+- [Minimizing the shortfall probability](shortfall.md)
+- [Deterministic simulation](simulation.md)
+- [Coarsening, the move cache and the output ranking](solver-coarsening.md)
+- [Full derivations of the solver's guarantees](solver-proofs.md)
+- [Rebalancing in bounded steps](solver-rebalance.md)
+- [Repair, shedding and packing](solver-repair.md)
+- [The local search](solver-search.md)
+- [Choosing standbys](solver-standbys.md)
+- [Commit latency when etcd's leader is lost](store-failover.md)
+- [How does the store survive a rolled-back disk, with etcd's public interfaces only?](store-generations.md)
+- [Which history does a cold start continue?](store-histories.md)
+- [etcd's memory under faults](store-memory.md)
+- [When may a restarted etcd member vote?](store-rejoin.md)
+- [Answering "what happened to this substation?"](substation-look-up.md)
+- [Review of the fault tests](test-review.md)
+- [Partitions without root](testbed-partitions.md)
+- [Running 1,200 workers on one machine](testbed-processes.md)
+- [Transport, epoch encoding and authentication](transport.md)
+- [The tree approximation](tree-approximation.md)
+- [Unconfirmed leads](unconfirmed-leads.md)
