@@ -22,11 +22,11 @@ WINDOW = 1_800_000_000  # of 1 s, and so also its start in Unix seconds
 ROOT_SUBSCRIBER = 10**6  # an incarnation
 
 
-def make_batch(layout, window, sources, values):
+def make_batch(graph, window, sources, values):
     """Return a batch with one reading for each source."""
     counts, readings = np.ones((len(sources), 1), int), np.array(values, float)[:, None]
     rows = reduce_sources(SourceWindows(np.array(sources), counts, np.zeros(len(sources), bool), readings))
-    return messages.Batch(1, layout.schema_digest, window, 0.0, rows.tobytes())
+    return messages.Batch(1, graph.schema_digest, window, 0.0, rows.tobytes())
 
 
 class MemoryLink:

@@ -94,4 +94,4 @@ def replace_epoch_fields(record, **fields):
 def make_view(state):
     deployment = state.epoch.deployments[0]
     catalog = decode_blob(state.specification.blobs[deployment.catalog_digest], Catalog)
-    return PipelineView(state.record, deployment, state.record.layouts[deployment.layout_digest], catalog)
+    return PipelineView(state.record, deployment, state.record.graphs[deployment.graph_digest], catalog)

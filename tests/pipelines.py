@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ridethrough.model.compiled_graph import build_layout
+from ridethrough.model.compiled_graph import compile_graph
 from ridethrough.model.graph import build_graph
 from ridethrough.model.inventory import Cluster, FailureDomain, Inventory
 from ridethrough.model.pipeline import Operator, Output, Pipeline, Source
@@ -28,8 +28,8 @@ def make_pipeline(leaf_count=2, leaf_size=2, rate=None, **fields):
     return Pipeline(**defaults | fields)
 
 
-def make_layout(*arguments, **fields):
-    return build_layout(build_graph(make_pipeline(*arguments, **fields)))
+def make_graph(*arguments, **fields):
+    return compile_graph(build_graph(make_pipeline(*arguments, **fields)))
 
 
 def make_inventory(cluster_count=3, machines=2, capacity=200):

@@ -152,8 +152,8 @@ async def wait_until_settled(epochs, is_expected):
 async def measure_fault(cluster, domains, epochs, signal_number):
     await wait_until_settled(epochs, lambda epoch: epoch.incarnations.all() and epoch.deployments)
     await asyncio.sleep((0.95 - time.time()) % 1)
-    epoch, (layout,) = epochs[-1][1].epoch, epochs[-1][1].layouts.values()
-    root_cluster = epoch.find_cluster(epoch.operator_slots[next(iter(layout.outputs.values()))])
+    epoch, (graph,) = epochs[-1][1].epoch, epochs[-1][1].graphs.values()
+    root_cluster = epoch.find_cluster(epoch.operator_slots[next(iter(graph.outputs.values()))])
     (domain,) = domains.keys() & cluster.inventory.clusters[root_cluster].domains
     lost_clusters, fault_time, epoch_count = cluster.inventory.find_clusters(domain), time.time(), len(epochs)
     for process in domains[domain]:

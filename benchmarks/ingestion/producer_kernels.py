@@ -13,7 +13,7 @@ import numpy as np
 from ridethrough.client.producer.api import load_kernels
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.sealer import WindowSealer
-from ridethrough.model.compiled_graph import build_catalog, build_layout
+from ridethrough.model.compiled_graph import build_catalog, compile_graph
 from ridethrough.model.graph import build_graph
 from ridethrough.operators.moments import SUM
 from tests.pipelines import make_pipeline
@@ -34,8 +34,8 @@ CASES = {
 
 def measure_case(order, window_seconds, call_size):
     graph = build_graph(make_pipeline(SOURCE_COUNT // 16, 16, window_ms=1000 * window_seconds))
-    sealer = WindowSealer(build_layout(graph), 0, 5000, ProducerCounters())
-    sealer.set_sources(sealer.layout, build_catalog(graph), np.arange(SOURCE_COUNT), START)
+    sealer = WindowSealer(compile_graph(graph), 0, 5000, ProducerCounters())
+    sealer.set_sources(sealer.graph, build_catalog(graph), np.arange(SOURCE_COUNT), START)
     sources, ordinals = np.divmod(order, READINGS_PER_SOURCE)
     values = np.random.default_rng(1).integers(1000, size=CALL_SIZE).astype(float)
     call_count, call_ns = max(window_seconds, 5) * CALLS_PER_SECOND, 10**9 // CALLS_PER_SECOND

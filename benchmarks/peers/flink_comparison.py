@@ -1,7 +1,7 @@
 """Alternates ridethrough and tuned Flink on the same pipeline: recovery time, LCS, CPU and memory.
 
-Run it as `python -m benchmarks.peers.flink_comparison --workers 10`. Both lose the fifth of their workers that holds the
-root. Flink's heartbeat timeouts are searched first unless given. Load generators and Flink's JIT compiler are
+Run it as `python -m benchmarks.peers.flink_comparison --workers 10`. Both lose the fifth of their workers that holds
+the root. Flink's heartbeat timeouts are searched first unless given. Load generators and Flink's JIT compiler are
 excluded from CPU time. ridethrough always has five placers with etcd; Flink has ZooKeeper and a standby JobManager.
 """
 

@@ -140,7 +140,7 @@ def run_metric_updates(seed, draw_fields):
         plane.run_until(tick / 10 + 0.01)
         if tick < 80 and rng.random() < 0.08:
             plane.update_pipeline(make_version("abs", **draw_fields(rng)))
-        for index, metric in enumerate(plane.producers[0].sealer.layout.metrics):
+        for index, metric in enumerate(plane.producers[0].sealer.graph.metrics):
             for source in range(2):
                 plane.add_readings(0, source, {100 * (tick - 3 * source): values[metric]}, index)
     for result in plane.results:

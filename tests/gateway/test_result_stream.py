@@ -122,8 +122,8 @@ def test_the_unread_results_of_a_slow_reader_are_bounded_and_released():
 async def test_an_undeployed_output_s_stream_ends_after_the_results_that_await_their_commit(is_redeployed):
     async def subscribe_to_windows(pipeline, output):
         for index in range(2):
-            layout = SimpleNamespace(deadline_ms=1)
-            yield SimpleNamespace(**make_result(index)._asdict(), layout=layout, latency_ms=0, to_dict=dict)
+            graph = SimpleNamespace(deadline_ms=1)
+            yield SimpleNamespace(**make_result(index)._asdict(), graph=graph, latency_ms=0, to_dict=dict)
 
     queued = []
     archive = SimpleNamespace(accepts_output=KEY.__eq__, enqueue_result=queued.append)

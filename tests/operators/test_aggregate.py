@@ -4,15 +4,15 @@ import pytest
 from ridethrough.model.data.result import build_statistics
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
 from ridethrough.operators.moments import SourceWindows, reduce_sources
-from tests.pipelines import make_layout
+from tests.pipelines import make_graph
 
 
-def summarize_sources(layout, sources, counts, values):
+def summarize_sources(graph, sources, counts, values):
     windows = SourceWindows(
         np.array(sources), np.array(counts), np.zeros(len(sources), bool), np.array(values)[:, None]
     )
     return merge_summaries(
-        [summary for _, summary in summarize_leaves(reduce_sources(windows, layout.is_angle), layout)], False
+        [summary for _, summary in summarize_leaves(reduce_sources(windows, graph.is_angle), graph)], False
     )
 
 
@@ -23,7 +23,7 @@ def test_merged_statistics_equal_those_of_all_readings(metrics, seed):
     sources = rng.permutation(35)[:30]
     counts = rng.integers(1, 40, (len(sources), len(metrics)))
     values = rng.normal(1e6, 1e-3, counts.sum())  # a sum of squares would lose the whole variance
-    summary = summarize_sources(make_layout(5, 7, metrics=metrics), sources, counts, values)
+    summary = summarize_sources(make_graph(5, 7, metrics=metrics), sources, counts, values)
     assert set(summary.covered) == set(sources.tolist())
     segments = np.split(values, counts.cumsum()[:-1])
     for index, metric in enumerate(metrics):
@@ -36,16 +36,16 @@ def test_merged_statistics_equal_those_of_all_readings(metrics, seed):
 
 
 def test_an_overlapping_input_is_left_out_whole():
-    layout = make_layout(1, 4)
-    larger = summarize_sources(layout, [0, 1, 2], [[1], [1], [1]], [1.0, 2.0, 4.0])
-    smaller = summarize_sources(layout, [2, 3], [[1], [1]], [4.0, 8.0])
+    graph = make_graph(1, 4)
+    larger = summarize_sources(graph, [0, 1, 2], [[1], [1], [1]], [1.0, 2.0, 4.0])
+    smaller = summarize_sources(graph, [2, 3], [[1], [1]], [4.0, 8.0])
     merged = merge_summaries([smaller, larger], False)
     assert (list(merged.covered), merged.moments[0][:2]) == ([0, 1, 2], (3, 7.0))
 
 
 def compute_statistics(values, **fields):
     """Merge `values` as 2 leaves of 2 sources."""
-    summary = summarize_sources(make_layout(**fields), range(4), [[len(values) // 4]] * 4, values)
+    summary = summarize_sources(make_graph(**fields), range(4), [[len(values) // 4]] * 4, values)
     return build_statistics(("value",), summary.moments)["value"]
 
 

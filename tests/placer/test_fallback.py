@@ -31,7 +31,7 @@ def count_failover_connections(state, successor):
         counts.append(len(network.links.keys() - standby_addresses))  # a new standby delays no result
     view, network = make_view(state), RecordingNetwork()
     endpoint = Endpoint(network, deliver=None)
-    router, sources = Router(endpoint, incarnation=1), np.arange(view.layout.source_count)
+    router, sources = Router(endpoint, incarnation=1), np.arange(view.graph.source_count)
     router.set_view(view, sources, 0, Instant(0, 0))
     router.update_links(sources, Instant(0, 0))
     for time in range(100):
@@ -79,7 +79,7 @@ def test_a_fallback_does_not_increase_shedding(seed):
     for fallback_links in (False, True):
         state = fail_main_domain(make_state(*make_workload(seed, utilization=0.97), fallback_links=fallback_links))
         view = make_view(state)
-        leaves = view.layout.find_edges(np.arange(view.layout.source_count))[1]
+        leaves = view.graph.find_edges(np.arange(view.graph.source_count))[1]
         values.append(view.catalog.source_values[state.epoch.operator_slots[leaves] >= 0].sum())
         assert state.shed_count
     assert values[1] >= 0.998 * values[0]

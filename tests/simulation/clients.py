@@ -43,7 +43,7 @@ class ProducerApplication(ProducerCore):
         if len(self.source_indices) > len(catalog_names):
             removed_names = self.source_indices.keys() - catalog_names
             self._monitor.record_refusal(deployment.name, sample_index // READINGS_PER_WINDOW, removed_names)
-        for metric_index, metric in enumerate(self.view.layout.metrics):
+        for metric_index, metric in enumerate(self.view.graph.metrics):
             values = np.array([compute_reading(deployment.name, name, metric, timestamp) for name in names])
             report = self.sealer.add_readings(sources, timestamps, values, metric_index, wall_time)
             columns = catalog_indices, timestamps, values

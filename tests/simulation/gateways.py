@@ -179,7 +179,7 @@ class Sender:
             if not expiry_ns <= timestamp <= gateway.pipeline.read_time_ns() + gateway.pipeline.max_lead_ns:
                 self._monitor.record_refusal(MAIN_PIPELINE, window, [source])
             elif (
-                identity not in self._recorded and source in view.catalog.source_names and metric in view.layout.metrics
+                identity not in self._recorded and source in view.catalog.source_names and metric in view.graph.metrics
             ):
                 self._recorded.add(identity)
                 indices = np.array([view.catalog.source_names.index(source)], np.int32)

@@ -26,14 +26,14 @@ def list_partition_routes(cluster, kind, first, second):
 def compute_placed_coverage(cluster):
     """Return the share of the first subscriber's value that reaches it through operators that are not shed."""
     view = cluster.subscribers[0].process.node.follower.view
-    layout, slots = view.layout, view.record.epoch.operator_slots[view.deployment.operators]
-    is_connected, pending = np.zeros(len(slots), np.bool_), [layout.outputs["root"]]
+    graph, slots = view.graph, view.record.epoch.operator_slots[view.deployment.operators]
+    is_connected, pending = np.zeros(len(slots), np.bool_), [graph.outputs["root"]]
     for operator in pending:
         if slots[operator] != UNASSIGNED:
             is_connected[operator] = True
-            pending.extend(layout.input_operators[layout.input_offsets[operator] : layout.input_offsets[operator + 1]])
+            pending.extend(graph.input_operators[graph.input_offsets[operator] : graph.input_offsets[operator + 1]])
     values = view.catalog.source_values
-    return values[layout.mark_sources(is_connected)].sum() / values.sum()
+    return values[graph.mark_sources(is_connected)].sum() / values.sum()
 
 
 def measure_lost_coverage(cluster, duration, expected_coverage=1.0):

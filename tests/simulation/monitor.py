@@ -25,7 +25,7 @@ CORE_ERROR, LIVENESS, UNBOUNDED_STATE = "core_error", "liveness", "unbounded_sta
 def has_blobs(values, epoch):
     digests = [epoch.inventory_digest]
     for deployment in (*epoch.deployments, *epoch.staged_deployments):
-        digests += [deployment.pipeline_digest, deployment.layout_digest, deployment.catalog_digest]
+        digests += [deployment.pipeline_digest, deployment.graph_digest, deployment.catalog_digest]
     return all(f"blobs/{digest.hex()}/0" in values for digest in digests)
 
 
@@ -115,7 +115,7 @@ class Monitor(logging.Handler):
         self.history.append(observation.describe_result(observer, self._scheduler.wall_time, result))
         self.on_time_coverages[observer.partition("#")[0]][window] = result.coverage * result.on_time
         view = result._view
-        if foreign := result.covered - self._find_computed_sources(view, window, view.layout.outputs[result.output]):
+        if foreign := result.covered - self._find_computed_sources(view, window, view.graph.outputs[result.output]):
             self.report_violation(Promise.FAILOVER, f"{description}: sources {list(foreign)} are from another epoch")
         refused = self._refused_sources.get((result.pipeline, window), ())
         if not any(result.source_names[index] in refused for index in result.covered):
@@ -125,17 +125,17 @@ class Monitor(logging.Handler):
 
     def _find_computed_sources(self, view, window, operator):
         """Return the sources that can have reached `operator` through partials of the view's own epoch."""
-        layout, epoch = view.layout, view.record.epoch
-        if layout.leaf_sizes[operator]:
-            return BitMap(layout.mark_sources(np.arange(len(layout.levels)) == operator).nonzero()[0].tolist())
+        graph, epoch = view.graph, view.record.epoch
+        if graph.leaf_sizes[operator]:
+            return BitMap(graph.mark_sources(np.arange(len(graph.levels)) == operator).nonzero()[0].tolist())
         slots, sources = epoch.operator_slots[view.deployment.operators], BitMap()
-        children = layout.input_operators[layout.input_offsets[operator] : layout.input_offsets[operator + 1]]
+        children = graph.input_operators[graph.input_offsets[operator] : graph.input_offsets[operator + 1]]
         for child in children.tolist():
             computed = self._find_computed_sources(view, window, child)
             if slots[child] != slots[operator]:
                 # Sibling leaves on one worker may report together, under the index of the first.
-                siblings = children[(slots[children] == slots[child]) & (layout.leaf_sizes[children] > 0)]
-                senders = (child, siblings.min()) if layout.leaf_sizes[child] else (child,)
+                siblings = children[(slots[children] == slots[child]) & (graph.leaf_sizes[children] > 0)]
+                senders = (child, siblings.min()) if graph.leaf_sizes[child] else (child,)
                 keys = [(epoch.number, view.deployment.name, window, sender) for sender in senders]
                 computed &= BitMap.union(*(self._sent_coverage[key] for key in keys))
             sources |= computed

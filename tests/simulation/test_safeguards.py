@@ -137,7 +137,7 @@ def test_without_the_schema_digest_an_update_relabels_sources(monkeypatch, expec
     accept_batch = Dataflow.accept_batch
 
     def accept_under_any_schema(dataflow, batch, now):
-        accept_batch(dataflow, replace(batch, schema_digest=next(reversed(dataflow._layouts), b"")), now)
+        accept_batch(dataflow, replace(batch, schema_digest=next(reversed(dataflow._graphs), b"")), now)
 
     monkeypatch.setattr(Dataflow, "accept_batch", accept_under_any_schema)
     expect_violation(Promise.EXACT_COVERAGE, "sum of", repeat_fault("update_pipeline"))

@@ -22,7 +22,7 @@ def test_a_watcher_receives_a_snapshot_and_then_small_deltas(records):
         assert downstream.receive_update(RecordingLink(), link.messages[-1]).data == record.data
     snapshot, delta = link.messages
     assert len(delta.payload) < len(snapshot.payload) / 4
-    assert not delta.layout_blobs
+    assert not delta.graph_blobs
 
 
 def test_a_lower_epoch_and_a_second_digest_are_refused(records):
@@ -39,7 +39,7 @@ def test_a_delta_without_its_base_requests_a_snapshot(records):
     assert link.messages == [Watch(0)]
 
 
-def test_a_watcher_that_skipped_an_epoch_receives_no_layout_again(records):
+def test_a_watcher_that_skipped_an_epoch_receives_no_graph_again(records):
     upstream, downstream, link = EpochFeed(), EpochFeed(), RecordingLink()
     latest = replace_epoch_fields(records[1], number=records[1].epoch.number + 1)
     downstream.publish_record(records[0])
@@ -47,7 +47,7 @@ def test_a_watcher_that_skipped_an_epoch_receives_no_layout_again(records):
         upstream.publish_record(record)
     upstream.handle_watch(link, Watch(downstream.number))
     update = link.messages.pop()
-    assert not update.layout_blobs and downstream.receive_update(link, update).layout_blobs == latest.layout_blobs
+    assert not update.graph_blobs and downstream.receive_update(link, update).graph_blobs == latest.graph_blobs
     assert EpochFeed().receive_update(link, update) is None
     downstream.handle_watch(link, link.messages.pop())
     assert EpochFeed().receive_update(link, link.messages.pop()).data == latest.data

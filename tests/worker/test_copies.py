@@ -11,7 +11,7 @@ from ridethrough.worker.dataflow.readings import WindowReadings
 from ridethrough.worker.dataflow.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW, DataPlane
-from tests.pipelines import make_layout, make_pipeline
+from tests.pipelines import make_graph, make_pipeline
 
 ALL, EVEN, ODD = range(10), range(0, 10, 2), range(1, 10, 2)
 
@@ -147,12 +147,12 @@ def make_batch(sources=(0, 1), **columns):
     ],
 )
 def test_an_inconsistent_batch_is_refused(batch):
-    layout = make_layout()
-    readings = WindowReadings(layout, 0, SourceHistory())
+    graph = make_graph()
+    readings = WindowReadings(graph, 0, SourceHistory())
     with pytest.raises(ProtocolError):
-        readings.add_batch(batch, layout, 1)
+        readings.add_batch(batch, graph, 1)
     assert readings.batch_count == 0
-    readings.add_batch(make_batch(), layout, 1)
+    readings.add_batch(make_batch(), graph, 1)
     assert readings.copies.selected[0].take_readings(np.arange(2)).readings.tolist() == [[1, 0], [2, 5]]
 
 

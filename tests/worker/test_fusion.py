@@ -35,7 +35,7 @@ def compute_root_partial(view, batches, after_step=lambda dataflow: None):
         now = Instant(1 + step / 10, WINDOW + 1 + step / 10)
         if step < len(batches):
             sources = np.array(batches[step], "<i4")
-            dataflow.accept_batch(make_batch(view.layout, WINDOW, sources, 2.0**sources), now)
+            dataflow.accept_batch(make_batch(view.graph, WINDOW, sources, 2.0**sources), now)
         dataflow.expire_windows(now)
         dataflow.advance(now)
         if subscriber.messages:
@@ -124,7 +124,7 @@ def test_a_group_that_loses_leaves_does_not_replace_its_partial_with_a_smaller_o
     def remove_leaves(dataflow):
         """As `limit_draining` does."""
         (assignment,) = dataflow._assignments.values()
-        assignment.leaf_groups = LeafGroups(view.layout, {0: [0], 1: [1], 3: [3]})
+        assignment.leaf_groups = LeafGroups(view.graph, {0: [0], 1: [1], 3: [3]})
 
     partial = compute_root_partial(view, [[0, 4, 5, 8, 9], [2]], remove_leaves)
     assert list(partial.summary.covered) == [0, 2, 4, 5, 8, 9]

@@ -64,7 +64,7 @@ class ClosingPlane(DataPlane):
     def send_reading(self, index, time_ms):
         sealer = self.all_producers[index].sealer
         columns = np.zeros(1, int), np.array([WINDOW * 10**9 + time_ms * 10**6]), np.ones(1)
-        reports = [sealer.add_readings(*columns, metric, self.now.wall) for metric in range(len(sealer.layout.metrics))]
+        reports = [sealer.add_readings(*columns, metric, self.now.wall) for metric in range(len(sealer.graph.metrics))]
         self.accepted_times.update([time_ms] * reports[0].accepted)
 
     def run_pattern(self, name, events):

@@ -15,8 +15,8 @@ def run_until(plane, end_seconds):
 
 
 def send_window(plane, window):
-    [layout], [worker] = plane.record.layouts.values(), plane.workers.values()
-    worker.handle_message(RecordingLink(), make_batch(layout, WINDOW + window, [0], [1.0]), plane.now)
+    [graph], [worker] = plane.record.graphs.values(), plane.workers.values()
+    worker.handle_message(RecordingLink(), make_batch(graph, WINDOW + window, [0], [1.0]), plane.now)
 
 
 def create_plane(deadline_seconds):

@@ -11,7 +11,7 @@ from ridethrough.worker.dataflow.copies import CopySelector, decode_batch
 from ridethrough.worker.dataflow.source_history import SourceHistory
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
-from tests.pipelines import make_layout, make_pipeline
+from tests.pipelines import make_graph, make_pipeline
 from tests.worker.test_copies import ALL, assert_whole, make_batch, run_window, start_gateways
 
 
@@ -126,10 +126,10 @@ def test_unchanged_peers_are_reported_once():
 
 
 def test_a_source_that_delays_the_merge_separates_no_copies_of_another():
-    layout = make_layout()
-    copies, end_time = CopySelector(layout, WINDOW, SourceHistory()), WINDOW + 1
+    graph = make_graph()
+    copies, end_time = CopySelector(graph, WINDOW, SourceHistory()), WINDOW + 1
     for producer in range(2):
-        batch = decode_batch(make_batch(flags=HAS_RAW | CONTESTED, fingerprint=producer + 1), layout)
+        batch = decode_batch(make_batch(flags=HAS_RAW | CONTESTED, fingerprint=producer + 1), graph)
         if producer:
             copies.delay_merge(BitMap([1]), 0.35, end_time + 0.2)
         copies.add_batch(batch._replace(producer=producer), 0.35, None, end_time + 0.2)

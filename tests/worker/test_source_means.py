@@ -12,12 +12,12 @@ WINDOW = 1000
 def test_only_the_classifier_receives_source_means():
     view = make_view(make_state())
     slots = np.zeros_like(view.record.epoch.operator_slots)
-    slots[[view.layout.outputs["root"], view.layout.outputs["classifier"]]] = 1, 2
+    slots[[view.graph.outputs["root"], view.graph.outputs["classifier"]]] = 1, 2
     network, now = RecordingNetwork(), Instant(0, WINDOW + 1)
     dataflow = create_dataflow(1, network)
     dataflow.activate_epoch(replace_epoch_fields(view.record, operator_slots=slots), 0, now)
-    sources = np.arange(view.layout.source_count, dtype="<i4")
-    dataflow.accept_batch(make_batch(view.layout, WINDOW, sources, sources), now)
+    sources = np.arange(view.graph.source_count, dtype="<i4")
+    dataflow.accept_batch(make_batch(view.graph, WINDOW, sources, sources), now)
     dataflow.advance(now)
     has_means = {
         address: {bool(partial.summary.source_means) for partial in message.partials}

@@ -80,7 +80,7 @@ def test_a_producer_that_gets_an_update_of_the_metrics_late_keeps_its_part(metri
         elif tick == 37:
             del producers.cores[1].follower.handle_message
             producers.plane.send_epoch(producers.cores[1])
-        for metric in range(len(producers.cores[index := int(tick in (33, 35))].sealer.layout.metrics)):
+        for metric in range(len(producers.cores[index := int(tick in (33, 35))].sealer.graph.metrics)):
             producers.send_reading(index, tick, metric)
     assert producers.get_counts()[3] == 10
 

@@ -10,7 +10,8 @@ from weakref import WeakSet, WeakValueDictionary
 from ridethrough.client.admin import AdminClient, load_client_config
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
-from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS, Producer, load_kernels
+from ridethrough.client.producer.api import Producer, load_kernels
+from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
 from ridethrough.client.reachability import ReachabilityProbe
 from ridethrough.client.subscriber.api import Subscriber
 from ridethrough.client.subscriber.core import SubscriberCore

@@ -171,11 +171,11 @@ class EpochFollower:
         elif self.view is not None and (record.epoch.operator_slots[deployment.operators] == UNASSIGNED).all():
             return  # this epoch can deliver nothing, while workers that only the placers have lost may still be running
         elif self._catalog is not None and self._catalog[0] == deployment.catalog_digest:
-            self.view = PipelineView(record, deployment, record.layouts[deployment.layout_digest], self._catalog[1])
+            self.view = PipelineView(record, deployment, record.graphs[deployment.graph_digest], self._catalog[1])
             self.error = None
         else:
             self._requested_digest, self._next_request_time = deployment.catalog_digest, now.monotonic
             self._reply_deadlines = {}
-            source_count = record.layouts[deployment.layout_digest].source_count
+            source_count = record.graphs[deployment.graph_digest].source_count
             self._retry_interval = max(CATALOG_RETRY_INTERVAL, CATALOG_SECONDS_PER_SOURCE * source_count)
             self._next_relay_request_time = now.monotonic + self._retry_interval

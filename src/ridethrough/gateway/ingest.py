@@ -32,7 +32,7 @@ from ridethrough.gateway.overload import OverloadController
 from ridethrough.gateway.request_log import RequestLog
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 
@@ -145,8 +145,8 @@ class PipelineInput:
         self.get_schema()
 
     @property
-    def layout(self) -> Layout:
-        return self._producer.view.layout
+    def graph(self) -> CompiledGraph:
+        return self._producer.view.graph
 
     @property
     def close_error(self) -> RidethroughError | None:
@@ -161,10 +161,10 @@ class PipelineInput:
 
     def get_schema(self) -> Schema:
         deployment = self._producer.view.deployment
-        if (digests := (deployment.layout_digest, deployment.catalog_digest)) != self._digests:
+        if (digests := (deployment.graph_digest, deployment.catalog_digest)) != self._digests:
             self._digests = digests
             self._update_schema()
-        self._schema.expiry_ms = self.layout.find_first_open_window(self._context.read_time()) * self.layout.window_ms
+        self._schema.expiry_ms = self.graph.find_first_open_window(self._context.read_time()) * self.graph.window_ms
         return self._schema
 
     def get_request_schema(self, watermark_ns: int | None) -> Schema:
@@ -175,21 +175,21 @@ class PipelineInput:
     def _update_schema(self) -> None:
         schema, view, names = self._schema, self._producer.view, self._producer.source_names
         was_required = self.required_metrics
-        schema.update_names(names, view.layout.metrics, set(names).difference(view.catalog.source_names))
+        schema.update_names(names, view.graph.metrics, set(names).difference(view.catalog.source_names))
         self._resolve_source_list.cache_clear()
-        schema.angle_metrics = view.layout.angle_metrics
+        schema.angle_metrics = view.graph.angle_metrics
         if len(schema.is_shed):
             schema.is_shed = np.pad(schema.is_shed, (0, len(names) - len(schema.is_shed)))
         self.streams.extend_sources(len(names))
         sources = resolve_names(schema.sources, view.catalog.source_names)[0]
-        metrics = resolve_names(schema.metrics, view.layout.metrics)[0]
+        metrics = resolve_names(schema.metrics, view.graph.metrics)[0]
         self.source_values = np.zeros(len(names))
         self.source_values[sources] = view.catalog.source_values / view.catalog.source_values.sum()
         self.required_metrics = np.zeros((len(names), len(schema.metric_names)), np.bool_)
         mask = view.catalog.has_metrics
         self.required_metrics[np.ix_(sources, metrics)] = True if mask is None else mask.reshape(len(sources), -1)
         self._metric_indices = None
-        if tuple(schema.metric_names) != view.layout.metrics:
+        if tuple(schema.metric_names) != view.graph.metrics:
             self._metric_indices = np.full(len(schema.metric_names) + 1, UNKNOWN, np.int32)
             self._metric_indices[metrics] = np.arange(len(metrics))
         self._early_slots = compute_slots(self.name, names)
@@ -213,7 +213,7 @@ class PipelineInput:
 
     def parse_watermark(self, text: str) -> int:
         """Validate a watermark before the readings that it accompanies are applied."""
-        limit_ns = self.read_time_ns() + (self._config.max_lead_ms + self.layout.window_ms) * 10**6
+        limit_ns = self.read_time_ns() + (self._config.max_lead_ms + self.graph.window_ms) * 10**6
         if not (text.isdecimal() and len(text) == 19 and int(text) <= limit_ns):
             raise InvalidInputError(
                 f"the watermark is {quote_value(text)}; expected Unix nanoseconds, at most {limit_ns} "
@@ -289,7 +289,7 @@ class PipelineInput:
         return report
 
     def _record_early_readings(self, readings: Readings) -> None:
-        now_ns, window_ns, timestamps = self.read_time_ns(), self.layout.window_ms * 10**6, readings.timestamps
+        now_ns, window_ns, timestamps = self.read_time_ns(), self.graph.window_ms * 10**6, readings.timestamps
         self._context.early_readings.record_time(now_ns)
         if timestamps.max(initial=0) >= (next_window_ns := (now_ns // window_ns + 1) * window_ns):
             max_timestamp_ns = now_ns + (self._config.max_lead_ms + 1000) * 10**6  # the producer reads the clock later
@@ -341,7 +341,7 @@ class PipelineInput:
 
     def record_lag(self, stream: InputStream, reading_count: int, newest_ns: int) -> None:
         lag_s = (self.read_time_ns() - newest_ns) / 1e9 + stream.poll_duration_s
-        self._context.overload.record_batch(reading_count, lag_s, self.layout.deadline_ms / 1000)
+        self._context.overload.record_batch(reading_count, lag_s, self.graph.deadline_ms / 1000)
 
     def _find_newest_time(self, timestamps: IntArray) -> int:
         """Ignore the timestamps that the producer refuses as `future`."""

@@ -120,19 +120,19 @@ class _OutputServer:
     async def _follow_epochs(self) -> None:
         absent_names: list[str] = []
         async for record in self._client.watch_epochs(probes_relays=True):
-            layouts = {entry.name: record.layouts[entry.layout_digest] for entry in record.epoch.deployments}
+            graphs = {entry.name: record.graphs[entry.graph_digest] for entry in record.epoch.deployments}
             self._hub.timings = {
-                name: PipelineTiming(item.window_ms, item.deadline_ms) for name, item in layouts.items()
+                name: PipelineTiming(item.window_ms, item.deadline_ms) for name, item in graphs.items()
             }
             if self._archive is not None:
                 self._archive.update_timings(self._hub.timings)
-            self._hub.update_outputs({(name, output) for name, layout in layouts.items() for output in layout.outputs})
+            self._hub.update_outputs({(name, output) for name, graph in graphs.items() for output in graph.outputs})
             previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
             if absent_names and absent_names != previous_names:
                 logger.warning("configured pipelines or outputs are not deployed", extra={"names": absent_names[:20]})
-            for name in self._followers.keys() - layouts.keys():
+            for name in self._followers.keys() - graphs.keys():
                 self._followers.pop(name).cancel()
-            for name in layouts.keys() - self._followers.keys():
+            for name in graphs.keys() - self._followers.keys():
                 self._followers[name] = asyncio.create_task(self._follow_pipeline(name))
             self._epoch_number = record.epoch.number
             self._epoch_changed.set()

@@ -200,7 +200,7 @@ class ResultHub:
         async for result in self._subscribe(*key):
             if result.window_end_ms <= subscription.window_end_ms:
                 continue  # a renewed subscription can repeat a window
-            lifetime_ms = result.window_end_ms - result.window_start_ms + result.layout.deadline_ms - result.latency_ms
+            lifetime_ms = result.window_end_ms - result.window_start_ms + result.graph.deadline_ms - result.latency_ms
             subscription.expiry_time = time.monotonic() + lifetime_ms / 1000
             subscription.window_end_ms, subscription.coverage = result.window_end_ms, result.coverage
             subscription.result_count += 1
@@ -222,7 +222,7 @@ class ResultHub:
                 asyncio.get_running_loop().call_soon(self._encode_results)
 
     def _encode_result(self, result: Result, subscription: _Subscription) -> None:
-        data = msgspec.json.encode(result.to_dict() | {"deadline_ms": result.layout.deadline_ms}, enc_hook=repr)
+        data = msgspec.json.encode(result.to_dict() | {"deadline_ms": result.graph.deadline_ms}, enc_hook=repr)
         window = result.window_start_ms, result.window_end_ms
         encoded = EncodedResult(result.pipeline, result.output, *window, result.coverage, data)
         if subscription.archive is None:

@@ -19,7 +19,7 @@ _SOURCE_WINDOW_COST = 10  # sealing and sending one, in readings
 
 
 def _compute_source_cost(pipeline: PipelineInput) -> float:
-    return _SOURCE_WINDOW_COST * INTERVAL_S * 1000 / pipeline.layout.window_ms
+    return _SOURCE_WINDOW_COST * INTERVAL_S * 1000 / pipeline.graph.window_ms
 
 
 class Shedder:

@@ -1,4 +1,4 @@
-"""The compact forms of a pipeline: a `Layout` for workers and clients, and a `Catalog` for clients only."""
+"""The compact forms of a pipeline: a `CompiledGraph` for workers and clients, and a `Catalog` for clients only."""
 
 from functools import cached_property
 from typing import Any
@@ -35,7 +35,7 @@ class OperatorSpec(msgspec.Struct, frozen=True):
     memory_mib: float = 0.0  # as declared
 
 
-class Layout(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
+class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=True):
     """The operator graph. Only the compressed source names grow with the sources."""
 
     schema_digest: bytes  # of `operator_schema_digest`, and of what makes each source's window complete
@@ -218,7 +218,7 @@ def _encode_runs(graph: PipelineGraph) -> tuple[IntArray, IntArray]:
     return sources[edges], leaves[edges]
 
 
-def build_layout(graph: PipelineGraph) -> Layout:
+def compile_graph(graph: PipelineGraph) -> CompiledGraph:
     pipeline = graph.pipeline
     operators = pipeline.operators
     inputs = [[graph.operator_indices[name] for name in operator.inputs] for operator in operators]
@@ -238,7 +238,7 @@ def build_layout(graph: PipelineGraph) -> Layout:
     schema = pipeline.name, source_names, pipeline.metrics, pipeline.window_ms, angle_metrics
     operator_schema_digest = compute_digest(ENCODER.encode(schema))
     completeness = [(float(source.rate or 0), source.metrics) for source in pipeline.sources]
-    return Layout(
+    return CompiledGraph(
         schema_digest=compute_digest(
             ENCODER.encode((operator_schema_digest, float(pipeline.min_completeness), completeness))
         ),

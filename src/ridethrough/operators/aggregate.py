@@ -12,7 +12,7 @@ from ridethrough.model.arrays import (
     IntArray,
     find_run_starts,
 )
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_sources
 from ridethrough.model.data.summary import Annotation, Moments, Summary, merge_provenances
 from ridethrough.operators import moments
@@ -26,18 +26,20 @@ _ANNOTATIONS = {
 }
 
 
-def summarize_leaves(rows: SourceRows, layout: Layout, leaves: IndexArray | None = None) -> list[tuple[int, Summary]]:
+def summarize_leaves(
+    rows: SourceRows, graph: CompiledGraph, leaves: IndexArray | None = None
+) -> list[tuple[int, Summary]]:
     """Return a summary for each run of sources that feed the same leaf, and another for its incomplete sources.
 
     `leaves` is the leaf under which each row is summarized; by default each leaf that its source feeds.
     """
     if leaves is None:
-        indices, leaves = layout.find_edges(rows["source"])
+        indices, leaves = graph.find_edges(rows["source"])
         rows = rows.take(indices)
     summaries, flags = [], int(np.bitwise_or.reduce(rows["flags"]))
     if flags & INCOMPLETE:
         is_complete, starts = rows["flags"] & INCOMPLETE == 0, find_run_starts(leaves)
-        incomplete = _annotate_runs(rows, flags & (INCOMPLETE | moments.CONFLICTING), starts, layout)
+        incomplete = _annotate_runs(rows, flags & (INCOMPLETE | moments.CONFLICTING), starts, graph)
         runs = zip(leaves[starts].tolist(), incomplete, strict=True)
         summaries = [(leaf, Summary(EMPTY_BITMAP, entries)) for leaf, entries in runs if entries]
         rows, leaves = rows[is_complete], leaves[is_complete]
@@ -46,26 +48,26 @@ def summarize_leaves(rows: SourceRows, layout: Layout, leaves: IndexArray | None
 
     leaf_starts = find_run_starts(leaves)
     bounds = [*leaf_starts.tolist(), len(rows)]
-    source_means, leaf_moments = _merge_rows(rows, leaf_starts, layout)
+    source_means, leaf_moments = _merge_rows(rows, leaf_starts, graph)
     source_array = convert_sources(rows["source"])
     mean_rows = np.empty((len(rows), 1 + source_means.shape[1]))
     mean_rows[:, 0], mean_rows[:, 1:] = rows["source"], source_means
     run_leaves = leaves[leaf_starts]
-    annotations = _annotate_runs(rows, flags & moments.BELOW_RATE, leaf_starts, layout)
-    columns = (run_leaves.tolist(), layout.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
+    annotations = _annotate_runs(rows, flags & moments.BELOW_RATE, leaf_starts, graph)
+    columns = (run_leaves.tolist(), graph.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
     for leaf, needs_means, start, stop, entries, merged in zip(*columns, annotations, leaf_moments, strict=False):
         means = mean_rows[start:stop].tobytes() if needs_means else b""
         summaries.append((leaf, Summary(BitMap(source_array[start:stop]), entries, merged, means)))
     return summaries
 
 
-def _annotate_runs(rows: SourceRows, flags: int, run_starts: IntArray, layout: Layout) -> list[BitMap]:
+def _annotate_runs(rows: SourceRows, flags: int, run_starts: IntArray, graph: CompiledGraph) -> list[BitMap]:
     """Return each run's annotations for those of its rows' flags that are in `flags`."""
     annotations = [EMPTY_BITMAP] * len(run_starts)
     for flag, annotation in _ANNOTATIONS.items() if flags else ():
         if flag & flags:
             indices = (rows["flags"] & flag).nonzero()[0]
-            entries = convert_sources(rows["source"][indices] + annotation * layout.source_count)
+            entries = convert_sources(rows["source"][indices] + annotation * graph.source_count)
             for run, (start, stop) in enumerate(pairwise([*indices.searchsorted(run_starts).tolist(), len(indices)])):
                 if start < stop:
                     annotations[run] = annotations[run] | BitMap(entries[start:stop])
@@ -73,21 +75,23 @@ def _annotate_runs(rows: SourceRows, flags: int, run_starts: IntArray, layout: L
 
 
 @np.errstate(invalid="ignore")
-def _merge_rows(rows: SourceRows, starts: IntArray, layout: Layout) -> tuple[FloatArray, list[tuple[Moments, ...]]]:
+def _merge_rows(
+    rows: SourceRows, starts: IntArray, graph: CompiledGraph
+) -> tuple[FloatArray, list[tuple[Moments, ...]]]:
     """Return each source's means, with NaN for a metric without readings, and each run's moments."""
     counts, table = rows["counts"].astype(np.int64), rows["moments"].transpose(2, 0, 1).copy()
     means = summands = table[SUM] / counts
-    if layout.angle_metrics:
-        np.arctan2(table[Y_SUM], table[X_SUM], out=means, where=layout.is_angle)
+    if graph.angle_metrics:
+        np.arctan2(table[Y_SUM], table[X_SUM], out=means, where=graph.is_angle)
     if not counts.all():
         np.copyto(means, np.nan, where=counts == 0)
         np.copyto(table[SQUARES:], 0, where=counts == 0)
         summands = np.where(np.isnan(means), 0, means)
-    totals, merged = merge_runs(counts, table, starts, layout.is_angle)
+    totals, merged = merge_runs(counts, table, starts, graph.is_angle)
     columns = np.concatenate([totals[None], merged[:X_SUM], np.add.reduceat(summands, starts)[None], merged[X_SUM:]])
     runs = columns.transpose(1, 2, 0).tolist()
-    if layout.angle_metrics:  # only an angle keeps its Y_SUM
-        ends = [None if is_angle else -1 for is_angle in layout.is_angle.tolist()]
+    if graph.angle_metrics:  # only an angle keeps its Y_SUM
+        ends = [None if is_angle else -1 for is_angle in graph.is_angle.tolist()]
         runs = [[entry[:end] for entry, end in zip(run, ends, strict=True)] for run in runs]
     return means, [tuple(map(tuple, run)) for run in runs]
 

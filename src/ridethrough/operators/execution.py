@@ -10,7 +10,7 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
-from ridethrough.model.compiled_graph import Layout, OperatorSpec
+from ridethrough.model.compiled_graph import CompiledGraph, OperatorSpec
 from ridethrough.model.data.operator_state import OperatorOutput
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.pipeline import ANOMALY_KIND, OPERATOR_ENTRY_POINT_GROUP
@@ -50,11 +50,11 @@ class Definition(msgspec.Struct, frozen=True, eq=False, dict=True):
 
 
 # By operator name. Hashing large parameters again for each epoch would stall the worker.
-_parameter_digests: WeakKeyDictionary[Layout, dict[str, bytes]] = WeakKeyDictionary()
+_parameter_digests: WeakKeyDictionary[CompiledGraph, dict[str, bytes]] = WeakKeyDictionary()
 
 
-def build_definition(layout: Layout, spec: OperatorSpec) -> Definition:
-    digests = _parameter_digests.setdefault(layout, {})
+def build_definition(graph: CompiledGraph, spec: OperatorSpec) -> Definition:
+    digests = _parameter_digests.setdefault(graph, {})
     if spec.name not in digests:
         digests[spec.name] = compute_digest(msgspec.msgpack.encode(spec.parameters))
     return Definition(
@@ -62,13 +62,13 @@ def build_definition(layout: Layout, spec: OperatorSpec) -> Definition:
         spec.kind,
         spec.parameters,
         tuple(spec.input_names.values()),
-        layout.operator_schema_digest,
-        layout.source_count,
-        layout.source_name_blob,
-        layout.metrics,
-        layout.angle_metrics,
-        layout.window_ms,
-        layout.deadline_ms,
+        graph.operator_schema_digest,
+        graph.source_count,
+        graph.source_name_blob,
+        graph.metrics,
+        graph.angle_metrics,
+        graph.window_ms,
+        graph.deadline_ms,
         digests[spec.name],
     )
 
@@ -116,7 +116,7 @@ def load_kind(kind: str) -> Kind:
 
 @lru_cache(maxsize=4)
 def _decode_source_names(blob: bytes, schema_digest: bytes, source_count: int) -> tuple[str, ...]:
-    if not blob:  # a layout of store format 1, whose sources must not be confused with those of another schema
+    if not blob:  # a graph of store format 1, whose sources must not be confused with those of another schema
         return tuple(f"{schema_digest[:4].hex()}:{index}" for index in range(source_count))
     return decode_blob(blob, tuple[str, ...])
 

@@ -20,13 +20,14 @@ from ridethrough.placer.detection.startup import StartupGuard
 from ridethrough.placer.election.elector import Election
 from ridethrough.placer.election.heartbeats import HeartbeatSender
 from ridethrough.placer.election.leadership import Leadership
-from ridethrough.placer.epochs.controller import Controller, Runtime
+from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.fleet_time import TimeServer
 from ridethrough.placer.members import PlacerMembers
 from ridethrough.placer.reconciler import Reconciler
+from ridethrough.placer.runtime import Runtime
 from ridethrough.placer.tasks import TASK_RETRY_DELAY, TaskRunner
 from ridethrough.store.base import Store
 from ridethrough.transport import messages
@@ -392,7 +393,7 @@ class PlacerCore:
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record
         self._updates.enqueue_epoch(record.epoch, self.election)
-        self.detector.record_layouts(record, now)
+        self.detector.record_graphs(record, now)
         self.reconciler.record_epoch(record.epoch, now)
         placers = record.epoch.placers.merge_configured(self.members.configured)
         if placers != self.members.current and not self.evidence.report.is_restoring:

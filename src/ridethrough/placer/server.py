@@ -20,8 +20,8 @@ from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.monitor import create_monitor_application
 from ridethrough.placer.dashboard.routes import MONITOR_TIMEOUT, MonitoringApi
 from ridethrough.placer.dashboard.what_if import WhatIfClient, create_what_if_application
-from ridethrough.placer.epochs.controller import ResultT
 from ridethrough.placer.planning.compiler import COMPILE_TIMEOUT, CompilerClient, create_compiler_application
+from ridethrough.placer.runtime import ResultT
 from ridethrough.placer.storage import PlacerStorage
 from ridethrough.process.setup import run_process, trim_heap_periodically, wait_for_shutdown
 from ridethrough.process.sidecars import Sidecar, fork_sidecars

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from ridethrough.model.errors import RidethroughError
 from ridethrough.placer.detection.clock import ObserverClock
-from ridethrough.placer.epochs.controller import Runtime
+from ridethrough.placer.runtime import Runtime
 from ridethrough.transport.node import Instant
 
 logger = logging.getLogger(__name__)

@@ -12,7 +12,7 @@ from collections.abc import Callable
 import numpy as np
 
 from ridethrough.importers.cost_model import CostModel
-from ridethrough.model.compiled_graph import Layout, build_layout
+from ridethrough.model.compiled_graph import CompiledGraph, compile_graph
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.model.graph import build_graph
@@ -71,18 +71,18 @@ def measure_tasks(*tasks: WindowTask) -> list[float]:
 
 def make_leaf_task(source_count: int) -> WindowTask:
     """Return a function that does a leaf's work for one window."""
-    layout = _make_layout(1, source_count)
-    frame = ENCODER.encode(_make_batch(layout))
+    graph = _make_graph(1, source_count)
+    frame = ENCODER.encode(_make_batch(graph))
 
     def process_window() -> None:
-        ENCODER.encode(summarize_leaves(decode_batch(_BATCH_DECODER.decode(frame), layout).rows, layout))
+        ENCODER.encode(summarize_leaves(decode_batch(_BATCH_DECODER.decode(frame), graph).rows, graph))
 
     return process_window
 
 
 def make_aggregate_task(input_count: int) -> WindowTask:
     """Return a function that does an aggregate's work for one window."""
-    frames = _make_summary_frames(_make_layout(input_count, 16))
+    frames = _make_summary_frames(_make_graph(input_count, 16))
 
     def process_window() -> None:
         summaries = [_SUMMARY_DECODER.decode(frame) for frame in frames]
@@ -93,10 +93,10 @@ def make_aggregate_task(input_count: int) -> WindowTask:
 
 def make_classifier_task(input_count: int, sources_per_input: int) -> WindowTask:
     """Return a function that encodes, scores and commits one window."""
-    layout = _make_layout(input_count, sources_per_input)
-    frames = _make_summary_frames(layout)
-    spec, windows = layout.specs[input_count], itertools.count()
-    executor = Executor(load_kind(spec.kind), build_context(build_definition(layout, spec)))
+    graph = _make_graph(input_count, sources_per_input)
+    frames = _make_summary_frames(graph)
+    spec, windows = graph.specs[input_count], itertools.count()
+    executor = Executor(load_kind(spec.kind), build_context(build_definition(graph, spec)))
 
     def process_window() -> None:
         inputs = {spec.input_names[leaf]: _SUMMARY_DECODER.decode(frame) for leaf, frame in enumerate(frames)}
@@ -119,8 +119,8 @@ def _round_cost(cost_us: float) -> float:
     return float(f"{max(cost_us, 0):.2g}")
 
 
-def _make_layout(leaf_count: int, sources_per_leaf: int) -> Layout:
-    """Return the layout of `leaf_count` leaves followed by one classifier over them."""
+def _make_graph(leaf_count: int, sources_per_leaf: int) -> CompiledGraph:
+    """Return the graph of `leaf_count` leaves followed by one classifier over them."""
     leaves = [
         Operator(f"leaf-{leaf}", AGGREGATE_KIND, 1, tuple(f"sub-{leaf}-{index}" for index in range(sources_per_leaf)))
         for leaf in range(leaf_count)
@@ -135,16 +135,16 @@ def _make_layout(leaf_count: int, sources_per_leaf: int) -> Layout:
         operators=(*leaves, classifier),
         outputs=(Output(classifier.name),),
     )
-    return build_layout(build_graph(pipeline))
+    return compile_graph(build_graph(pipeline))
 
 
-def _make_batch(layout: Layout) -> Batch:
-    count = layout.source_count
+def _make_batch(graph: CompiledGraph) -> Batch:
+    count = graph.source_count
     values, counts = np.random.default_rng(0).normal(size=(count, 1)), np.ones((count, 1), dtype=np.int64)
     rows = reduce_sources(SourceWindows(np.arange(count), counts, np.zeros(count, dtype=np.bool_), values))
-    return Batch(0, layout.schema_digest, 0, 0.0, rows.tobytes())
+    return Batch(0, graph.schema_digest, 0, 0.0, rows.tobytes())
 
 
-def _make_summary_frames(layout: Layout) -> list[bytes]:
-    summaries = summarize_leaves(decode_batch(_make_batch(layout), layout).rows, layout)
+def _make_summary_frames(graph: CompiledGraph) -> list[bytes]:
+    summaries = summarize_leaves(decode_batch(_make_batch(graph), graph).rows, graph)
     return [ENCODER.encode(summary) for _, summary in summaries]

@@ -19,7 +19,7 @@ def encode_update(record: EpochRecord, base: EpochRecord | None, signature: byte
         record.digest,
         base.digest if base else b"",
         compress(record.data, base.data if base else b""),
-        tuple(blob for digest, blob in record.layout_blobs.items() if base is None or digest not in base.layouts),
+        tuple(blob for digest, blob in record.graph_blobs.items() if base is None or digest not in base.graphs),
         signature,
     )
 
@@ -38,7 +38,7 @@ class EpochFeed:
         self._delta_base_number = 0
         self._signature = b""
         self._snapshot: EpochUpdate | None = None
-        self._layout_numbers: dict[bytes, int] = {}  # by digest: the epoch since which every adopted one has the layout
+        self._graph_numbers: dict[bytes, int] = {}  # by digest: the epoch since which every adopted one has the graph
         self._held_numbers: dict[Link, int] = {}
         self.watchers: dict[Link, None] = {}
 
@@ -55,13 +55,13 @@ class EpochFeed:
                 link.send(Watch(0))
                 return None
             base = current.data
-        blobs = {compute_digest(blob): blob for blob in update.layout_blobs}
+        blobs = {compute_digest(blob): blob for blob in update.graph_blobs}
         data = decompress(update.payload, base)
         if compute_digest(data) != update.digest:  # only the number and the digest are signed
             raise ProtocolError(f"the payload of epoch {update.epoch} does not match its digest")
         try:
             record = decode_record(data, blobs, current)
-        except KeyError:  # the sender has omitted a layout that this feed no longer holds
+        except KeyError:  # the sender has omitted a graph that this feed no longer holds
             link.send(Watch(0))
             return None
         self._adopt_record(record, update)
@@ -92,9 +92,9 @@ class EpochFeed:
             update = self._delta
         else:
             update = self._snapshot = self._snapshot or encode_update(self.record, None, self._signature)
-            blobs = [blob for key, blob in self.record.layout_blobs.items() if self._layout_numbers[key] > held_number]
-            update = replace(update, layout_blobs=tuple(blobs))
-        size = len(update.payload) + sum(map(len, update.layout_blobs))
+            blobs = [blob for key, blob in self.record.graph_blobs.items() if self._graph_numbers[key] > held_number]
+            update = replace(update, graph_blobs=tuple(blobs))
+        size = len(update.payload) + sum(map(len, update.graph_blobs))
         if size > max_bytes:
             return 0
         self._held_numbers[link] = self.number
@@ -109,7 +109,7 @@ class EpochFeed:
         if self._defers_updates:  # so that no watcher skips the previous epoch
             self._update_watchers()
         self._delta_base_number = self.number
-        self._layout_numbers = {key: self._layout_numbers.get(key, record.epoch.number) for key in record.layout_blobs}
+        self._graph_numbers = {key: self._graph_numbers.get(key, record.epoch.number) for key in record.graph_blobs}
         self._delta, self._snapshot = (update, None) if update.base_digest else (None, update)
         self.record, self.number, self._signature = record, record.epoch.number, update.signature
         if not self._defers_updates:

@@ -138,7 +138,7 @@ class EpochUpdate(Message, frozen=True):
     digest: bytes
     base_digest: bytes  # of the epoch against which `payload` is a delta; empty if it is self-contained
     payload: bytes
-    layout_blobs: tuple[bytes, ...]  # those that the base epoch does not name
+    graph_blobs: tuple[bytes, ...]  # those that the base epoch does not name
     signature: bytes = b""  # a placer's, of `epoch` and `digest`; links add and verify it
 
 

@@ -32,9 +32,9 @@ def test_a_source_feeds_each_of_its_leaves_and_reaches_each_worker_once(output, 
     pair.assign_operators([0, 0, 0, 0, slot])
     send_window(pair, 0)
     pair.seal_window(0)
-    result, layout = pair.wait_for_result(0), pair.producers[0].view.layout
+    result, graph = pair.wait_for_result(0), pair.producers[0].view.graph
     assert (result.coverage, result.metrics["value"].count, result.metrics["value"].sum) == (1, *expected)
-    assert sum(len(decode_batch(batch, layout).rows) for batch in pair.list_delivered(Batch)) == 4 + 3 * slot
+    assert sum(len(decode_batch(batch, graph).rows) for batch in pair.list_delivered(Batch)) == 4 + 3 * slot
 
 
 def list_batches_for_raw_leaf():
@@ -46,7 +46,7 @@ def list_batches_for_raw_leaf():
     pair.assign_operators([0, 0, 0, 0, 1])
     send_window(pair, 0)
     pair.seal_window(0)
-    return [decode_batch(batch, pair.producers[0].view.layout) for batch in batches if batch.rows]
+    return [decode_batch(batch, pair.producers[0].view.graph) for batch in batches if batch.rows]
 
 
 def test_only_a_user_defined_leaf_gets_raw_readings_in_time_order():
@@ -81,7 +81,7 @@ def test_the_sources_of_an_unreachable_producer_are_cut_off_and_not_silent():
 @pytest.mark.parametrize(("sender", "expected"), [("localhost:0", True), (1, True), ("localhost:1", False), (2, False)])
 def test_only_a_sources_own_worker_can_request_its_raw_readings(sender, expected):
     pair = ProducerPair(make_pipeline())
-    conflict = CopyConflict(pair.producers[0].view.layout.schema_digest, WINDOW, BitMap(range(2**31)), BitMap())
+    conflict = CopyConflict(pair.producers[0].view.graph.schema_digest, WINDOW, BitMap(range(2**31)), BitMap())
     pair.producers[0]._router.record_conflict(conflict, sender, pair.now)
     send_window(pair, 0)
     pair.seal_window(0)

@@ -6,7 +6,7 @@ import pytest
 from ridethrough.client.producer import reading_log
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.sealer import WindowSealer
-from ridethrough.model.compiled_graph import build_catalog, build_layout
+from ridethrough.model.compiled_graph import build_catalog, compile_graph
 from ridethrough.model.data.result import build_statistics
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
@@ -30,12 +30,12 @@ def list_covered_counts(sealed):
 class Sealer(WindowSealer):
     def __init__(self, allowed_lateness_ms=100, **fields):
         graph = build_graph(make_pipeline(**fields))
-        super().__init__(build_layout(graph), allowed_lateness_ms, 5000, ProducerCounters())
-        self.set_sources(self.layout, build_catalog(graph), np.arange(SOURCE_COUNT), START)
+        super().__init__(compile_graph(graph), allowed_lateness_ms, 5000, ProducerCounters())
+        self.set_sources(self.graph, build_catalog(graph), np.arange(SOURCE_COUNT), START)
         self.catalog, self.partial_values = build_catalog(graph), {}
 
     def remove_sources(self, is_removed):
-        self.set_sources(self.layout, self.catalog, np.where(is_removed, -1, np.arange(SOURCE_COUNT)), START)
+        self.set_sources(self.graph, self.catalog, np.where(is_removed, -1, np.arange(SOURCE_COUNT)), START)
 
     def send_readings(self, sources, offsets_ms, values, metric=0, wall_time=START + 1.9):
         return self.add_readings(
@@ -230,8 +230,8 @@ def test_a_long_window_is_reduced_as_it_fills_and_stays_accurate(monkeypatch, se
             assert sealer.send_readings([0] * len(rows), offsets[rows], values[rows], metric, wall_time).accepted == 50
     (sealed,) = sealer.collect_sealed(START)
     assert sealer._log.arrays.times.nbytes < 16 * 2 * len(offsets) / 5 and not sealed.rows["flags"] & HAS_RAW
-    ((_, summary),) = summarize_leaves(sealed.rows, sealer.layout)
-    actual, resultant = build_statistics(sealer.layout.metrics, summary.moments), np.exp(1j * angles[:15_000]).mean()
+    ((_, summary),) = summarize_leaves(sealed.rows, sealer.graph)
+    actual, resultant = build_statistics(sealer.graph.metrics, summary.moments), np.exp(1j * angles[:15_000]).mean()
     assert (actual["power"].count, actual["power"].max) == (15_000, power[:15_000].max())
     assert actual["power"].stddev == pytest.approx((power[:15_000] - 1e9).std(), rel=1e-9, abs=0)
     assert actual["angle"].mean == pytest.approx(np.angle(resultant))

@@ -18,7 +18,7 @@ def views():
 
 
 def offer_result(selector, view, window, sources, sequence=1):
-    partial = Partial(view.layout.outputs["root"], sequence, Stage.PARTIAL, Summary(BitMap(sources), BitMap()))
+    partial = Partial(view.graph.outputs["root"], sequence, Stage.PARTIAL, Summary(BitMap(sources), BitMap()))
     selector.add_candidate(view, window, partial)
 
 
@@ -80,6 +80,6 @@ def test_a_classifier_with_overlapping_inputs_waits_for_all_of_them(inputs, is_d
     selector, summary = ResultSelector("classifier", min_coverage), Summary(BitMap(range(4)), BitMap())
     result_counts = []
     for sequence, stage in enumerate((Stage.PARTIAL, Stage.COMPLETE), 1):
-        selector.add_candidate(view, 100, Partial(view.layout.outputs["classifier"], sequence, stage, summary))
+        selector.add_candidate(view, 100, Partial(view.graph.outputs["classifier"], sequence, stage, summary))
         result_counts.append(len(collect_results(selector, 101.0)))
     assert result_counts == [is_delivered, not is_delivered]

@@ -10,7 +10,7 @@ from tests.pipelines import make_pipeline
 def publish_windows(first_sources, window_count=1500):
     view, subscription = make_view(make_state(make_pipeline(window_ms=50, deadline_ms=75_000))), Subscription("root", 1)
     subscription.adopt_view(view, 0)
-    epoch, operator = view.record.epoch, view.layout.outputs["root"]
+    epoch, operator = view.record.epoch, view.graph.outputs["root"]
     incarnation = epoch.incarnations.item(epoch.operator_slots[operator])
     for window in range(window_count):
         partial = Partial(operator, 1, Stage.PARTIAL, Summary(BitMap(range(4) if window else first_sources), BitMap()))

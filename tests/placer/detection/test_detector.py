@@ -143,10 +143,10 @@ def test_startup_grace_period_elapses_while_the_store_has_no_quorum(epoch_time, 
     assert (4 in detector.get_votes().failed) == is_failure_expected
 
 
-def test_a_large_layout_postpones_the_probe_timeout_for_a_limited_time():
+def test_a_large_graph_postpones_the_probe_timeout_for_a_limited_time():
     cluster, record, failed = ObservedCluster(), make_state(inventory=INVENTORY).record, []
     for digest in (b"first", b"second", b"third"):
-        cluster.detector.record_layouts(dataclasses.replace(record, layout_blobs={digest: bytes(10**7)}), cluster.now)
+        cluster.detector.record_graphs(dataclasses.replace(record, graph_blobs={digest: bytes(10**7)}), cluster.now)
         failed.append(cluster.run_workers(2.0, running=()))
     assert failed == [set(), set(), {1, 2, 3, 4}]
 
@@ -176,7 +176,7 @@ def test_only_a_repeated_or_shared_stall_raises_the_timeout_of_the_fleet():
 def stall_assigned_worker(deadline_ms, durations):
     """Return whether each stall of a worker with operators made it fail."""
     cluster, record = ObservedCluster(), make_state(make_pipeline(deadline_ms=deadline_ms), INVENTORY).record
-    cluster.detector.record_layouts(record, cluster.now)
+    cluster.detector.record_graphs(record, cluster.now)
     running = tuple(cluster.links.keys() - {record.epoch.incarnations[record.epoch.operator_slots[0]]})
     failures = []
     for duration in durations:

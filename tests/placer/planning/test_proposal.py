@@ -82,10 +82,10 @@ def test_a_prepared_repair_equals_the_one_computed_at_the_failure(monkeypatch):
 @pytest.mark.parametrize("seed", range(3))
 def test_a_cluster_fills_its_workers_in_subtree_order(seed):
     state = make_state(*make_workload(seed))
-    (layout,) = state.record.layouts.values()
-    order = layout.subtree_ranks.argsort()
-    assert sorted(layout.subtree_ranks) == list(range(len(order)))
-    leaf_consumers = layout.first_consumers[order[layout.leaf_sizes[order] > 0]]
+    (graph,) = state.record.graphs.values()
+    order = graph.subtree_ranks.argsort()
+    assert sorted(graph.subtree_ranks) == list(range(len(order)))
+    leaf_consumers = graph.first_consumers[order[graph.leaf_sizes[order] > 0]]
     assert np.count_nonzero(np.diff(leaf_consumers)) == len(set(leaf_consumers)) - 1
     for cluster in set(state.clusters):
         assert (np.diff(state.epoch.operator_slots[order[state.clusters[order] == cluster]]) >= 0).all()

@@ -25,8 +25,6 @@ if TYPE_CHECKING:
 
 Sources = Sequence[str] | Sequence[int] | NDArray[Any]
 
-DEFAULT_ALLOWED_LATENESS_MS = 100
-DEFAULT_MAX_LEAD_MS = 5000
 FLUSH_POLL_INTERVAL = 0.005
 BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
 # Seconds that calls wait for acknowledgements in total, after the producer opens or the caller has blocked the event
@@ -89,11 +87,11 @@ class Producer:
 
     @property
     def metrics(self) -> tuple[str, ...]:
-        return self._core.sealer.layout.metrics
+        return self._core.sealer.graph.metrics
 
     @property
     def window_ms(self) -> int:
-        return self._core.sealer.layout.window_ms
+        return self._core.sealer.graph.window_ms
 
     @property
     def counters(self) -> ProducerCounters:
@@ -200,7 +198,7 @@ class Producer:
 
         Raise `RidethroughError` otherwise. Windows that were already due or shed are only counted, in `counters`.
         """
-        deadline_ms = self._core.sealer.layout.deadline_ms
+        deadline_ms = self._core.sealer.graph.deadline_ms
         if undelivered := await self._wait_for_delivery(deadline_ms / 1000):
             windows, counts = zip(*undelivered, strict=True)
             limit = "before the client was closed" if self._driver.is_stopped else f"within deadline_ms ({deadline_ms})"
@@ -217,7 +215,7 @@ class Producer:
         now = self._network.read_clock()
         check = self._core.end_input(now)
         await self.wait_until_received()
-        end_time = now.monotonic + max(self._core.sealer.layout.deadline_ms / 1000, SNAPSHOT_TIMEOUT)
+        end_time = now.monotonic + max(self._core.sealer.graph.deadline_ms / 1000, SNAPSHOT_TIMEOUT)
         progress_time, previous = now.monotonic, None
         while not (check.is_handover_complete or self._driver.is_stopped):
             if (undelivered := check.list_undelivered()) != previous:
@@ -234,7 +232,7 @@ class Producer:
         check = self._core.check_delivery(now) if self._driver.is_stopped else self._core.flush_windows(now)
         self._network.schedule_advance()
         while (undelivered := check.list_undelivered()) and not self._driver.is_stopped:
-            deadline = self._core.sealer.layout.get_deadline(max(undelivered)[0])
+            deadline = self._core.sealer.graph.get_deadline(max(undelivered)[0])
             if now.monotonic >= start.monotonic + timeout or now.wall >= deadline:
                 break
             now = self._network.read_clock()  # before the sleep, so that input is read after the timeout too

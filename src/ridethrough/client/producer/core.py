@@ -6,12 +6,12 @@ from collections.abc import Sequence
 import numpy as np
 
 from ridethrough.client.follower import EpochFollower
-from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
+from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
 from ridethrough.client.producer.router import Router
 from ridethrough.client.producer.sealer import WindowSealer
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import PipelineView
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
@@ -33,8 +33,8 @@ REPLY_INTERVAL = 0.04  # between the checks of lagging sources that a leaf waits
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
-def _get_row_format(layout: Layout) -> object:
-    return set(layout.metrics), set(layout.angle_metrics), layout.window_ms
+def _get_row_format(graph: CompiledGraph) -> object:
+    return set(graph.metrics), set(graph.angle_metrics), graph.window_ms
 
 
 def _record_acknowledgement(frame: Frame, now: float) -> None:
@@ -133,22 +133,22 @@ class ProducerCore:
         if now.monotonic >= self._next_maintenance_time:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
-        next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.layout, now))
+        next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.graph, now))
         if self.sealer.has_claims:
             self._next_claim_time = min(self._next_claim_time, self._last_claim_time + CLAIM_INTERVAL)
         if now.monotonic >= self._next_claim_time:  # also just before a watermark can seal another producer's copy
-            window_end_time = now.find_next_multiple(self.view.layout.window_ms / 1000, -CLAIM_LEAD)
+            window_end_time = now.find_next_multiple(self.view.graph.window_ms / 1000, -CLAIM_LEAD)
             self._next_claim_time = min(self._next_maintenance_time, window_end_time)
             for window, sources in self.sealer.collect_claims().items():
                 self._router.report_sources(window, "claimed", sources, now)
                 self._last_claim_time = now.monotonic
         if now.monotonic >= self._next_arrival_time:
-            window_seconds = self.view.layout.window_ms / 1000
+            window_seconds = self.view.graph.window_ms / 1000
             self._next_arrival_time = now.find_next_multiple(window_seconds, self._arrival_delay)
             window = int((now.wall + SEAL_INTERVAL - self._arrival_delay) / window_seconds) - 1
             self._route_sealed(now)
             # A stall or a shorter deadline can skip a window's turn.
-            first_window = max(self._last_arrival_window + 1, self.view.layout.find_first_open_window(now.wall))
+            first_window = max(self._last_arrival_window + 1, self.view.graph.find_first_open_window(now.wall))
             for due_window in range(int(min(first_window, window)), window + 1):
                 for snapshot in self.sealer.describe_unsealed_readings(due_window, now.wall):
                     self._router.add_window(snapshot, now)
@@ -163,7 +163,7 @@ class ProducerCore:
             self._router.add_window(snapshot, now)
         next_time = min(next_time, self._next_claim_time, self._next_arrival_time)
         if now.monotonic >= self._next_silence_time:
-            self._report_overdue_sources(self.view.layout, now)
+            self._report_overdue_sources(self.view.graph, now)
         next_time = min(next_time, self._router.send_windows(now))
         return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
 
@@ -184,8 +184,8 @@ class ProducerCore:
         for snapshot in self.sealer.copy_final_readings(window, final, now.wall) if len(final) else ():
             self._router.add_window(snapshot, now)
 
-    def _report_overdue_sources(self, layout: Layout, now: Instant) -> None:
-        window_seconds, delay = layout.window_ms / 1000, SILENCE_SHARE * layout.deadline_ms / 1000
+    def _report_overdue_sources(self, graph: CompiledGraph, now: Instant) -> None:
+        window_seconds, delay = graph.window_ms / 1000, SILENCE_SHARE * graph.deadline_ms / 1000
         self._next_silence_time = now.find_next_multiple(window_seconds, delay)
         window = int((now.wall + SEAL_INTERVAL - delay) / window_seconds) - 1
         self._route_sealed(now)
@@ -196,7 +196,7 @@ class ProducerCore:
         self._router.report_sources(window, "released", released, now)
         self._router.report_silence(window, now)
 
-    def _seal_windows(self, layout: Layout, now: Instant) -> float:
+    def _seal_windows(self, graph: CompiledGraph, now: Instant) -> float:
         """Pass the sealed windows to the router, and return the time of the next call."""
         if now.wall >= self.sealer.clock_seal_time and now.monotonic >= self._next_future_time:
             self._next_future_time = now.monotonic + FUTURE_CHECK_INTERVAL
@@ -212,7 +212,7 @@ class ProducerCore:
     def _route_sealed(self, now: Instant) -> None:
         for sealed in self.sealer.collect_sealed(now.wall) if self.sealer.has_sealed_windows else ():
             self._router.add_window(sealed, now)
-        first_window = self.sealer.layout.find_first_open_window(now.wall)
+        first_window = self.sealer.graph.find_first_open_window(now.wall)
         split_sources, split_ends = self._router.list_split_sources(first_window)
         for window, sources in self.sealer.collect_empty_parts(split_sources, first_window, split_ends).items():
             self._router.report_sources(window, "empty_parts", sources, now)
@@ -222,10 +222,10 @@ class ProducerCore:
 
     def _handle_clock_step(self, view: PipelineView, step: float, now: Instant) -> None:
         """Give up the windows that had expired, that began before the sealer, or that span a long `step`."""
-        layout, gap_end = view.layout, self._sealer_start_time + self._clock_offset
+        graph, gap_end = view.graph, self._sealer_start_time + self._clock_offset
         lead = int(self.sealer.find_input_ends().max(initial=0)) / 1e9 - (now.wall - step)
         if lead > CLOCK_TOLERANCE:  # the sender's clock may be up to a window further ahead than its last reading
-            self._input_lead = min(max(self._input_lead, lead + layout.window_ms / 1000), self._time_limits[1] / 1000)
+            self._input_lead = min(max(self._input_lead, lead + graph.window_ms / 1000), self._time_limits[1] / 1000)
         is_far_behind = now.wall < self._max_wall_time - MAX_CLOCK_STEP
         if is_far_behind:
             self._max_wall_time = now.wall
@@ -233,12 +233,12 @@ class ProducerCore:
             self._replace_sealer(view, now)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
-        expiry_ns = layout.find_first_open_window(self._max_wall_time) * layout.window_ms * 10**6
+        expiry_ns = graph.find_first_open_window(self._max_wall_time) * graph.window_ms * 10**6
         self.sealer.invalidate_windows(np.full(len(self.source_indices), max(expiry_ns, int(gap_end * 1e9))))
 
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
-        self._discard_windows(view.layout.find_first_open_window(now.wall), now)
+        self._discard_windows(view.graph.find_first_open_window(now.wall), now)
         sources = self.sealer.list_observed_sources()
         if self._linked != (view, len(sources)):
             self._linked = (view, len(sources))
@@ -247,42 +247,42 @@ class ProducerCore:
             self.follower.placer_links.broadcast(report)
 
     def _replace_sealer(self, view: PipelineView, now: Instant, predecessor: WindowSealer | None = None) -> None:
-        self.sealer = WindowSealer(view.layout, *self._time_limits, self.counters)
-        if predecessor is not None and predecessor.layout.window_ms == view.layout.window_ms:
+        self.sealer = WindowSealer(view.graph, *self._time_limits, self.counters)
+        if predecessor is not None and predecessor.graph.window_ms == view.graph.window_ms:
             self.sealer.inherit_readings(predecessor)
         self._sealer_start_time = now.monotonic
-        self.sealer.set_sources(view.layout, view.catalog, self._pipeline_indices, now.wall)
+        self.sealer.set_sources(view.graph, view.catalog, self._pipeline_indices, now.wall)
         self._discard_windows(math.inf, now)
 
     def _adopt_view(self, view: PipelineView, now: Instant) -> None:
-        if self.view is not None and self.view.layout.schema_digest != view.layout.schema_digest:
+        if self.view is not None and self.view.graph.schema_digest != view.graph.schema_digest:
             self.flush_windows(now)  # the previous epoch may be the only one that can use them
-        previous, self.view, layout = self.view, view, view.layout
-        if previous is None or previous.layout.schema_digest != layout.schema_digest:
+        previous, self.view, graph = self.view, view, view.graph
+        if previous is None or previous.graph.schema_digest != graph.schema_digest:
             known = self.source_indices
             own_indices = [known.setdefault(name, len(known)) for name in view.catalog.source_names]
             self._pipeline_indices = np.full(len(known), -1)
             self._pipeline_indices[own_indices] = np.arange(len(own_indices))
-        deadline = layout.deadline_ms / 1000
+        deadline = graph.deadline_ms / 1000
         scale = min(deadline, MAX_SCALED_DEADLINE)
         self._arrival_delay = min(
             max(self._time_limits[0] / 1000, MIN_ARRIVAL_SHARE * scale), MAX_ARRIVAL_SHARE * deadline
         )
-        if previous is not None and previous.layout.deadline_ms != layout.deadline_ms:
+        if previous is not None and previous.graph.deadline_ms != graph.deadline_ms:
             self._next_arrival_time = self._next_silence_time = -math.inf
         if previous is None:
             self._replace_sealer(view, now)
-        elif _get_row_format(previous.layout) != _get_row_format(layout):
+        elif _get_row_format(previous.graph) != _get_row_format(graph):
             previous_sealer = self.sealer
             self._replace_sealer(view, now, previous_sealer)
             self.counters.unsealed += previous_sealer.count_buffered_readings() - self.sealer.count_buffered_readings()
             self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
-            if previous.layout.metrics != layout.metrics:
-                order = np.array([previous.layout.metrics.index(metric) for metric in layout.metrics])
+            if previous.graph.metrics != graph.metrics:
+                order = np.array([previous.graph.metrics.index(metric) for metric in graph.metrics])
                 self.sealer.reorder_metrics(order)
                 self._router.reorder_metrics(order)
-            self.sealer.set_sources(layout, view.catalog, self._pipeline_indices, now.wall)
+            self.sealer.set_sources(graph, view.catalog, self._pipeline_indices, now.wall)
         self._endpoint.set_epoch(view.record.epoch, now.monotonic)
         moved = self._router.set_view(view, self._pipeline_indices, self._arrival_delay + MERGE_SHARE * scale, now)
         for window, sources in self.sealer.renew_claims(moved).items():

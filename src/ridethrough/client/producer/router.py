@@ -77,9 +77,9 @@ class Router:
 
     def create_delivery_check(self, now: Instant, is_snapshot: bool = False) -> DeliveryCheck:
         """Follow the retained windows whose results subscribers still wait for."""
-        layout = self._view.layout
+        graph = self._view.graph
         retained = (item for item in self._retained if item.sealed.is_snapshot == is_snapshot)
-        return DeliveryCheck(item for item in retained if layout.is_window_awaited(item.sealed.window, now.wall))
+        return DeliveryCheck(item for item in retained if graph.is_window_awaited(item.sealed.window, now.wall))
 
     def set_view(self, view: PipelineView, pipeline_indices: IntArray, merge_delay: float, now: Instant) -> IntArray:
         """Adopt an epoch, and return the sources whose workers have no history of them.
@@ -87,13 +87,13 @@ class Router:
         `pipeline_indices` is -1 for a source that the pipeline no longer has.
         """
         is_same_schema, self._schema_digest = (
-            self._schema_digest == view.layout.schema_digest,
-            view.layout.schema_digest,
+            self._schema_digest == view.graph.schema_digest,
+            view.graph.schema_digest,
         )
         self._view, self._pipeline_indices, self._merge_delay = view, pipeline_indices, merge_delay
         self._routes, self._routed_sources = None, {}
         if not is_same_schema:
-            self._own_indices = pipeline_indices.argsort()[-view.layout.source_count :]
+            self._own_indices = pipeline_indices.argsort()[-view.graph.source_count :]
         self._conflict_ends = extend_array(self._conflict_ends, len(pipeline_indices))
         self._part_counts = extend_array(self._part_counts, len(pipeline_indices))
         self._shared_ends = extend_array(self._shared_ends, len(pipeline_indices))
@@ -102,14 +102,14 @@ class Router:
         is_moved = (self._route_digests != previous_digests) | (not is_same_schema)
         moved = np.flatnonzero(is_moved)
         if len(rerouted := moved[previous_digests[moved] != 0]):
-            current_window = int(now.wall * 1000 // view.layout.window_ms)
+            current_window = int(now.wall * 1000 // view.graph.window_ms)
             for table in (self._peers, self._predecessors):
-                table.record_move(rerouted, current_window, view.layout.find_first_open_window(now.wall))
+                table.record_move(rerouted, current_window, view.graph.find_first_open_window(now.wall))
         # A replayed copy could otherwise reach the new worker before the other producer's claim.
         np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
         self.replay_pacer, self._idle_replays = WindowPacer(), deque()
         _, leaves, slots = self._find_receivers(pipeline_indices[moved])
-        raw_incarnations = view.record.epoch.incarnations[slots[view.layout.needs_raw_readings[leaves]]]
+        raw_incarnations = view.record.epoch.incarnations[slots[view.graph.needs_raw_readings[leaves]]]
         self._replay_incarnations = self._replay_incarnations.union(raw_incarnations.tolist())
         for retained in self._retained:
             slots = retained.sent_keys // (2 * len(retained.sealed.rows))
@@ -119,7 +119,7 @@ class Router:
                 continue
             retained.sent_keys, retained.sent_incarnations = retained.sent_keys[is_current], incarnations[is_current]
             window, replay = retained.sealed.window, partial(self._schedule_window, retained)
-            if view.layout.is_window_awaited(window, now.wall):
+            if view.graph.is_window_awaited(window, now.wall):
                 retained.is_routed = False
                 # The other producers of a source would replay their parts at other times.
                 is_optional = is_current.all() and retained.was_received.all() and not retained.unacknowledged
@@ -129,7 +129,7 @@ class Router:
                 retained.unacknowledged = {
                     batch for batch in retained.unacknowledged if batch.incarnation in retained.sent_incarnations
                 }
-                if not self.replay_pacer.defer_task(view.layout, window, replay, now):
+                if not self.replay_pacer.defer_task(view.graph, window, replay, now):
                     replay(now)
         return moved
 
@@ -165,7 +165,7 @@ class Router:
         """Mark and return those of the sources that this epoch routes to `sender`, an address or an incarnation."""
         if not self._is_current(conflict, now):
             return NO_INDICES
-        end = conflict.window + self._view.layout.conflict_window_count
+        end = conflict.window + self._view.graph.conflict_window_count
         self._last_conflict_end = max(self._last_conflict_end, end)
         find_own_indices = partial(self._find_routed_sources, sender)
         if conflict.peers is not None or conflict.required_peers:
@@ -229,7 +229,7 @@ class Router:
         }
         for retained in self._retained:
             is_old = len(retained.sealed.readings) and now.monotonic > retained.sealed_time + RAW_RETENTION
-            if is_old and not self._view.layout.needs_raw_readings.any():
+            if is_old and not self._view.graph.needs_raw_readings.any():
                 retained.sealed.rows["flags"] &= ~np.uint16(HAS_RAW)
                 retained.sealed = retained.sealed._replace(readings=np.zeros((0, 2)))
         return undelivered_count
@@ -239,7 +239,7 @@ class Router:
         replay_time = self.replay_pacer.advance(now)
         for retained in [retained for retained, time in self._send_times.items() if time <= now.monotonic]:
             del self._send_times[retained]
-            if self._view.layout.is_window_open(retained.sealed.window, now.wall):
+            if self._view.graph.is_window_open(retained.sealed.window, now.wall):
                 self._send_retained(retained, now)
         return min([replay_time, self._send_idle_replays(now), *self._send_times.values()])
 
@@ -262,7 +262,7 @@ class Router:
 
     def report_close(self, now: Instant) -> None:
         """Tell each worker of an observed source that this producer has sent its last rows."""
-        window = int(now.wall * 1000 // self._view.layout.window_ms)
+        window = int(now.wall * 1000 // self._view.graph.window_ms)
         for address in list(self._last_windows):
             self._send_batch(address, replace(self._create_batch(window, b""), is_last=True), now)
 
@@ -279,8 +279,8 @@ class Router:
         self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
 
     def _is_current(self, conflict: CopyConflict, now: Instant) -> bool:
-        layout = self._view.layout
-        return conflict.schema_digest == layout.schema_digest and layout.is_window_open(conflict.window, now.wall)
+        graph = self._view.graph
+        return conflict.schema_digest == graph.schema_digest and graph.is_window_open(conflict.window, now.wall)
 
     def _find_routed_sources(self, sender: str | int | None, sources: BitMap) -> IntArray:
         """Return the own indices of those pipeline `sources` that this epoch routes to `sender`."""
@@ -290,7 +290,7 @@ class Router:
                 is_sender = epoch.get_address_table() == sender.encode()
             else:
                 is_sender = epoch.incarnations == sender
-            self._routes = self._routes or self._find_receivers(np.arange(self._view.layout.source_count))
+            self._routes = self._routes or self._find_receivers(np.arange(self._view.graph.source_count))
             indices, _, slots = self._routes
             self._routed_sources[sender] = BitMap(convert_sources(indices[is_sender[slots]]))
         own_indices: IntArray = self._own_indices[convert_bitmap(sources & self._routed_sources[sender])]
@@ -302,7 +302,7 @@ class Router:
         words = self._view.record.epoch.incarnations[slots].astype(np.int64) * _HASH_MULTIPLIER
         words = (words ^ words >> 31) * _HASH_MULTIPLIER
         digests = np.zeros(len(self._pipeline_indices), dtype=np.int64)
-        np.add.at(digests, sources, (words ^ words >> 29) * (1 + 2 * self._view.layout.needs_raw_readings[leaves]))
+        np.add.at(digests, sources, (words ^ words >> 29) * (1 + 2 * self._view.graph.needs_raw_readings[leaves]))
         return digests
 
     def _send_idle_replays(self, now: Instant) -> float:
@@ -313,7 +313,7 @@ class Router:
         batches = (batch for retained in self._retained for batch in retained.unacknowledged)
         if not any(batch.incarnation in self._replay_incarnations for batch in batches):
             retained = self._idle_replays.popleft()
-            if self._view.layout.is_window_awaited(retained.sealed.window, now.wall):
+            if self._view.graph.is_window_awaited(retained.sealed.window, now.wall):
                 self._send_retained(retained, now)
         return now.monotonic + RETRY_INTERVAL
 
@@ -322,16 +322,16 @@ class Router:
 
     def _find_receivers(self, sources: IntArray, has_backups: bool = False) -> tuple[IntArray, IntArray, IntArray]:
         view = self._view
-        edges = find_receivers(view.record.epoch, view.deployment, view.layout, sources)
+        edges = find_receivers(view.record.epoch, view.deployment, view.graph, sources)
         if not has_backups:
             return edges
         indices, leaves, slots = np.hstack(
-            [edges, find_backups(view.record.epoch, view.deployment, view.layout, sources)]
+            [edges, find_backups(view.record.epoch, view.deployment, view.graph, sources)]
         )
         return indices, leaves, slots
 
     def _send_retained(self, retained: RetainedWindow, now: Instant) -> None:
-        sealed, layout = retained.sealed, self._view.layout
+        sealed, graph = retained.sealed, self._view.graph
         if retained.schema_digest != self._schema_digest:
             retained.schema_digest = self._schema_digest
             sealed.update_flags(self._view.catalog, self._pipeline_indices)
@@ -346,7 +346,7 @@ class Router:
             split_flags = encode_part_counts(self._part_counts[sealed.rows["source"][is_split]])
             flags[is_split] = flags[is_split] & ~np.uint16(SPLIT_FLAGS) | split_flags
         indices, leaves, slots = self._find_receivers(sources, has_backups=sealed.is_handover)
-        has_raw = (layout.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0) | sealed.is_snapshot) & (
+        has_raw = (graph.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0) | sealed.is_snapshot) & (
             flags[indices] & HAS_RAW > 0
         )
         keys = np.sort((slots * row_count + indices) * 2 + has_raw)
@@ -428,14 +428,14 @@ class Router:
     def _describe_handover(self, sources: IndexArray) -> Handover:
         view = self._view
         names = tuple(view.catalog.source_names[source] for source in sources.tolist())
-        return Handover(view.deployment.name, view.layout.deadline_ms, *view.layout.row_format, names)
+        return Handover(view.deployment.name, view.graph.deadline_ms, *view.graph.row_format, names)
 
     def _create_batch(self, window: int, rows: bytes, raw: RawReadings | None = None, is_packed: bool = False) -> Batch:
         return Batch(self._incarnation, self._schema_digest, window, self._merge_delay, rows, raw, is_packed)
 
     def _send_batch(self, address: str, batch: Batch, now: Instant, sent: SentBatch | None = None) -> None:
         self._last_windows[address] = max(self._last_windows.get(address, 0), batch.window)
-        expiry = now.monotonic + self._view.layout.get_deadline(batch.window) - now.wall
+        expiry = now.monotonic + self._view.graph.get_deadline(batch.window) - now.wall
         byte_count = len(batch.rows) + (len(batch.raw.values) + len(batch.raw.offsets) if batch.raw else 0)
         self._endpoint.send(address, batch, now.monotonic, expiry, sent, byte_count)
 

@@ -31,7 +31,7 @@ from ridethrough.model.arrays import (
     compute_offsets,
     take_ranges,
 )
-from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog, Layout
+from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog, CompiledGraph
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators.moments import (
@@ -106,13 +106,15 @@ def _mark_expected_metrics(catalog: Catalog, sources: IntArray, metric_count: in
 class WindowSealer:
     """Source indices are the producer's own. `set_sources` must be called before any reading is added."""
 
-    def __init__(self, layout: Layout, allowed_lateness_ms: int, max_lead_ms: int, counters: ProducerCounters) -> None:
-        self.layout = layout
-        self._window_ns = layout.window_ms * 1_000_000
+    def __init__(
+        self, graph: CompiledGraph, allowed_lateness_ms: int, max_lead_ms: int, counters: ProducerCounters
+    ) -> None:
+        self.graph = graph
+        self._window_ns = graph.window_ms * 1_000_000
         self._lead_ns = int(max_lead_ms * 1_000_000)
         self._counters = counters
-        self._log = ReadingLog(layout.is_angle, self._window_ns, min(int(allowed_lateness_ms * 1_000_000), NEVER // 4))
-        self._refusals = RefusalTable(self._window_ns, len(layout.metrics))
+        self._log = ReadingLog(graph.is_angle, self._window_ns, min(int(allowed_lateness_ms * 1_000_000), NEVER // 4))
+        self._refusals = RefusalTable(self._window_ns, len(graph.metrics))
         self._overdue = OverdueSources()
         self._snapshots = SnapshotTracker(self._window_ns)
         self._has_own_watermarks = np.zeros(0, dtype=np.bool_)
@@ -123,20 +125,20 @@ class WindowSealer:
         self._rate_counts = np.zeros((0, 2), dtype=np.int64)
         self._gap_ends = NO_INDICES  # by source, in nanoseconds: no window that starts earlier is whole
 
-    def set_sources(self, layout: Layout, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
+    def set_sources(self, graph: CompiledGraph, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt a pipeline version. `pipeline_indices` maps to its sources, with -1 for one that it has removed."""
-        if layout.deadline_ms > self.layout.deadline_ms:  # readings of the expired windows have been refused
+        if graph.deadline_ms > self.graph.deadline_ms:  # readings of the expired windows have been refused
             self._log.seal_until(np.arange(len(self._gap_ends)), self._find_expiry(wall_time))
         if self._log.has_sealed_windows:
             self._collected = self.collect_sealed(wall_time)
             for sealed in self._collected:
                 sealed.update_flags(catalog, pipeline_indices)
-        was_expected = self._log.arrays.is_expected.reshape(-1, len(layout.metrics))
-        self.layout, self._is_removed = layout, pipeline_indices < 0
+        was_expected = self._log.arrays.is_expected.reshape(-1, len(graph.metrics))
+        self.graph, self._is_removed = graph, pipeline_indices < 0
         source_count = len(pipeline_indices)
-        is_expected = _mark_expected_metrics(catalog, pipeline_indices, len(layout.metrics))
-        needs_raw = layout.mark_sources(layout.needs_raw_readings)[pipeline_indices]
-        self._log.set_sources(is_expected, needs_raw, layout.deadline_ms * 1_000_000)
+        is_expected = _mark_expected_metrics(catalog, pipeline_indices, len(graph.metrics))
+        needs_raw = graph.mark_sources(graph.needs_raw_readings)[pipeline_indices]
+        self._log.set_sources(is_expected, needs_raw, graph.deadline_ms * 1_000_000)
         self._rate_counts = catalog.get_rate_counts(pipeline_indices)
         self._gap_ends = extend_array(self._gap_ends, source_count)
         restored = np.flatnonzero((is_expected[: len(was_expected)] & ~was_expected).any(axis=1))
@@ -188,11 +190,11 @@ class WindowSealer:
 
         `previous` has the same `window_ms`. Call this before `set_sources`, and `inherit_windows` after it.
         """
-        added = [metric for metric in self.layout.metrics if metric not in previous.layout.metrics]
-        metrics, self._log = [*previous.layout.metrics, *added], copy.copy(previous._log)
+        added = [metric for metric in self.graph.metrics if metric not in previous.graph.metrics]
+        metrics, self._log = [*previous.graph.metrics, *added], copy.copy(previous._log)
         self._log.extend_metrics(len(added))
-        self._log.reorder_metrics(np.array([metrics.index(metric) for metric in self.layout.metrics]))
-        self._log.arrays = self._log.arrays._replace(is_angle=self.layout.is_angle)
+        self._log.reorder_metrics(np.array([metrics.index(metric) for metric in self.graph.metrics]))
+        self._log.arrays = self._log.arrays._replace(is_angle=self.graph.is_angle)
         self._buffered_count = previous._buffered_count
 
     def inherit_windows(self, previous: "WindowSealer") -> None:
@@ -233,7 +235,7 @@ class WindowSealer:
             self._counters.accepted += len(sources)
             return SendReport(len(sources), 0, 0, 0, NO_INDICES)
         self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[3]))
-        series = sources.astype(np.int64) * len(self.layout.metrics) + metrics
+        series = sources.astype(np.int64) * len(self.graph.metrics) + metrics
         self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         late = (outcomes == kernels.LATE).nonzero()[0]
         recent = late[timestamps[late] >= earliest - self._window_ns]
@@ -362,7 +364,7 @@ class WindowSealer:
     def copy_unsealed_readings(self, wall_time: float) -> list[SealedWindow]:
         """Return UNSEALED rows, with raw readings, of each open window."""
         buffered, copies = np.flatnonzero(self._log.arrays.oldest_times != NEVER), []
-        for window, sources, reduced in self._log.peek_windows(buffered, self.layout.find_first_open_window(wall_time)):
+        for window, sources, reduced in self._log.peek_windows(buffered, self.graph.find_first_open_window(wall_time)):
             rows = self._create_partial_rows(sources, reduced, UNSEALED | HAS_RAW)
             starts = compute_offsets(reduced.raw_counts)[:-1]
             copies.append(SealedWindow(window, rows, reduced.readings, starts, is_snapshot=True, is_handover=True))
@@ -410,8 +412,8 @@ class WindowSealer:
     def collect_overdue(self, window: int) -> tuple[SealedWindow, IntArray]:
         """Return `incomplete` rows for sources that send but cannot seal `window`, and those for `Batch.released`."""
         sources = self._overdue.take_incomplete(window, self._log.arrays)
-        counts = np.zeros((len(sources), len(self.layout.metrics)), dtype=np.int64)
-        rows = create_rows(sources, counts, np.zeros((*counts.shape, MOMENT_COUNT)), self.layout.is_angle)
+        counts = np.zeros((len(sources), len(self.graph.metrics)), dtype=np.int64)
+        rows = create_rows(sources, counts, np.zeros((*counts.shape, MOMENT_COUNT)), self.graph.is_angle)
         rows["flags"] = INCOMPLETE
         incomplete = SealedWindow(window, rows, np.zeros((0, 2)), np.zeros(len(rows), dtype=np.int64))
         return incomplete, self._overdue.list_released(window, self._log.arrays)
@@ -445,7 +447,7 @@ class WindowSealer:
 
     def _find_expiry(self, wall_time: float) -> int:
         """Return the start of the first window that is not past its deadline, in nanoseconds."""
-        return self.layout.find_first_open_window(wall_time) * self._window_ns
+        return self.graph.find_first_open_window(wall_time) * self._window_ns
 
     def _remove_window(self, window: int, sources: IntArray, wall_time: float) -> SealedWindow:
         start_ns = window * self._window_ns
@@ -496,7 +498,7 @@ class WindowSealer:
         return is_resumed
 
     def _create_rows(self, sources: IntArray, reduced: ReducedWindow, totals: IntArray) -> SourceRows:
-        rows = create_rows(sources, reduced.counts, reduced.moments, self.layout.is_angle)
+        rows = create_rows(sources, reduced.counts, reduced.moments, self.graph.is_angle)
         flags = compute_flags(reduced.counts, reduced.moments, self._rate_counts[sources])
         rows["flags"], rows["fingerprint"] = flags | HAS_RAW * (reduced.raw_counts == totals), reduced.fingerprints
         return rows
@@ -515,7 +517,7 @@ class WindowSealer:
         self, outcomes: OutcomeArray, series: IntArray, timestamps: IntArray, earliest: int, now_ns: int
     ) -> None:
         """Record the refusals that affect an open window, and replace each FOLDED outcome with LATE."""
-        sources, is_folded = series // len(self.layout.metrics), outcomes == kernels.FOLDED
+        sources, is_folded = series // len(self.graph.metrics), outcomes == kernels.FOLDED
         is_open = (timestamps >= earliest) & (timestamps <= now_ns + MAX_LEAD_MS * 10**6 + self._window_ns)
         is_invalid = is_open & ((outcomes == kernels.NON_FINITE) | (outcomes == kernels.OUT_OF_RANGE))
         self._overdue.record_invalid_values(sources[is_invalid], timestamps[is_invalid] // self._window_ns)

@@ -67,6 +67,6 @@ class Subscriber:
         """An output is not missing if it is in an update whose catalog is still loading."""
         record = self._core.follower.feed.record
         if subscription.error and record and (deployment := record.epoch.find_deployment(self._core.pipeline)):
-            is_added = subscription.output in record.layouts[deployment.layout_digest].outputs
+            is_added = subscription.output in record.graphs[deployment.graph_digest].outputs
             return None if is_added else subscription.error
         return None

@@ -93,11 +93,9 @@ class SubscriberCore:
     def _wait_for_replays(self, previous: PipelineView, view: PipelineView, wall_time: float) -> None:
         """Delay the outputs that are downstream of a failed leaf."""
         if len(leaves := find_failed_leaves(previous, view)):
-            layout, is_included = previous.layout, np.ones(len(previous.layout.levels), np.bool_)
-            outputs = {subscription.output for subscription in self.subscriptions} & layout.outputs.keys()
-            outputs = {
-                name for name in outputs if layout.find_upstream(layout.outputs[name], is_included)[leaves].any()
-            }
+            graph, is_included = previous.graph, np.ones(len(previous.graph.levels), np.bool_)
+            outputs = {subscription.output for subscription in self.subscriptions} & graph.outputs.keys()
+            outputs = {name for name in outputs if graph.find_upstream(graph.outputs[name], is_included)[leaves].any()}
             for subscription in self.subscriptions:
                 if subscription.output in outputs:
                     subscription.wait_for_replays(view, wall_time)

@@ -25,18 +25,18 @@ MAX_REPLAY_END_SHARE = 0.7  # of the deadline, after which no window waits for t
 
 def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
     """Whether a source has several paths to `output`, which is not an aggregate."""
-    layout = scope.layout
-    if output not in layout.specs:
+    graph = scope.graph
+    if output not in graph.specs:
         return False
-    is_upstream = layout.find_upstream(output, np.ones(len(layout.levels), np.bool_))
-    is_tree = np.diff(layout.input_offsets)[is_upstream].sum() < is_upstream.sum()
-    return not (is_tree and layout.leaf_sizes[is_upstream].sum() == len(scope.sources))
+    is_upstream = graph.find_upstream(output, np.ones(len(graph.levels), np.bool_))
+    is_tree = np.diff(graph.input_offsets)[is_upstream].sum() < is_upstream.sum()
+    return not (is_tree and graph.leaf_sizes[is_upstream].sum() == len(scope.sources))
 
 
 def find_failed_leaves(previous: PipelineView, view: PipelineView) -> IntArray:
     """Return the leaves of `previous` whose workers the epoch of `view` no longer has."""
     slots = previous.record.epoch.operator_slots[previous.deployment.operators]
-    leaves = ((previous.layout.leaf_sizes > 0) & (slots != UNASSIGNED)).nonzero()[0]
+    leaves = ((previous.graph.leaf_sizes > 0) & (slots != UNASSIGNED)).nonzero()[0]
     failed: IntArray = leaves[
         ~np.isin(previous.record.epoch.incarnations[slots[leaves]], view.record.epoch.incarnations)
     ]
@@ -112,7 +112,7 @@ class ResultSelector:
         That worker may have missed a second producer's claim, so the first replayed copy can lack readings.
         """
         self._replay_end_times = {epoch: time for epoch, time in self._replay_end_times.items() if time > wall_time}
-        delay = min(REPLAY_WAIT_SHARE * view.layout.deadline_ms / 1000, MAX_REPLAY_WAIT)
+        delay = min(REPLAY_WAIT_SHARE * view.graph.deadline_ms / 1000, MAX_REPLAY_WAIT)
         self._replay_end_times[view.record.epoch.number] = wall_time + delay
 
     def restart_windows(self, window_ms: int) -> None:
@@ -126,12 +126,12 @@ class ResultSelector:
         epoch = view.record.epoch.number
         if epoch < self._last_epoch or (self._last_window is not None and window <= self._last_window):
             return
-        self._min_deadline_ms = min(self._min_deadline_ms if self._candidates else math.inf, view.layout.deadline_ms)
+        self._min_deadline_ms = min(self._min_deadline_ms if self._candidates else math.inf, view.graph.deadline_ms)
         candidates = self._candidates.setdefault(window, {})
         if epoch not in candidates or candidates[epoch].partial.sequence < partial.sequence:
             scope = self._scope
-            if scope is None or scope.layout is not view.layout or scope.catalog is not view.catalog:
-                scope = self._scope = OutputScope(view.layout, view.catalog, self._output)
+            if scope is None or scope.graph is not view.graph or scope.catalog is not view.catalog:
+                scope = self._scope = OutputScope(view.graph, view.catalog, self._output)
                 self._has_overlap = _has_overlapping_inputs(scope, partial.operator)
             candidates[epoch] = _Candidate(view, partial, scope, self._has_overlap)
 
@@ -143,13 +143,13 @@ class ResultSelector:
             best = self._select_candidate(window)
             if best is not None and best.partial.summary.covered:
                 release_time = self._find_release_time(window, best)
-                if wall_time < release_time and best.view.layout.deadline_ms > self._min_deadline_ms:
+                if wall_time < release_time and best.view.graph.deadline_ms > self._min_deadline_ms:
                     due = due if due[1] > window else self._find_next_due(window)
                     release_time = min(release_time, due[0])
                 if wall_time < release_time:
                     return results, release_time
                 results.append(self._create_result(window, best, wall_time))
-            elif best is not None and best.view.layout.is_window_open(window, wall_time):
+            elif best is not None and best.view.graph.is_window_open(window, wall_time):
                 continue
             del self._candidates[window]
         return results, math.inf
@@ -166,32 +166,32 @@ class ResultSelector:
     def _find_next_due(self, window: int) -> tuple[float, float]:
         """Return the earliest release time among the later windows, whose deadline may be shorter, and that window."""
         later = ((other, self._select_candidate(other)) for other in self._candidates if other > window)
-        layouts = {other: best.view.layout for other, best in later if best and best.partial.summary.covered}
-        self._min_deadline_ms = min((layout.deadline_ms for layout in layouts.values()), default=math.inf)
-        times = ((layout.get_release_time(other), other) for other, layout in layouts.items())
+        graphs = {other: best.view.graph for other, best in later if best and best.partial.summary.covered}
+        self._min_deadline_ms = min((graph.deadline_ms for graph in graphs.values()), default=math.inf)
+        times = ((graph.get_release_time(other), other) for other, graph in graphs.items())
         return min(times, default=(math.inf, math.inf))
 
     def _find_release_time(self, window: int, candidate: _Candidate) -> float:
-        layout, epoch = candidate.view.layout, candidate.view.record.epoch
+        graph, epoch = candidate.view.graph, candidate.view.record.epoch
         # An epoch that has just shed operators may be the outcome of a false detection that the next one undoes.
-        is_stable = epoch.created_ms + layout.deadline_ms < (window + 1) * layout.window_ms
+        is_stable = epoch.created_ms + graph.deadline_ms < (window + 1) * graph.window_ms
         if not candidate.has_coverage(self._min_coverage) and not (
             candidate.partial.stage == Stage.COMPLETE and is_stable
         ):
-            return layout.get_release_time(window)
+            return graph.get_release_time(window)
         state_end = candidate.provenance.max_last_window
         if state_end is not None and self._state_end is not None and state_end < self._state_end:
-            return layout.get_release_time(window)  # the operator is evaluating it again, on the newer state
-        max_wait_time = ((window + 1) * layout.window_ms + MAX_REPLAY_END_SHARE * layout.deadline_ms) / 1000
+            return graph.get_release_time(window)  # the operator is evaluating it again, on the newer state
+        max_wait_time = ((window + 1) * graph.window_ms + MAX_REPLAY_END_SHARE * graph.deadline_ms) / 1000
         replay_times = (time for number, time in self._replay_end_times.items() if number <= epoch.number)
         release_time = min(max(replay_times, default=-math.inf), max_wait_time)
         if self._last_window is not None and window > self._last_window + 1 and not self._has_restarted_windows:
-            return max(release_time, layout.get_release_time(window - 1))  # a replay may still deliver that window
+            return max(release_time, graph.get_release_time(window - 1))  # a replay may still deliver that window
         return release_time
 
     def _create_result(self, window: int, candidate: _Candidate, wall_time: float) -> Result:
         view = candidate.view
-        epoch, window_ms = view.record.epoch, view.layout.window_ms
+        epoch, window_ms = view.record.epoch, view.graph.window_ms
         skipped_count = 0 if self._last_window is None else window - self._last_window - 1
         self._last_window, self._last_epoch = window, epoch.number
         self._last_end_ms, self._has_restarted_windows = (window + 1) * window_ms, False

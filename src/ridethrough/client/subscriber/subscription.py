@@ -39,15 +39,15 @@ class Subscription:
         self._publishers: dict[bytes, _Publisher] = {}  # by epoch digest
 
     def adopt_view(self, view: PipelineView, now: float) -> None:
-        layout, epoch = view.layout, view.record.epoch
-        if layout.window_ms != self._window_ms:  # the first view, or undeployed and deployed again
-            self._selector.restart_windows(layout.window_ms)
+        graph, epoch = view.graph, view.record.epoch
+        if graph.window_ms != self._window_ms:  # the first view, or undeployed and deployed again
+            self._selector.restart_windows(graph.window_ms)
             self._publishers = {}
-        self._window_ms, self.error, self.spare_addresses = layout.window_ms, None, set()
+        self._window_ms, self.error, self.spare_addresses = graph.window_ms, None, set()
         for publisher in self._publishers.values():
-            publisher.expiry = min(publisher.expiry, now + (layout.window_ms + layout.deadline_ms) / 1000)
-        if (operator := layout.outputs.get(self.output)) is None:
-            outputs = ", ".join(layout.outputs)
+            publisher.expiry = min(publisher.expiry, now + (graph.window_ms + graph.deadline_ms) / 1000)
+        if (operator := graph.outputs.get(self.output)) is None:
+            outputs = ", ".join(graph.outputs)
             self.error = InvalidInputError(
                 f"pipeline {view.deployment.name!r} has no output {self.output!r} (outputs: {outputs})"
             )

@@ -12,7 +12,7 @@ import numpy as np
 from pyroaring import AbstractBitMap, FrozenBitMap
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
-from ridethrough.model.compiled_graph import Catalog, Layout
+from ridethrough.model.compiled_graph import Catalog, CompiledGraph
 from ridethrough.model.data.summary import Annotation, Moments, Provenance, Summary
 from ridethrough.model.data.summary import Anomaly as Anomaly
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
@@ -76,16 +76,16 @@ class PipelineView:
 
     record: EpochRecord
     deployment: Deployment
-    layout: Layout
+    graph: CompiledGraph
     catalog: Catalog
 
 
 class OutputScope:
     """The sources upstream of one output. Coverage is a share of their value."""
 
-    def __init__(self, layout: Layout, catalog: Catalog, output: str) -> None:
-        self.layout, self.catalog = layout, catalog
-        self.sources = FrozenBitMap(convert_sources(layout.list_upstream_sources(layout.outputs[output])))
+    def __init__(self, graph: CompiledGraph, catalog: Catalog, output: str) -> None:
+        self.graph, self.catalog = graph, catalog
+        self.sources = FrozenBitMap(convert_sources(graph.list_upstream_sources(graph.outputs[output])))
 
     @cached_property
     def total_value(self) -> float:
@@ -120,8 +120,8 @@ class Result:
     _has_restarted: bool = field(default=False, repr=False)
 
     @property
-    def layout(self) -> Layout:
-        return self._view.layout
+    def graph(self) -> CompiledGraph:
+        return self._view.graph
 
     @property
     def scope(self) -> OutputScope:
@@ -129,7 +129,7 @@ class Result:
 
     @property
     def on_time(self) -> bool:
-        return self.latency_ms <= self._view.layout.deadline_ms
+        return self.latency_ms <= self._view.graph.deadline_ms
 
     @property
     def source_names(self) -> tuple[str, ...]:
@@ -158,7 +158,7 @@ class Result:
     @cached_property
     def metrics(self) -> dict[str, Statistics]:
         """Empty for a classifier whose inputs overlap partly, because their sum would count readings twice."""
-        return build_statistics(self._view.layout.metrics, self._summary.moments)
+        return build_statistics(self._view.graph.metrics, self._summary.moments)
 
     @cached_property
     def anomalies(self) -> list[Anomaly]:
@@ -182,7 +182,7 @@ class Result:
     @cached_property
     def state(self) -> ResultState | None:
         """None unless a stateful operator contributed to this result."""
-        provenance, window_ms = self._summary.provenance, self._view.layout.window_ms
+        provenance, window_ms = self._summary.provenance, self._view.graph.window_ms
         if provenance is None or provenance.start_window is None or provenance.min_last_window is None:
             return None
         lag = self.window_start_ms // window_ms - 1 - provenance.min_last_window
@@ -206,28 +206,28 @@ class Result:
 
     def _mark_failed_sources(self, sources: IntArray) -> Iterator[tuple[str, BoolArray]]:
         """Yield each failed operator's name, and which of `sources` are upstream of it."""
-        layout, names = self._view.layout, set((self._summary.provenance or Provenance()).failed_operators)
-        is_included = np.ones(len(layout.levels), dtype=np.bool_)
-        for index, spec in layout.specs.items() if names else ():
+        graph, names = self._view.graph, set((self._summary.provenance or Provenance()).failed_operators)
+        is_included = np.ones(len(graph.levels), dtype=np.bool_)
+        for index, spec in graph.specs.items() if names else ():
             if spec.name in names:
-                yield spec.name, layout.mark_sources(layout.find_upstream(index, is_included))[sources]
+                yield spec.name, graph.mark_sources(graph.find_upstream(index, is_included))[sources]
 
     def classify_missing(self) -> tuple[IntArray, FloatArray, IntArray]:
         """Return each missing source's index, its value, and its reason as an index into `MISSING_REASONS`."""
-        layout = self._view.layout
+        graph = self._view.graph
         missing = convert_bitmap(self._scope.sources - self.covered)
         values = self._view.catalog.source_values[missing]
         if not len(missing):
             return missing, values, missing
         incomplete = self.list_annotated(Annotation.INCOMPLETE)
         is_assigned = self._view.record.epoch.operator_slots[self._view.deployment.operators] != UNASSIGNED
-        connected = layout.find_upstream(layout.outputs[self.output], is_assigned)
-        reported = np.zeros(len(layout.levels), dtype=np.bool_)
-        reported[layout.find_edges(np.concatenate([convert_bitmap(self.covered), incomplete]))[1]] = True
+        connected = graph.find_upstream(graph.outputs[self.output], is_assigned)
+        reported = np.zeros(len(graph.levels), dtype=np.bool_)
+        reported[graph.find_edges(np.concatenate([convert_bitmap(self.covered), incomplete]))[1]] = True
         reported[self.list_annotated(Annotation.SILENT_LEAF)] = True
-        is_silent = layout.mark_sources(reported & connected)
+        is_silent = graph.mark_sources(reported & connected)
         is_silent[self.list_annotated(Annotation.UNREACHABLE)] = False
-        conditions = [~layout.mark_sources(connected)[missing], np.isin(missing, incomplete), is_silent[missing]]
+        conditions = [~graph.mark_sources(connected)[missing], np.isin(missing, incomplete), is_silent[missing]]
         reasons = np.select(conditions, [0, 1, 2], 3)
         for _, is_upstream in self._mark_failed_sources(missing):
             reasons[is_upstream & (reasons >= MISSING_REASONS.index("silent"))] = _OPERATOR_FAILED
@@ -240,7 +240,7 @@ class Result:
         return [self.source_names[index] for index in indices if (index in self.covered) == is_covered]
 
     def list_annotated(self, annotation: Annotation) -> IntArray:
-        source_count = self._view.layout.source_count
+        source_count = self._view.graph.source_count
         entries = convert_bitmap(self._summary.annotations)
         selected: IntArray = entries[np.minimum(entries // source_count, max(Annotation)) == annotation]
         return selected - annotation * source_count

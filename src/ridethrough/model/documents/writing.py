@@ -17,7 +17,7 @@ _PLAIN_PATTERN = re.compile(r"(?!(?:y|n|yes|no|on|off|true|false|null)$)[a-z][\w
 def format_yaml(document: object) -> str:
     """Return the struct `document` as YAML with one list entry on each line, so that it can be searched and diffed.
 
-    PyYAML has no such layout, and takes seconds for 40,000 sources.
+    PyYAML has no such graph, and takes seconds for 40,000 sources.
     """
     lines = []
     for key, value in msgspec.to_builtins(document).items():

@@ -28,7 +28,7 @@ class OperatorReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     phase: OperatorPhase
     is_stateful: bool = False  # False until the operator has loaded
     holds_state: bool = False  # also True once an operator without state has loaded
-    is_update_ready: bool = False  # its version in the epoch's staged layout is usable, or needs no loading
+    is_update_ready: bool = False  # its version in the epoch's staged graph is usable, or needs no loading
     error: str = ""  # the latest failure, while the phase is FAILING
     restart_count: int = 0  # during this assignment
     load_seconds: float = 0.0  # import and constructor

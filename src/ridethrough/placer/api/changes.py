@@ -25,7 +25,7 @@ from ridethrough.placer.api.requests import AdminObject, ChangeRequest, Draft
 from ridethrough.placer.api.resources import list_measured_demands
 from ridethrough.placer.api.versions import ObjectVersion, RequestRecord, compute_version, format_version_key
 from ridethrough.placer.detection.membership import MembershipChange
-from ridethrough.placer.epochs.controller import Controller, Runtime
+from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.log import Head, Transaction, format_report_prefix
 from ridethrough.placer.epochs.planned import preview_placement
 from ridethrough.placer.epochs.recent_history import list_carried_entries
@@ -34,6 +34,7 @@ from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.fleet import translate_indices
 from ridethrough.placer.planning.measurements import Measurements
 from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.placer.runtime import Runtime
 from ridethrough.solver.planner import Solution
 from ridethrough.store.base import Store
 

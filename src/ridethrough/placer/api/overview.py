@@ -69,21 +69,21 @@ def list_placer_urls(core: PlacerCore) -> dict[int, str]:
 
 def _build_pipeline_overview(state: State, deployment: Deployment, outputs: list[str]) -> PipelineOverview:
     epoch, operators = state.epoch, deployment.operators
-    layout, clusters = state.record.layouts[deployment.layout_digest], state.clusters[operators]
+    graph, clusters = state.record.graphs[deployment.graph_digest], state.clusters[operators]
     cluster_names = dict(enumerate(epoch.cluster_names))
     return PipelineOverview(
         name=deployment.name,
-        window_ms=layout.window_ms,
-        deadline_ms=layout.deadline_ms,
+        window_ms=graph.window_ms,
+        deadline_ms=graph.deadline_ms,
         operator_count=deployment.operator_count,
         shed_count=int((clusters == UNASSIGNED).sum()),
         standby_count=0 if epoch.standby_slots is None else int((epoch.standby_slots[operators] != UNASSIGNED).sum()),
         warm_standby_count=0 if epoch.warm_standbys is None else int(epoch.warm_standbys[operators].sum()),
         expected_loss=float(state.expected_losses[deployment.name]),
-        output_count=len(layout.outputs),
+        output_count=len(graph.outputs),
         outputs=[
-            OutputOverview(name, cluster_names.get(clusters.item(index)), index in layout.specs)
-            for name, index in zip(outputs, map(layout.outputs.__getitem__, outputs), strict=True)
+            OutputOverview(name, cluster_names.get(clusters.item(index)), index in graph.specs)
+            for name, index in zip(outputs, map(graph.outputs.__getitem__, outputs), strict=True)
         ],
     )
 

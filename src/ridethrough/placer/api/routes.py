@@ -33,10 +33,10 @@ from ridethrough.placer.api.queue import ChangeQueue, StallDetector, StateReader
 from ridethrough.placer.api.status import build_health, build_pipeline_statuses, build_status
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.what_if import WhatIfClient
-from ridethrough.placer.epochs.controller import Runtime
 from ridethrough.placer.epochs.moves import expand_entry
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.compiler import CompilerClient
+from ridethrough.placer.runtime import Runtime
 from ridethrough.store.backup import export_backup
 from ridethrough.store.base import RETAINED_HISTORY_COUNT, Store
 from ridethrough.transport.http import (

@@ -127,7 +127,7 @@ def build_status(core: PlacerCore, state: State, pipelines: dict[str, PipelineSt
         outputs={
             deployment.name: {
                 name: name_worker(deployment.operator_offset + operator)
-                for name, operator in state.record.layouts[deployment.layout_digest].outputs.items()
+                for name, operator in state.record.graphs[deployment.graph_digest].outputs.items()
             }
             for deployment in epoch.deployments
         },

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.errors import InvalidInputError
@@ -33,15 +33,15 @@ def _find_source(view: PipelineView, name: str) -> int:
     raise InvalidInputError(f"pipeline {view.deployment.name!r} has no source {name!r}{hint}")
 
 
-def _generate_paths(layout: Layout, source: int, output: int, is_included: list[bool]) -> Iterator[list[int]]:
+def _generate_paths(graph: CompiledGraph, source: int, output: int, is_included: list[bool]) -> Iterator[list[int]]:
     """`is_included` marks the operators upstream of `output`, so every partial path leads to a complete one."""
-    stack = [[leaf] for leaf in layout.find_edges(np.array([source]))[1].tolist()[::-1] if is_included[leaf]]
+    stack = [[leaf] for leaf in graph.find_edges(np.array([source]))[1].tolist()[::-1] if is_included[leaf]]
     while stack:
         if (operator := (path := stack.pop())[-1]) == output:
             yield path
             continue
-        start, stop = layout.consumer_offsets[operator : operator + 2]
-        stack += [[*path, item] for item in layout.consumer_operators[start:stop].tolist()[::-1] if is_included[item]]
+        start, stop = graph.consumer_offsets[operator : operator + 2]
+        stack += [[*path, item] for item in graph.consumer_operators[start:stop].tolist()[::-1] if is_included[item]]
 
 
 def _describe_step(view: PipelineView, operator: int) -> PathStep:
@@ -58,14 +58,14 @@ def explain_source(
     view: PipelineView, output: str, name: str, table: SourceTable | None, is_pending: bool
 ) -> Explanation:
     """`table` is None before the output's first result. While `is_pending`, that result is not due yet."""
-    layout, epoch, source = view.layout, view.record.epoch, _find_source(view, name)
-    operator, is_assigned = layout.outputs[output], epoch.operator_slots[view.deployment.operators] != UNASSIGNED
-    is_upstream = layout.find_upstream(operator, np.ones_like(is_assigned)).tolist()
-    paths = list(itertools.islice(_generate_paths(layout, source, operator, is_upstream), MAX_LISTED_PATHS + 1))
+    graph, epoch, source = view.graph, view.record.epoch, _find_source(view, name)
+    operator, is_assigned = graph.outputs[output], epoch.operator_slots[view.deployment.operators] != UNASSIGNED
+    is_upstream = graph.find_upstream(operator, np.ones_like(is_assigned)).tolist()
+    paths = list(itertools.islice(_generate_paths(graph, source, operator, is_upstream), MAX_LISTED_PATHS + 1))
     row = table.find_row(name) if table else None
     if not paths:
         reason = NOT_UPSTREAM_REASON
-    elif not layout.mark_sources(layout.find_upstream(operator, is_assigned))[source]:
+    elif not graph.mark_sources(graph.find_upstream(operator, is_assigned))[source]:
         reason = "shed"
     else:  # a result that lacks the row predates the update that added the source
         reason = PENDING_REASON if is_pending or (table and table.result) else NO_RESULT_REASON

@@ -155,7 +155,7 @@ class Monitor:
         deployment = record.epoch.find_deployment(pipeline) if record else None
         if not (record and view and deployment and deployment.catalog_digest == view.deployment.catalog_digest):
             raise RidethroughError(f"the sources of pipeline {pipeline!r} are not loaded yet")
-        return PipelineView(record, deployment, record.layouts[deployment.layout_digest], view.catalog)
+        return PipelineView(record, deployment, record.graphs[deployment.graph_digest], view.catalog)
 
     def _flatten_trackers(self) -> dict[tuple[str, str], OutputTracker]:
         return {
@@ -182,12 +182,12 @@ class Monitor:
         previous, self._trackers, self._record = self._trackers, {}, record
         monitored = select_outputs(record)
         for deployment in record.epoch.deployments:
-            layout, trackers = record.layouts[deployment.layout_digest], self._trackers.setdefault(deployment.name, {})
+            graph, trackers = record.graphs[deployment.graph_digest], self._trackers.setdefault(deployment.name, {})
             for output, sample_count in monitored[deployment.name].items():
                 tracker = previous.get(deployment.name, {}).get(output)
-                if tracker is None or tracker.window_ms != layout.window_ms:
-                    tracker = OutputTracker(layout.window_ms, layout.deadline_ms, self._read_time_ms(), sample_count)
-                tracker.deadline_ms, trackers[output] = layout.deadline_ms, tracker
+                if tracker is None or tracker.window_ms != graph.window_ms:
+                    tracker = OutputTracker(graph.window_ms, graph.deadline_ms, self._read_time_ms(), sample_count)
+                tracker.deadline_ms, trackers[output] = graph.deadline_ms, tracker
         for pipeline, trackers in previous.items():
             if trackers != self._trackers.get(pipeline):
                 self._networks.pop(pipeline).stop()

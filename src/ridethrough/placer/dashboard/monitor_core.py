@@ -20,17 +20,17 @@ def select_outputs(record: EpochRecord) -> dict[str, dict[str, int]]:
     The main outputs are every pipeline's first, then every second, and so on. Of the others, those are monitored that
     can report anomalies, which are all but the aggregates.
     """
-    layouts = {item.name: record.layouts[item.layout_digest] for item in record.epoch.deployments}
-    rows = itertools.zip_longest(*([(name, output) for output in item.outputs] for name, item in layouts.items()))
+    graphs = {item.name: record.graphs[item.graph_digest] for item in record.epoch.deployments}
+    rows = itertools.zip_longest(*([(name, output) for output in item.outputs] for name, item in graphs.items()))
     ranked = filter(None, itertools.chain.from_iterable(rows))
-    main = set(itertools.islice(ranked, max(MAIN_OUTPUT_COUNT, len(layouts))))
+    main = set(itertools.islice(ranked, max(MAIN_OUTPUT_COUNT, len(graphs))))
     return {
         name: {
             output: RETAINED_WINDOW_COUNT if (name, output) in main else CLASSIFIER_WINDOW_COUNT
-            for output, operator in layout.outputs.items()
-            if (name, output) in main or operator in layout.specs
+            for output, operator in graph.outputs.items()
+            if (name, output) in main or operator in graph.specs
         }
-        for name, layout in layouts.items()
+        for name, graph in graphs.items()
     }
 
 

@@ -22,7 +22,7 @@ from ridethrough.placer.api.overview import Overview, build_overview, build_plac
 from ridethrough.placer.api.requests import get_pipeline_version
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.peers import PeerRequest
-from ridethrough.placer.epochs.controller import Runtime
+from ridethrough.placer.runtime import Runtime
 from ridethrough.process.sidecars import SidecarClient
 from ridethrough.store.etcd.supervisor import EtcdSupervisor
 from ridethrough.transport.http import create_json_response, require_role

@@ -14,5 +14,5 @@ def compute_timeout_limit(record: EpochRecord, incarnation: int) -> float:
     if (slot := epoch.find_slot(incarnation)) is None:
         return math.inf
     is_assigned = epoch.operator_slots == slot
-    layouts = (record.layouts[item.layout_digest] for item in epoch.deployments if is_assigned[item.operators].any())
-    return DEADLINE_SHARE * min((layout.deadline_ms for layout in layouts), default=math.inf) / 1000 - REPAIR_SECONDS
+    graphs = (record.graphs[item.graph_digest] for item in epoch.deployments if is_assigned[item.operators].any())
+    return DEADLINE_SHARE * min((graph.deadline_ms for graph in graphs), default=math.inf) / 1000 - REPAIR_SECONDS

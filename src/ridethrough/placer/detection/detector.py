@@ -156,7 +156,7 @@ class FailureDetector:
         workers = (item for item in self._workers_by_link.values() if item.liveness is Liveness.ALIVE)
         return [item.identity for item in workers if item.identity and not item.latency.score]
 
-    def record_layouts(self, record: EpochRecord, now: Instant) -> None:
+    def record_graphs(self, record: EpochRecord, now: Instant) -> None:
         """Call this before `set_epoch`."""
         self._record, self._timeout_limits = record, {}
         self._loading.record_epoch(record, self.members, now.monotonic)

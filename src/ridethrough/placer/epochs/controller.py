@@ -6,10 +6,9 @@ rejects all but one. Nothing is acknowledged or distributed before its commit.
 
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import replace
 from functools import partial
-from typing import Any, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,11 +31,10 @@ from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.placer.planning.preparation import PREPARED_REPAIR_COUNT, prepare_repair
 from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.placer.runtime import Runtime
 from ridethrough.solver.planner import Solution
 from ridethrough.store.backup import restore_entries
 from ridethrough.store.base import Store
-from ridethrough.transport.clock import FleetClock
-from ridethrough.transport.node import Instant
 
 logger = logging.getLogger(__name__)
 
@@ -44,27 +42,9 @@ BLOB_POLL_INTERVAL = 0.005
 MAX_PREPARATION_BACKOFF = 0.5
 MAX_UNCONFIRMED_ENTRIES = 32
 
-ResultT = TypeVar("ResultT")
 
 CONFIRMATION_TIMEOUT, CONFIRMATION_POLL_INTERVAL = 5.0, 0.01
 PROBE_RETRY_DELAY = 0.5
-
-
-class Runtime(Protocol):
-    clock: FleetClock
-
-    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        """Run `coroutine` concurrently, starting after the caller returns."""
-
-    def compute(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
-        """Run CPU-bound work outside the event loop."""
-
-    def sleep(self, seconds: float) -> Awaitable[None]: ...
-
-    def check_refusals(self, addresses: Sequence[str]) -> Awaitable[bool]:
-        """Return whether each of `addresses` refuses a connection."""
-
-    def read_clock(self) -> Instant: ...
 
 
 class Controller:
@@ -104,7 +84,7 @@ class Controller:
 
     async def load_record(self, record: EpochRecord) -> None:
         """Adopt a committed epoch that another node sent."""
-        self._adopt_state(State(record, await self._load_specification(record.epoch, record.layout_blobs)))
+        self._adopt_state(State(record, await self._load_specification(record.epoch, record.graph_blobs)))
 
     async def load_head(self) -> bool:
         """Return False if the store is behind the epoch that was loaded before the call."""
@@ -363,9 +343,9 @@ class Controller:
             del self._blob_reads[digest]
         return results[0]
 
-    async def _load_specification(self, epoch: Epoch, layout_blobs: Mapping[bytes, bytes]) -> Specification:
+    async def _load_specification(self, epoch: Epoch, graph_blobs: Mapping[bytes, bytes]) -> Specification:
         current = self.state.specification if self.state else None
-        held_blobs = {**layout_blobs, **(current.blobs if current else {})}
+        held_blobs = {**graph_blobs, **(current.blobs if current else {})}
 
         async def load_blob(digest: bytes) -> Blob:
             return Blob(held_blobs[digest]) if digest in held_blobs else await self._read_blob(digest)

@@ -3,7 +3,7 @@
 import logging
 from dataclasses import replace
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import UNASSIGNED, CauseKind
@@ -12,11 +12,10 @@ from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.log import Transaction
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.handover import Handover, plan_handover
+from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.placer.runtime import Runtime
 from ridethrough.solver.planner import Solution
-
-if TYPE_CHECKING:
-    from ridethrough.placer.epochs.controller import Controller, Runtime
 
 logger = logging.getLogger(__name__)
 
@@ -25,6 +24,19 @@ REQUEST_TIMEOUT = 100.0  # below the admin client's; the replicas keep loading, 
 PREPARATION_TIMEOUT = 300.0  # afterwards, the leader removes the learners and the staged pipelines
 MAX_PLANNING_ATTEMPTS = 4
 COMMIT_ALLOWANCE = 2.0  # from the readiness of a preparation's replicas to its planned epoch
+
+
+class Committer(Protocol):
+    """The part of `Controller` that a preparation uses."""
+
+    state: State | None
+    reports: ReportTable
+
+    def get_state(self) -> State: ...
+
+    async def commit_placement(
+        self, base: State, proposal: Proposal, placement: IntArray | Solution
+    ) -> State | None: ...
 
 
 def _plan_preparation(
@@ -71,7 +83,7 @@ def preview_placement(base: State, proposal: Proposal, placement: IntArray | Sol
     return _plan_preparation(base, proposal, placement)[0] if base.specification.operator_keys else placement
 
 
-async def _wait_for_other_change(controller: "Controller", runtime: "Runtime", deadline: float) -> None:
+async def _wait_for_other_change(controller: Committer, runtime: Runtime, deadline: float) -> None:
     """Let the change that has replaced this one's preparation finish, or the two would replace each other's forever."""
     state, loading_time = controller.state, runtime.read_clock().monotonic
     while controller.get_state().epoch.cause_kind is CauseKind.PREPARATION:
@@ -84,8 +96,8 @@ async def _wait_for_other_change(controller: "Controller", runtime: "Runtime", d
 
 
 async def prepare_replicas(
-    controller: "Controller",
-    runtime: "Runtime",
+    controller: Committer,
+    runtime: Runtime,
     base: State,
     proposal: Proposal,
     placement: IntArray | Solution,

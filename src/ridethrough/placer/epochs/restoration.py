@@ -45,7 +45,7 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
 def _map_operators(backup: EpochRecord, running: EpochRecord | None) -> IntArray:
     """Return the index that each operator of `backup` has in `running`, or UNASSIGNED.
 
-    A layout does not name its aggregates. They have no state, so they are matched by position.
+    A graph does not name its aggregates. They have no state, so they are matched by position.
     """
     mapping = np.full(len(backup.epoch.operator_slots), UNASSIGNED)
     for deployment in backup.epoch.deployments:
@@ -54,8 +54,8 @@ def _map_operators(backup: EpochRecord, running: EpochRecord | None) -> IntArray
         targets = np.flatnonzero(backup.is_aggregate[deployment.operators]) + deployment.operator_offset
         sources = np.flatnonzero(running.is_aggregate[current.operators]) + current.operator_offset
         mapping[targets[: len(sources)]] = sources[: len(targets)]
-        indices = {(spec.name, spec.kind): key for key, spec in running.layouts[current.layout_digest].specs.items()}
-        for operator, spec in backup.layouts[deployment.layout_digest].specs.items():
+        indices = {(spec.name, spec.kind): key for key, spec in running.graphs[current.graph_digest].specs.items()}
+        for operator, spec in backup.graphs[deployment.graph_digest].specs.items():
             if (index := indices.get((spec.name, spec.kind))) is not None:
                 mapping[deployment.operator_offset + operator] = current.operator_offset + index
     return mapping

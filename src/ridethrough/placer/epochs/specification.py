@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
-from ridethrough.model.compiled_graph import Layout, build_catalog, build_layout
+from ridethrough.model.compiled_graph import CompiledGraph, build_catalog, compile_graph
 from ridethrough.model.encoding import compress, compute_digest, decode_blob, decompress, encode_blob
 from ridethrough.model.epoch import UNASSIGNED, Deployment
 from ridethrough.model.graph import PipelineGraph, build_graph, build_operator_graph
@@ -32,7 +32,7 @@ class Blob:
         return compute_digest(self.data)
 
 
-PipelineBlobs = tuple[Blob, Blob, Blob]  # the pipeline, its layout and its catalog
+PipelineBlobs = tuple[Blob, Blob, Blob]  # the pipeline, its graph and its catalog
 
 
 class StoredOperator(Operator, frozen=True):
@@ -54,7 +54,7 @@ class _CatalogValues(msgspec.Struct):
 class PipelineVersion:
     graph: PipelineGraph  # every `sources` field of `graph.pipeline` is empty, because a placer needs no source name
     pipeline_blob: Blob
-    layout_blob: Blob
+    graph_blob: Blob
     catalog_blob: Blob
 
     @property
@@ -63,7 +63,7 @@ class PipelineVersion:
 
     @property
     def blobs(self) -> PipelineBlobs:
-        return self.pipeline_blob, self.layout_blob, self.catalog_blob
+        return self.pipeline_blob, self.graph_blob, self.catalog_blob
 
 
 _decoding_lock = threading.Lock()
@@ -76,7 +76,7 @@ def encode_document(document: Pipeline | Inventory) -> Blob:
 
 def encode_pipeline(pipeline: Pipeline) -> PipelineBlobs:
     graph = build_graph(pipeline)
-    return encode_document(pipeline), Blob(encode_blob(build_layout(graph))), Blob(encode_blob(build_catalog(graph)))
+    return encode_document(pipeline), Blob(encode_blob(compile_graph(graph))), Blob(encode_blob(build_catalog(graph)))
 
 
 def compile_pipeline(pipeline: Pipeline) -> PipelineVersion:
@@ -93,23 +93,23 @@ def decode_stored_pipeline(pipeline_blob: Blob) -> StoredPipeline:
     return replace(stored, sources=msgspec.Raw(view[start:end]))
 
 
-def decode_pipeline(pipeline_blob: Blob, layout_blob: Blob, catalog_blob: Blob) -> PipelineVersion:
+def decode_pipeline(pipeline_blob: Blob, graph_blob: Blob, catalog_blob: Blob) -> PipelineVersion:
     """Calls with equal blobs share one result: an epoch arrives from another placer and from the store at once."""
-    digests = pipeline_blob.digest + layout_blob.digest + catalog_blob.digest
+    digests = pipeline_blob.digest + graph_blob.digest + catalog_blob.digest
     with _decoding_lock:
         if (version := _decoded_versions.get(digests)) is None:
-            version = _decoded_versions[digests] = _build_version(pipeline_blob, layout_blob, catalog_blob)
+            version = _decoded_versions[digests] = _build_version(pipeline_blob, graph_blob, catalog_blob)
         return version
 
 
-def _build_version(pipeline_blob: Blob, layout_blob: Blob, catalog_blob: Blob) -> PipelineVersion:
+def _build_version(pipeline_blob: Blob, graph_blob: Blob, catalog_blob: Blob) -> PipelineVersion:
     stored = decode_stored_pipeline(pipeline_blob)
     operators = tuple(Operator(**asdict(replace(operator, sources=()))) for operator in stored.operators)
     pipeline = Pipeline(**asdict(replace(stored, sources=(), operators=operators)))
-    layout = decode_blob(layout_blob.data, Layout)
-    source_edges = layout.find_edges(np.arange(layout.source_count))
+    compiled = decode_blob(graph_blob.data, CompiledGraph)
+    source_edges = compiled.find_edges(np.arange(compiled.source_count))
     graph = build_operator_graph(pipeline, source_edges, decode_blob(catalog_blob.data, _CatalogValues).source_values)
-    return PipelineVersion(graph, pipeline_blob, layout_blob, catalog_blob)
+    return PipelineVersion(graph, pipeline_blob, graph_blob, catalog_blob)
 
 
 class Specification:
@@ -125,7 +125,7 @@ class Specification:
             Deployment(
                 version.name,
                 version.pipeline_blob.digest,
-                version.layout_blob.digest,
+                version.graph_blob.digest,
                 version.catalog_blob.digest,
                 int(offset),
                 len(version.graph.demands),

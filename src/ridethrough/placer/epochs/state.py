@@ -6,7 +6,7 @@ from functools import cached_property
 import numpy as np
 
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, sum_by_index
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
@@ -165,14 +165,16 @@ class State:
         return self.epoch.apply_fallback() if is_lost else self.epoch.operator_slots
 
 
-def load_layouts(specification: Specification, base: State | None) -> dict[bytes, Layout]:
-    """Return the layouts of `specification` by digest. Only those that `base` lacks are decoded."""
-    decoded = base.record.layouts if base else {}
-    digests = (deployment.layout_digest for deployment in (*specification.deployments, *specification.staged))
-    return {digest: decoded.get(digest) or decode_blob(specification.blobs[digest], Layout) for digest in digests}
+def load_graphs(specification: Specification, base: State | None) -> dict[bytes, CompiledGraph]:
+    """Return the graphs of `specification` by digest. Only those that `base` lacks are decoded."""
+    decoded = base.record.graphs if base else {}
+    digests = (deployment.graph_digest for deployment in (*specification.deployments, *specification.staged))
+    return {
+        digest: decoded.get(digest) or decode_blob(specification.blobs[digest], CompiledGraph) for digest in digests
+    }
 
 
-def compute_ranks(specification: Specification, layouts: dict[bytes, Layout]) -> IntArray:
-    """Return `Layout.subtree_ranks` for the operators of all pipelines."""
-    ranks = [layouts[item.layout_digest].subtree_ranks + item.operator_offset for item in specification.deployments]
+def compute_ranks(specification: Specification, graphs: dict[bytes, CompiledGraph]) -> IntArray:
+    """Return `CompiledGraph.subtree_ranks` for the operators of all pipelines."""
+    ranks = [graphs[item.graph_digest].subtree_ranks + item.operator_offset for item in specification.deployments]
     return np.concatenate([NO_INDICES, *ranks])

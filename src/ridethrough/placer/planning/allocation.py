@@ -12,7 +12,7 @@ from ridethrough.model.errors import PlacementRefusedError
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification
-from ridethrough.placer.epochs.state import State, compute_ranks, load_layouts
+from ridethrough.placer.epochs.state import State, compute_ranks, load_graphs
 from ridethrough.placer.planning.cold_operators import place_cold_operators, select_cold_operators
 from ridethrough.placer.planning.fleet import Fleet, translate_indices
 from ridethrough.placer.planning.handover import Handover
@@ -52,7 +52,7 @@ class Allocator:
     ) -> None:
         self._specification, self._fleet, self._change = specification, fleet, change
         self._base, self._settings, self._measurements = base, settings, measurements
-        self.layouts = load_layouts(specification, base)
+        self.graphs = load_graphs(specification, base)
         unassigned, previous = np.full(len(specification.units), UNASSIGNED), base.epoch if base else None
         self._mapping = specification.map_operators(base.specification) if base else unassigned
         self._is_same_kind = self._mapping != UNASSIGNED
@@ -198,7 +198,7 @@ class Allocator:
         """Give each operator a worker of its cluster. One that fits no machine there may get another, or none."""
         preferred, is_pinned = self._find_preferred_slots(clusters)
         if self.problem.resources is None:
-            ranks = compute_ranks(self._specification, self.layouts)
+            ranks = compute_ranks(self._specification, self.graphs)
             return self._fleet.assign_slots(clusters, self._specification.units, preferred, ranks, is_pinned)
         packing = Packing(self.problem, self._capacities, clusters, self._find_slot_machines(preferred), is_pinned)
         packing.insert_all(clusters != UNASSIGNED, EJECTION_WORK_LIMIT)

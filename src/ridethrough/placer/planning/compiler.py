@@ -12,8 +12,8 @@ from aiohttp import web
 
 from ridethrough.model.documents.loading import parse_pipeline
 from ridethrough.model.encoding import ENCODER, make_decoder
-from ridethrough.placer.epochs.controller import Runtime
 from ridethrough.placer.epochs.specification import PipelineBlobs, PipelineVersion, decode_pipeline, encode_pipeline
+from ridethrough.placer.runtime import Runtime
 from ridethrough.process.sidecars import SidecarClient
 
 COMPILE_TIMEOUT = 120.0

@@ -83,8 +83,8 @@ def _describe_instance(state: State, operator: int) -> object:
     """Return a value that differs between two states if the operator needs a new instance."""
     deployment = state.epoch.find_deployment(state.specification.operator_keys[operator][0])
     assert deployment is not None
-    layout = state.record.layouts[deployment.layout_digest]
-    return layout.operator_schema_digest, layout.specs[operator - deployment.operator_offset].parameters
+    graph = state.record.graphs[deployment.graph_digest]
+    return graph.operator_schema_digest, graph.specs[operator - deployment.operator_offset].parameters
 
 
 def plan_handover(base: State, target: State) -> Handover:

@@ -201,7 +201,7 @@ class Proposal:
             solve_seconds=solution.solve_seconds if solution else 0.0,
             fallback_slots=self._inherit_fallback(clusters),
         )
-        draft = EpochRecord(epoch, b"", b"", self._allocator.layouts, specification.blobs)
+        draft = EpochRecord(epoch, b"", b"", self._allocator.graphs, specification.blobs)
         draft_state = State(draft, specification)
         if (fallback_slots := self._plan_fallback(draft_state)) is not None:
             epoch = replace(epoch, fallback_slots=fallback_slots)

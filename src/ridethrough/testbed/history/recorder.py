@@ -108,7 +108,7 @@ class _Recorder:
                 (deployment.name, output)
                 for deployment in record.epoch.deployments
                 if deployment.name in self._config.pipelines
-                for output in record.layouts[deployment.layout_digest].outputs
+                for output in record.graphs[deployment.graph_digest].outputs
             }
             for key in outputs:
                 if key not in self._subscriptions or self._subscriptions[key].done():

@@ -29,7 +29,7 @@ _STATIC_STREAM, _COUNT_STREAM, _SILENCE_STREAM = range(3)
 
 
 class PipelineIndex:
-    """Graph queries on a pipeline. It shares no code with the runtime's layout, which the checker must not trust."""
+    """Graph queries on a pipeline. It shares no code with the runtime's graph, which the checker must not trust."""
 
     def __init__(self, pipeline: Pipeline) -> None:
         self.pipeline = pipeline

@@ -9,7 +9,7 @@ import itertools
 import math
 from collections.abc import Callable, Hashable
 
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.transport.node import Instant
 
 URGENT_SECONDS = 10.0  # after a window's end, and before its deadline
@@ -31,19 +31,19 @@ class WindowPacer:
         return bool(self._tasks)
 
     def defer_task(
-        self, layout: Layout, window: int, task: Callable[[Instant], object], now: Instant, kind: Hashable = None
+        self, graph: CompiledGraph, window: int, task: Callable[[Instant], object], now: Instant, kind: Hashable = None
     ) -> bool:
         """Queue `task` and return True, unless `window` is urgent or the caller is itself a queued task.
 
         The earliest deadline runs first. With a `kind`, `task` replaces the queued one of that kind and window.
         """
-        end_time = (window + 1) * layout.window_ms / 1000
-        is_old = end_time + URGENT_SECONDS < now.wall < layout.get_deadline(window) - URGENT_SECONDS
+        end_time = (window + 1) * graph.window_ms / 1000
+        is_old = end_time + URGENT_SECONDS < now.wall < graph.get_deadline(window) - URGENT_SECONDS
         if is_deferred := is_old and not self._is_running and len(self._tasks) < MAX_TASK_COUNT:
             sequence = next(self._sequences)
             key = sequence if kind is None else (kind, window)
             if key not in self._tasks:
-                heapq.heappush(self._queue, (layout.get_deadline(window), sequence, key))
+                heapq.heappush(self._queue, (graph.get_deadline(window), sequence, key))
             self._tasks[key] = task
         return is_deferred
 

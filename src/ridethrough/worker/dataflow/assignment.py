@@ -6,7 +6,7 @@ from functools import cache
 import numpy as np
 
 from ridethrough.model.arrays import IndexArray, IntArray, expand_ranges
-from ridethrough.model.compiled_graph import Layout, OperatorSpec
+from ridethrough.model.compiled_graph import CompiledGraph, OperatorSpec
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
 from ridethrough.model.resources import SCALE
 from ridethrough.operators.execution import build_definition
@@ -37,7 +37,7 @@ class Assignment:
     epoch: int
     epoch_digest: bytes
     pipeline: str
-    layout: Layout
+    graph: CompiledGraph
     operators: dict[int, LocalOperator]
     leaf_groups: LeafGroups
     consumers_by_input: dict[int, list[int]]
@@ -82,33 +82,33 @@ def compute_capacity_share(record: EpochRecord, slot: int) -> float:
 
 
 def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> Assignment:
-    epoch, layout = record.epoch, record.layouts[deployment.layout_digest]
+    epoch, graph = record.epoch, record.graphs[deployment.graph_digest]
     slots = epoch.operator_slots[deployment.operators]
-    output_names = {operator: name for name, operator in layout.outputs.items()}
+    output_names = {operator: name for name, operator in graph.outputs.items()}
     get_address = cache(epoch.get_address)
     indices = (slots == slot).nonzero()[0]
-    is_leaf = layout.leaf_sizes[indices] > 0
-    fusion, inner_indices = Fusion(layout, slots), indices[~is_leaf]
+    is_leaf = graph.leaf_sizes[indices] > 0
+    fusion, inner_indices = Fusion(graph, slots), indices[~is_leaf]
     leaf_groups, inner_groups = fusion.group_leaves(indices[is_leaf]), fusion.group_inner_operators(inner_indices)
-    assignment = Assignment(epoch.number, record.digest, deployment.name, layout, {}, leaf_groups, {})
+    assignment = Assignment(epoch.number, record.digest, deployment.name, graph, {}, leaf_groups, {})
     operators = assignment.operators
     for index, members in (leaf_groups.members | inner_groups).items():
         operators[index] = LocalOperator(
-            demands={member: layout.demands.item(member) for member in members},
-            level=max(map(layout.levels.item, members)),
+            demands={member: graph.demands.item(member) for member in members},
+            level=max(map(graph.levels.item, members)),
             outlet_count=len(members),
-            source_count=sum(map(layout.leaf_sizes.item, members)),
-            spec=layout.specs.get(index),
-            needs_source_means=layout.needs_source_means.item(index),
+            source_count=sum(map(graph.leaf_sizes.item, members)),
+            spec=graph.specs.get(index),
+            needs_source_means=graph.needs_source_means.item(index),
             input_incarnations={},
             local_consumers=[],
             consumer_addresses={},
             output_name=output_names.get(index),
-            definition_digest=build_definition(layout, layout.specs[index]).digest if index in layout.specs else b"",
+            definition_digest=build_definition(graph, graph.specs[index]).digest if index in graph.specs else b"",
         )
     groups = {member: index for index, members in inner_groups.items() for member in members}
     if groups:
-        for member, child, other in _list_edges(layout.input_offsets, layout.input_operators, inner_indices, slots):
+        for member, child, other in _list_edges(graph.input_offsets, graph.input_operators, inner_indices, slots):
             index = groups[member]
             if groups.get(child) == index:
                 operators[index].outlet_count -= 1
@@ -117,12 +117,12 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
                 assignment.consumers_by_input.setdefault(child, []).append(index)
     if operators:
         senders = np.array(list(operators))
-        for index, consumer, other in _list_edges(layout.consumer_offsets, layout.consumer_operators, senders, slots):
+        for index, consumer, other in _list_edges(graph.consumer_offsets, graph.consumer_operators, senders, slots):
             if other == slot:
                 operators[index].local_consumers.append(groups[consumer])
             else:
                 addresses, address = operators[index].consumer_addresses, get_address(other)
-                addresses[address] = addresses.get(address) or layout.uses_source_means(consumer)
+                addresses[address] = addresses.get(address) or graph.uses_source_means(consumer)
     return assignment
 
 
@@ -132,8 +132,8 @@ def list_fallback_addresses(record: EpochRecord, slot: int | None) -> set[str]:
     if slot is not None and epoch.fallback_slots is not None:
         all_slots = epoch.apply_fallback()
         for deployment in epoch.deployments:
-            layout, slots = record.layouts[deployment.layout_digest], all_slots[deployment.operators]
-            edges = _list_edges(layout.consumer_offsets, layout.consumer_operators, (slots == slot).nonzero()[0], slots)
+            graph, slots = record.graphs[deployment.graph_digest], all_slots[deployment.operators]
+            edges = _list_edges(graph.consumer_offsets, graph.consumer_operators, (slots == slot).nonzero()[0], slots)
             targets |= {other for _, _, other in edges if other != slot}
     return set(map(epoch.get_address, targets))
 
@@ -172,4 +172,4 @@ def limit_draining(current: list[Assignment], draining: list[Assignment], capaci
                 del assignment.operators[index]
         leaves = {index: list(item.demands) for index, item in assignment.operators.items() if item.source_count}
         if leaves != assignment.leaf_groups.members:
-            assignment.leaf_groups = LeafGroups(assignment.layout, leaves)
+            assignment.leaf_groups = LeafGroups(assignment.graph, leaves)

@@ -73,17 +73,17 @@ class Computation:
         self._outputs: dict[int, tuple[Stage, Summary]] = {}  # from operators' processes, not yet emitted
         self._leaf_summaries: dict[int, Summary] = {}
         self._batch_count = 0  # that `_leaf_summaries` include
-        self._is_predicted = mark_predicted_operators(assignment.layout)
+        self._is_predicted = mark_predicted_operators(assignment.graph)
         self._predicts_leaves = bool(self._is_predicted[list(assignment.leaf_groups.members)].any())
         self._predicted_parts: dict[int, PredictedPart] = {}  # by leaf group
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
-        readings.layouts.add(assignment.layout)
+        readings.graphs.add(assignment.graph)
 
     def mark_silent_leaves(self) -> None:
-        layout, members = self.assignment.layout, self.assignment.leaf_groups.members
+        graph, members = self.assignment.graph, self.assignment.leaf_groups.members
         groups = {index: leaves for index, leaves in members.items() if not self.is_complete(index)}
-        for index, entries in self._readings.annotate_absent_sources(groups, layout).items() if groups else ():
+        for index, entries in self._readings.annotate_absent_sources(groups, graph).items() if groups else ():
             if entries:
                 self._mark_changed(index).silent_leaves = entries
 
@@ -170,11 +170,11 @@ class Computation:
         payload_digests: dict[int, bytes],
         further_readings: list[SourceWindows],
     ) -> WindowInput:
-        layout, digest = self.assignment.layout, self.assignment.operators[index].definition_digest
+        graph, digest = self.assignment.graph, self.assignment.operators[index].definition_digest
         inputs = {spec.input_names[child]: summaries[child] for child in sorted(summaries) if summaries[child].covered}
         inputs = inputs or {spec.name: summary}
         key = compute_input_key(digest, inputs, {spec.input_names[key]: item for key, item in payload_digests.items()})
-        raw = self._readings.list_leaf_readings(index, layout) if layout.needs_raw_readings.item(index) else []
+        raw = self._readings.list_leaf_readings(index, graph) if graph.needs_raw_readings.item(index) else []
         raw += further_readings
         encode = functools.partial(encode_input, self.window, summary.covered, {} if raw else inputs, raw)
         return WindowInput(self.window, digest, key, len(summary.covered), encode)
@@ -238,12 +238,12 @@ class Computation:
         self._schedule(self)
 
     def _find_interval(self, now: Instant) -> float:
-        layout = self.assignment.layout
-        interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * layout.deadline_ms / 1000 / layout.depth)
+        graph = self.assignment.graph
+        interval = min(MAX_EMIT_INTERVAL, DEADLINE_SHARE_FOR_WAITING * graph.deadline_ms / 1000 / graph.depth)
         if now.monotonic >= self.assignment.activation_time + ACTIVATION_PERIOD:
             return interval
-        remaining = min(layout.get_release_time(self.window) - now.wall, layout.deadline_ms / 1000, 1.0)
-        return max(interval, ACTIVATION_SHARE_FOR_WAITING * remaining / layout.depth)
+        remaining = min(graph.get_release_time(self.window) - now.wall, graph.deadline_ms / 1000, 1.0)
+        return max(interval, ACTIVATION_SHARE_FOR_WAITING * remaining / graph.depth)
 
     def _mark_changed(self, index: int) -> _OperatorState:
         self._changed[index] = None

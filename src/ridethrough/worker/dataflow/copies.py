@@ -18,7 +18,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray, compute_offsets
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.operators import moments
 from ridethrough.operators.moments import (
@@ -45,8 +45,8 @@ LATE_WAIT_SHARE = 0.3  # of `Batch.merge_delay`, for which even a late copy wait
 MIN_WAIT_SHARE = 0.15  # the same for any wait, so that a healthy producer can answer even if the result is then late
 
 
-def decode_batch(batch: Batch, layout: Layout) -> SourceBatch:
-    row_type = moments.get_row_type(len(layout.metrics), bool(layout.angle_metrics))
+def decode_batch(batch: Batch, graph: CompiledGraph) -> SourceBatch:
+    row_type = moments.get_row_type(len(graph.metrics), bool(graph.angle_metrics))
     try:
         rows = np.frombuffer(unpack_rows(batch.rows, row_type.itemsize) if batch.is_packed else batch.rows, row_type)
         decoded, counts = SourceBatch(batch.incarnation, rows), rows["counts"]
@@ -96,15 +96,15 @@ def _unite_sources(by_producer: dict[int, BitMap]) -> BitMap:
 
 
 class CopySelector:
-    def __init__(self, layout: Layout, window: int, history: SourceHistory) -> None:
+    def __init__(self, graph: CompiledGraph, window: int, history: SourceHistory) -> None:
         self.selected: list[SourceBatch] = []  # one row for each source; replaced by a new list unless it only grows
         self.change_count = 0
         self.received = BitMap()  # without the sources that have only UNSEALED rows
         self.replaced = BitMap()  # the sources whose selected row has changed
-        self._layout = layout
+        self._graph = graph
         self._window = window
         self._history = history
-        self._table = CopyTable(layout)
+        self._table = CopyTable(graph)
         self._predictor = RowPredictor(history)
         self._waiting: list[SourceBatch] = []
         self._merge_time = 0.0  # the Unix time at which all of `_waiting` is merged, so that no copy is first
@@ -142,7 +142,7 @@ class CopySelector:
         self._blocked = BitMap()  # by a LAGGING row
         self._lag_waits: list[_LagWait] = []
         self._lag_timed_out = BitMap()
-        self._lag_timeout_time = layout.get_wait_limit(window)
+        self._lag_timeout_time = graph.get_wait_limit(window)
 
     @property
     def next_merge_time(self) -> float:
@@ -158,7 +158,7 @@ class CopySelector:
         """The Unix time from which `predict_rows` applies, because the ordinary wait for other producers has ended."""
         if not (self._held_back or self._blocked):
             return math.inf
-        return (self._window + 1) * self._layout.window_ms / 1000 + self._merge_delay
+        return (self._window + 1) * self._graph.window_ms / 1000 + self._merge_delay
 
     def predict_rows(self) -> Prediction:
         entries = [entry for entry in self._held_back if entry.timeout_time < math.inf]
@@ -202,8 +202,8 @@ class CopySelector:
         """Return the sources of `batch`. Call `merge_due` before reading `selected`."""
         rows = batch.rows
         sources = _create_bitmap(rows["source"])
-        if len(sources) != len(rows) or (sources and sources.max() >= self._layout.source_count):
-            raise ProtocolError(f"a batch lists a source twice, or one outside 0 to {self._layout.source_count - 1}")
+        if len(sources) != len(rows) or (sources and sources.max() >= self._graph.source_count):
+            raise ProtocolError(f"a batch lists a source twice, or one outside 0 to {self._graph.source_count - 1}")
         is_sealed = rows["flags"] & UNSEALED == 0
         self.received |= sources if is_sealed.all() else _create_bitmap(rows["source"][is_sealed])
         is_empty_reply = (rows["flags"] & (UNSEALED | LAGGING) == UNSEALED) & (rows["fingerprint"] == 0)
@@ -223,7 +223,7 @@ class CopySelector:
         reported = reported | released if released else reported
         self._reported.setdefault(batch.producer, BitMap()).update(reported)
         self._merge_delay = max(self._merge_delay, merge_delay)
-        end_time = (self._window + 1) * self._layout.window_ms / 1000
+        end_time = (self._window + 1) * self._graph.window_ms / 1000
         merge_time = self._merge_time = max(self._merge_time, end_time + merge_delay, self._min_merge_time)
         if awaited := self._find_awaited_sources(sources):
             # The awaited copies must wait with these, even if their producers do not know of the conflict.
@@ -301,7 +301,7 @@ class CopySelector:
     def take_conflicts(self) -> list[tuple[int, CopyConflict]]:
         """Return the pending message for each producer."""
         conflicts = [
-            (producer, CopyConflict(self._layout.schema_digest, window, BitMap(), BitMap(), required_peers=required))
+            (producer, CopyConflict(self._graph.schema_digest, window, BitMap(), BitMap(), required_peers=required))
             for producer, window, required in self._peer_reporter.list_later_requirements()
         ]
         reports = dict(self._peer_reporter.take_reports(self._reported))
@@ -314,7 +314,7 @@ class CopySelector:
             split, transient = BitMap.union(BitMap(), *(part for _, part in parts)), sources - self._history.contested
             shared, awaited = self._shared.pop(producer, None), self._awaited.pop(producer, None)
             message = CopyConflict(
-                *(self._layout.schema_digest, self._window, sources, split, transient, parts, shared, awaited),
+                *(self._graph.schema_digest, self._window, sources, split, transient, parts, shared, awaited),
                 final_sources=self._final.pop(producer, None),
                 redundant_sources=awaited and awaited & self._history.redundant,
                 **reports.get(producer, PeerReport())._asdict(),
@@ -324,15 +324,15 @@ class CopySelector:
 
     def close_window(self) -> None:
         self._predictor.record_outcome(self.selected)
-        self._history.forget_differences(self._window + 1 - self._layout.conflict_window_count)
+        self._history.forget_differences(self._window + 1 - self._graph.conflict_window_count)
 
     def _find_timeout(self, wall_time: float, delay: float) -> float:
         """Return the Unix time after `delay`, or after half of the time that remains, but at least MIN_WAIT_SHARE."""
-        remaining = self._layout.get_release_time(self._window) - wall_time
+        remaining = self._graph.get_release_time(self._window) - wall_time
         return wall_time + min(delay, max(remaining / 2, MIN_WAIT_SHARE * self._merge_delay))
 
     def _find_contested_time(self, merge_delay: float) -> float:
-        end_time = (self._window + 1) * self._layout.window_ms / 1000
+        end_time = (self._window + 1) * self._graph.window_ms / 1000
         return min(end_time + CONTESTED_WAIT_FACTOR * merge_delay, self._lag_timeout_time)
 
     def _find_pending_sources(self) -> BitMap:
@@ -346,7 +346,7 @@ class CopySelector:
         if not self._history.departed_leaves:
             return BitMap()
         candidates = convert_bitmap(sources)
-        indices, leaves = self._layout.find_edges(candidates)
+        indices, leaves = self._graph.find_edges(candidates)
         return _create_bitmap(candidates[indices[np.isin(leaves, list(self._history.departed_leaves))]])
 
     def _find_lagging(self, sources: BitMap) -> dict[int, BitMap]:
@@ -533,7 +533,7 @@ class CopySelector:
     def _select_rows(self, batches: list[SourceBatch], sources: BitMap) -> None:
         if replaced := sources & self._selected_sources:
             self.replaced |= replaced
-            is_kept = np.ones(self._layout.source_count, dtype=np.bool_)
+            is_kept = np.ones(self._graph.source_count, dtype=np.bool_)
             is_kept[convert_bitmap(replaced)] = False
             parts = ((part, is_kept[part.rows["source"]].nonzero()[0]) for part in self.selected)
             self.selected = [part.take_rows(indices) for part, indices in parts if len(indices)]
@@ -557,7 +557,7 @@ class CopySelector:
     def _compare_copies(self, wall_time: float) -> None:
         sources = convert_bitmap(self._uncompared)
         part_counts = np.zeros(len(sources), dtype=np.int64)
-        recent_windows = range(self._window + 1 - self._layout.conflict_window_count, self._window)
+        recent_windows = range(self._window + 1 - self._graph.conflict_window_count, self._window)
         for count, split in self._history.list_splits(recent_windows):
             np.maximum.at(part_counts, sources.searchsorted(convert_bitmap(split & self._uncompared)), count)
         empty_counts = self._count_empty_parts(sources, recent_windows)
@@ -567,7 +567,7 @@ class CopySelector:
         awaited = all_lagging - self._lag_timed_out
         waits = Waits(self._timed_out, self._acknowledged, all_lagging, awaited, unverified, self._pending)
         comparison = self._table.compare_copies(self._uncompared, part_counts, empty_counts, waits)
-        if comparison.blocked_rows and mark_predicted_operators(self._layout).any():
+        if comparison.blocked_rows and mark_predicted_operators(self._graph).any():
             self._predictor.record_blocked(comparison.blocked_rows)
         blocked = _create_bitmap(sources[comparison.is_blocked])
         if added := blocked - self._blocked:

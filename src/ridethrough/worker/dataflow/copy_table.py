@@ -22,7 +22,7 @@ from ridethrough.model.arrays import (
     find_run_starts,
     take_ranges,
 )
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_bitmap
 from ridethrough.operators import moments
 from ridethrough.operators.moments import AT_RATE, HAS_RAW, INCOMPLETE, IS_EXPECTED, PARTIAL, UNSEALED, SourceRows
@@ -129,8 +129,8 @@ def _drop_superseded(copies: _Copies) -> _Copies:
 
 
 class CopyTable:
-    def __init__(self, layout: Layout) -> None:
-        self._layout = layout
+    def __init__(self, graph: CompiledGraph) -> None:
+        self._graph = graph
         self._batches: list[SourceBatch] = []
         self._producers: dict[int, int] = {}  # the index of each incarnation
         self._unindexed: list[tuple[SourceBatch, bool]] = []  # the arguments of `add_batch`
@@ -309,7 +309,7 @@ class CopyTable:
         order = order[_mark_run_starts(series[order], readings[order, 1])]
         counts = np.bincount(series[order], minlength=len(sources) * metric_count).reshape(-1, metric_count)
         union = moments.SourceWindows(sources, counts, np.zeros(len(sources), np.bool_), readings.take(order, axis=0))
-        united, is_empty = moments.reduce_sources(union, self._layout.is_angle), counts == 0
+        united, is_empty = moments.reduce_sources(union, self._graph.is_angle), counts == 0
         united["moments"][..., IS_EXPECTED][is_empty] = rows["moments"][first_rows, :, IS_EXPECTED][is_empty]
         rate_counts = np.concatenate([batch.rate_counts for batch in batches])[first_rows]
         united["flags"] = moments.compute_flags(counts, united["moments"], rate_counts) | HAS_RAW

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
 from ridethrough.model.epoch import EpochRecord
@@ -89,7 +89,7 @@ def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], in
 
 
 def _list_leaves(assignments: list[Assignment], schema_digest: bytes) -> set[int]:
-    groups = (item.leaf_groups for item in assignments if item.layout.schema_digest == schema_digest)
+    groups = (item.leaf_groups for item in assignments if item.graph.schema_digest == schema_digest)
     return {leaf for group in groups for leaves in group.members.values() for leaf in leaves}
 
 
@@ -101,7 +101,7 @@ class Dataflow:
         self._draining_epochs: deque[int] = deque(maxlen=MAX_DRAINING_EPOCHS)  # their numbers may have gaps
         self._capacity_share = 0.0
         self._fallback_addresses: set[str] = set()
-        self._layouts: dict[bytes, Layout] = {}  # by schema digest
+        self._graphs: dict[bytes, CompiledGraph] = {}  # by schema digest
         self._assignments: dict[tuple[bytes, str], Assignment] = {}  # by epoch digest and pipeline, oldest first
         self._readings: dict[tuple[bytes, int], WindowReadings] = {}  # by schema digest and window
         self._histories: defaultdict[bytes, SourceHistory] = defaultdict(SourceHistory)  # by schema digest
@@ -127,18 +127,18 @@ class Dataflow:
                 self._capacity_share = compute_capacity_share(record, slot)
                 current = [build_assignment(record, deployment, slot) for deployment in record.epoch.deployments]
         draining = [old for old in self._assignments.values() if old.epoch in self._draining_epochs]
-        schema_digests = {layout.schema_digest for layout in record.layouts.values()}
+        schema_digests = {graph.schema_digest for graph in record.graphs.values()}
         for old in draining:
-            old.has_current_schema = old.layout.schema_digest in schema_digests
-            old.last_window = min(old.last_window, now.wall * 1000 // old.layout.window_ms)
+            old.has_current_schema = old.graph.schema_digest in schema_digests
+            old.last_window = min(old.last_window, now.wall * 1000 // old.graph.window_ms)
         limit_draining(current, draining, self._capacity_share)
         assignments = [assignment for assignment in (*draining, *current) if assignment.operators]
         self._assignments = {(assignment.epoch_digest, assignment.pipeline): assignment for assignment in assignments}
-        layouts = [*(assignment.layout for assignment in assignments), *record.layouts.values()]
-        self._layouts = {layout.schema_digest: layout for layout in layouts}
-        for schema_digest in self._histories.keys() - self._layouts.keys():
+        graphs = [*(assignment.graph for assignment in assignments), *record.graphs.values()]
+        self._graphs = {graph.schema_digest: graph for graph in graphs}
+        for schema_digest in self._histories.keys() - self._graphs.keys():
             del self._histories[schema_digest]
-        for schema_digest in self._layouts:
+        for schema_digest in self._graphs:
             departed_leaves = _list_leaves(draining, schema_digest) - _list_leaves(current, schema_digest)
             self._histories[schema_digest].departed_leaves = departed_leaves
 
@@ -149,10 +149,10 @@ class Dataflow:
         for assignment in current:
             assignment.activation_time = now.monotonic
             for schema_digest, window in list(self._readings):
-                is_awaited = assignment.layout.is_window_awaited(window, now.wall)
-                if schema_digest == assignment.layout.schema_digest and assignment.leaf_groups.members and is_awaited:
+                is_awaited = assignment.graph.is_window_awaited(window, now.wall)
+                if schema_digest == assignment.graph.schema_digest and assignment.leaf_groups.members and is_awaited:
                     recompute = functools.partial(self._recompute_window, assignment, window)
-                    if not self.pacer.defer_task(assignment.layout, window, recompute, now, assignment.pipeline):
+                    if not self.pacer.defer_task(assignment.graph, window, recompute, now, assignment.pipeline):
                         recompute(now)
         for message in self._backlog.take_messages():
             self._accept_deferred_message(message, now)
@@ -177,15 +177,15 @@ class Dataflow:
                 self.add_subscriber(subscriber, message)
 
     def accept_batch(self, batch: Batch, now: Instant) -> None:
-        layout = self._layouts.get(batch.schema_digest)
-        if layout is None:
+        graph = self._graphs.get(batch.schema_digest)
+        if graph is None:
             self._backlog.add_message(batch, now.monotonic)
-        elif self.pacer.defer_task(layout, batch.window, functools.partial(self._accept_deferred_message, batch), now):
+        elif self.pacer.defer_task(graph, batch.window, functools.partial(self._accept_deferred_message, batch), now):
             return
-        elif layout.is_window_open(batch.window, now.wall):
-            self._get_readings(layout, batch.window).add_batch(batch, layout, now.wall)
+        elif graph.is_window_open(batch.window, now.wall):
+            self._get_readings(graph, batch.window).add_batch(batch, graph, now.wall)
             for assignment in self._assignments.values():
-                if assignment.layout.schema_digest == batch.schema_digest:
+                if assignment.graph.schema_digest == batch.schema_digest:
                     self._open_computation(assignment, batch.window, now)
 
     def accept_partials(self, message: Partials, now: Instant) -> None:
@@ -218,8 +218,8 @@ class Dataflow:
         for computation in sorted(due, key=lambda item: (item.window, -item.assignment.epoch)):
             emitted, self._pending[computation] = computation.emit_partials(now)
             self._send_partials(computation, emitted, now)
-            self._report_conflicts(computation.assignment.layout, computation.window, now)
-            is_open = computation.assignment.layout.is_window_open(computation.window, now.wall)
+            self._report_conflicts(computation.assignment.graph, computation.window, now)
+            is_open = computation.assignment.graph.is_window_open(computation.window, now.wall)
             if self._pending[computation] == math.inf or not is_open:
                 del self._pending[computation]
 
@@ -229,7 +229,7 @@ class Dataflow:
         Return the time at which the next window reaches half its deadline. The rest may be late.
         """
         next_time = report_time = math.inf
-        for key in [key for key in self._computations if not key[0].layout.is_window_open(key[1], now.wall)]:
+        for key in [key for key in self._computations if not key[0].graph.is_window_open(key[1], now.wall)]:
             del self._computations[key]
         for key_due in [key for key, value in self._readings.items() if not value.is_open(key[1], now.wall)]:
             self._readings.pop(key_due).copies.close_window()
@@ -237,19 +237,19 @@ class Dataflow:
         self.handovers.remove_expired(now)
         self._subscribers.remove_expired(self.endpoint.get_direct_link, now.monotonic)
         for assignment_key, assignment in list(self._assignments.items()):
-            layout = assignment.layout
+            graph = assignment.graph
             # Leaves that have nothing by half the deadline say so, which separates silent sources from cut-off ones.
-            window = layout.find_first_open_window(now.wall + layout.deadline_ms / 2000) - 1
-            half_time = layout.get_deadline(window + 1) - layout.deadline_ms / 2000
+            window = graph.find_first_open_window(now.wall + graph.deadline_ms / 2000) - 1
+            half_time = graph.get_deadline(window + 1) - graph.deadline_ms / 2000
             next_time = min(next_time, half_time)
-            report_time = min(report_time, half_time + MAX_SILENCE_DELAY_SHARE * layout.deadline_ms / 1000)
+            report_time = min(report_time, half_time + MAX_SILENCE_DELAY_SHARE * graph.deadline_ms / 1000)
             first_window = window if assignment.last_timed_out_window < 0 else assignment.last_timed_out_window + 1
             assignment.last_timed_out_window = max(assignment.last_timed_out_window, window)
-            for due in range(max(first_window, layout.find_first_open_window(now.wall)), window + 1):
-                is_awaited = layout.is_window_awaited(due, now.wall) or (assignment, due) in self._computations
+            for due in range(max(first_window, graph.find_first_open_window(now.wall)), window + 1):
+                is_awaited = graph.is_window_awaited(due, now.wall) or (assignment, due) in self._computations
                 if is_awaited and (computation := self._open_computation(assignment, due, now)):
                     computation.mark_silent_leaves()
-            if layout.find_first_open_window(now.wall) > assignment.last_window:
+            if graph.find_first_open_window(now.wall) > assignment.last_window:
                 del self._assignments[assignment_key]
                 self._update_destinations(now)
         self.silence_report_time = now.monotonic + report_time - now.wall
@@ -278,9 +278,9 @@ class Dataflow:
         except Exception:
             logger.exception("dropped a message that could not be handled")
 
-    def _report_conflicts(self, layout: Layout, window: int, now: Instant) -> None:
-        for producer, conflict in self._get_readings(layout, window).copies.take_conflicts():
-            expiry = now.monotonic + layout.get_deadline(window) - now.wall
+    def _report_conflicts(self, graph: CompiledGraph, window: int, now: Instant) -> None:
+        for producer, conflict in self._get_readings(graph, window).copies.take_conflicts():
+            expiry = now.monotonic + graph.get_deadline(window) - now.wall
             self.endpoint.send(producer, conflict, now.monotonic, expiry)
 
     def _record_acknowledgement(self, frame: Frame, now: float) -> None:
@@ -293,24 +293,24 @@ class Dataflow:
         if not assignment.is_draining:
             self._open_computation(assignment, window, now)
 
-    def _get_readings(self, layout: Layout, window: int) -> WindowReadings:
-        key = (layout.schema_digest, window)
+    def _get_readings(self, graph: CompiledGraph, window: int) -> WindowReadings:
+        key = (graph.schema_digest, window)
         if key not in self._readings:
-            self._readings[key] = WindowReadings(layout, window, self._histories[layout.schema_digest])
+            self._readings[key] = WindowReadings(graph, window, self._histories[graph.schema_digest])
         return self._readings[key]
 
     def _open_computation(self, assignment: Assignment, window: int, now: Instant) -> Computation | None:
         """Return the computation and schedule it for `advance`, or None if `window` is not open in that epoch."""
         computation = self._computations.get((assignment, window))
         if computation is None:
-            if window > assignment.last_window or not assignment.layout.is_window_open(window, now.wall):
+            if window > assignment.last_window or not assignment.graph.is_window_open(window, now.wall):
                 return None
-            readings = self._get_readings(assignment.layout, window)
+            readings = self._get_readings(assignment.graph, window)
             computation = Computation(assignment, window, readings, self._operators, self._schedule_computation)
             self._computations[assignment, window] = computation
         emit_time = now.monotonic
         if assignment.is_draining and assignment.has_current_schema:
-            emit_time += DRAINING_DELAY_SHARE * (assignment.layout.get_release_time(window) - now.wall)
+            emit_time += DRAINING_DELAY_SHARE * (assignment.graph.get_release_time(window) - now.wall)
         self._pending[computation] = min(self._pending.get(computation, math.inf), emit_time)
         return computation
 
@@ -329,7 +329,7 @@ class Dataflow:
                         by_destination.setdefault(subscriber, []).append(
                             _remove_means(replace(partial, prediction=None))
                         )
-        expiry = now.monotonic + assignment.layout.get_deadline(computation.window) - now.wall
+        expiry = now.monotonic + assignment.graph.get_deadline(computation.window) - now.wall
         for destination, partials in by_destination.items():
             for group, size in _group_partials(partials):
                 key = (*header, *(partial.operator for partial in group))

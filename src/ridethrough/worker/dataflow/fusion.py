@@ -12,12 +12,12 @@ from functools import cached_property
 import numpy as np
 
 from ridethrough.model.arrays import IndexArray, IntArray
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 
 
 @dataclass(frozen=True)
 class LeafGroups:
-    layout: Layout
+    graph: CompiledGraph
     members: dict[int, list[int]]  # by the index under which the group reports
 
     def __hash__(self) -> int:
@@ -27,13 +27,13 @@ class LeafGroups:
     def _table(self) -> tuple[IntArray, IntArray]:
         """The leaves in ascending order, followed by a sentinel, and the group of each."""
         pairs = sorted((leaf, group) for group, leaves in self.members.items() for leaf in leaves)
-        leaves, groups = zip(*pairs, (len(self.layout.levels), -1), strict=True)
+        leaves, groups = zip(*pairs, (len(self.graph.levels), -1), strict=True)
         return np.array(leaves), np.array(groups)
 
     def find_groups(self, sources: IndexArray) -> tuple[IntArray, IntArray]:
         """Return each edge from one of `sources` to a group, as an index into `sources` and the ascending group."""
         known_leaves, groups = self._table
-        rows, leaves = self.layout.find_edges(sources)
+        rows, leaves = self.graph.find_edges(sources)
         positions = known_leaves.searchsorted(leaves)
         edges = (known_leaves[positions] == leaves).nonzero()[0]
         edges = edges[groups[positions[edges]].argsort(kind="stable")]
@@ -43,8 +43,8 @@ class LeafGroups:
 class Fusion:
     """The groups of one pipeline under the operator-to-worker map `slots`."""
 
-    def __init__(self, layout: Layout, slots: IndexArray) -> None:
-        self._layout = layout
+    def __init__(self, graph: CompiledGraph, slots: IndexArray) -> None:
+        self._graph = graph
         self._slots = slots
         self._groups: dict[int, int] = {}  # by operator
         self._branches: dict[tuple[int, int], int] = {}  # by the group that it feeds, and its own slot
@@ -52,9 +52,9 @@ class Fusion:
     def group_leaves(self, leaves: IntArray) -> LeafGroups:
         """Group the `leaves` of one worker. A group has the index of its first leaf."""
         groups: dict[int, list[int]] = {}
-        for leaf, consumer in zip(leaves.tolist(), self._layout.fusible_consumers[leaves].tolist(), strict=True):
+        for leaf, consumer in zip(leaves.tolist(), self._graph.fusible_consumers[leaves].tolist(), strict=True):
             groups.setdefault(leaf if consumer < 0 else self._find_group(consumer), []).append(leaf)
-        return LeafGroups(self._layout, {members[0]: members for members in groups.values()})
+        return LeafGroups(self._graph, {members[0]: members for members in groups.values()})
 
     def group_inner_operators(self, operators: IntArray) -> dict[int, list[int]]:
         """Group the other `operators` of one worker. A group has the index of a member whose output leaves it."""
@@ -65,7 +65,7 @@ class Fusion:
 
     def _find_group(self, operator: int) -> int:
         path = []
-        while operator not in self._groups and (consumer := self._layout.fusible_consumers.item(operator)) >= 0:
+        while operator not in self._groups and (consumer := self._graph.fusible_consumers.item(operator)) >= 0:
             path.append(operator)
             operator = consumer
         group = self._groups.setdefault(operator, operator)

@@ -18,7 +18,7 @@ from pyroaring import BitMap
 from ridethrough.client.follower import CATALOG_MISS_DELAY, CATALOG_RETRY_INTERVAL, CATALOG_SECONDS_PER_SOURCE
 from ridethrough.client.producer.receivers import find_receivers
 from ridethrough.model.arrays import IntArray
-from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog, Layout
+from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog, CompiledGraph
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.epoch import Deployment, EpochRecord
@@ -50,21 +50,21 @@ class _StoredBatch:
 
 
 def _convert_format(
-    decoded: SourceBatch, window: int, handover: Handover, layout: Layout
+    decoded: SourceBatch, window: int, handover: Handover, graph: CompiledGraph
 ) -> Iterator[tuple[int, SourceBatch]]:
-    """Yield rows for each window of `layout` that has readings of `decoded`.
+    """Yield rows for each window of `graph` that has readings of `decoded`.
 
     In another format, those rows have no raw readings. They only keep a differing copy from being covered.
     """
-    if (handover.window_ms, handover.metrics, handover.angle_metrics) == layout.row_format:
+    if (handover.window_ms, handover.metrics, handover.angle_metrics) == graph.row_format:
         yield window, decoded
         return
     windows = [window]
-    if handover.window_ms != layout.window_ms:
+    if handover.window_ms != graph.window_ms:
         times_ms = window * handover.window_ms + decoded.readings[:, 1].astype(np.int64) // 10**6
-        windows = np.unique(times_ms // layout.window_ms).tolist()
-    counts = np.ones((len(decoded.rows), len(layout.metrics)), dtype=np.int64)
-    rows = create_rows(decoded.rows["source"], counts, np.zeros((*counts.shape, MOMENT_COUNT)), layout.is_angle)
+        windows = np.unique(times_ms // graph.window_ms).tolist()
+    counts = np.ones((len(decoded.rows), len(graph.metrics)), dtype=np.int64)
+    rows = create_rows(decoded.rows["source"], counts, np.zeros((*counts.shape, MOMENT_COUNT)), graph.is_angle)
     rows["flags"], rows["fingerprint"] = decoded.rows["flags"] & ~np.uint16(HAS_RAW), decoded.rows["fingerprint"]
     yield from ((converted_window, SourceBatch(decoded.producer, rows)) for converted_window in windows)
 
@@ -135,7 +135,7 @@ class HandoverStore:
                 logger.exception("dropped a batch that could not be handled")
         for deployment in self._record.epoch.deployments if self._record and self._request_times else ():
             if self._record and self._request_times.get(deployment.catalog_digest, math.inf) <= now.monotonic:
-                source_count = self._record.layouts[deployment.layout_digest].source_count
+                source_count = self._record.graphs[deployment.graph_digest].source_count
                 interval = max(CATALOG_RETRY_INTERVAL, CATALOG_SECONDS_PER_SOURCE * source_count)
                 self._request_times[deployment.catalog_digest] = now.monotonic + interval
                 if blob := self.fetch_catalog(deployment.catalog_digest):
@@ -149,45 +149,45 @@ class HandoverStore:
         batch, handover = stored.batch, stored.handover
         if (deployment := record.epoch.find_deployment(handover.pipeline)) is None:
             return
-        layout = record.layouts[deployment.layout_digest]
-        stored.deadline_ms = layout.deadline_ms
-        if batch.schema_digest != layout.schema_digest and deployment.catalog_digest not in self._catalogs:
+        graph = record.graphs[deployment.graph_digest]
+        stored.deadline_ms = graph.deadline_ms
+        if batch.schema_digest != graph.schema_digest and deployment.catalog_digest not in self._catalogs:
             self._request_times.setdefault(deployment.catalog_digest, now.monotonic)
             return
-        decoded = self._decode_batch(stored, deployment, layout)
+        decoded = self._decode_batch(stored, deployment, graph)
         sources = decoded.rows["source"].astype(np.int64)
-        indices, _, slots = find_receivers(record.epoch, deployment, layout, sources)
+        indices, _, slots = find_receivers(record.epoch, deployment, graph, sources)
         receivers = {slot: indices[slots == slot] for slot in np.unique(slots).tolist()}
         known = (sources >= 0).nonzero()[0]
-        edges, leaves = layout.find_edges(sources[known])
-        local_indices = known[edges[np.isin(leaves, list(self._list_leaves(layout.schema_digest)))]]
-        for converted in self._take_unsent(stored, decoded, layout, self._incarnation, local_indices, now):
+        edges, leaves = graph.find_edges(sources[known])
+        local_indices = known[edges[np.isin(leaves, list(self._list_leaves(graph.schema_digest)))]]
+        for converted in self._take_unsent(stored, decoded, graph, self._incarnation, local_indices, now):
             self._deliver(converted, now)
         for slot, slot_indices in receivers.items():
             if (incarnation := record.epoch.incarnations.item(slot)) == self._incarnation:
                 continue
-            for converted in self._take_unsent(stored, decoded, layout, incarnation, slot_indices, now):
+            for converted in self._take_unsent(stored, decoded, graph, incarnation, slot_indices, now):
                 # Workers of 0.2.2 refuse a `Batch` from a worker, but ignore `Partials` of an unknown epoch digest.
                 header = self._incarnation, record.epoch.number, b"", handover.pipeline, converted.window
-                expiry = now.monotonic + layout.get_deadline(converted.window) - now.wall
+                expiry = now.monotonic + graph.get_deadline(converted.window) - now.wall
                 size = len(converted.rows) + (
                     len(converted.raw.values) // 8 * BYTES_PER_READING if converted.raw else 0
                 )
                 message = Partials(*header, [], converted)
                 self._endpoint.send(record.epoch.get_address(slot), message, now.monotonic, expiry, byte_count=size)
 
-    def _decode_batch(self, stored: _StoredBatch, deployment: Deployment, layout: Layout) -> SourceBatch:
-        """Return the rows with the source indices of `layout`, which are -1 for a source that it lacks."""
+    def _decode_batch(self, stored: _StoredBatch, deployment: Deployment, graph: CompiledGraph) -> SourceBatch:
+        """Return the rows with the source indices of `graph`, which are -1 for a source that it lacks."""
         batch, handover = stored.batch, stored.handover
-        is_current = batch.schema_digest == layout.schema_digest
-        own_layout = replace(layout, metrics=handover.metrics, angle_metrics=handover.angle_metrics)
-        decoded = decode_batch(batch, layout if is_current else own_layout)
+        is_current = batch.schema_digest == graph.schema_digest
+        own_graph = replace(graph, metrics=handover.metrics, angle_metrics=handover.angle_metrics)
+        decoded = decode_batch(batch, graph if is_current else own_graph)
         rows = decoded.rows
         if len(rows) != len(handover.source_names) or not (rows["flags"] & PARTIAL).all():
             raise ProtocolError(f"the handover of window {batch.window} has a row that is unnamed or not PARTIAL")
         if is_current:
-            if rows["source"].max(initial=0) >= layout.source_count:
-                raise ProtocolError(f"a handover lists a source outside 0 to {layout.source_count - 1}")
+            if rows["source"].max(initial=0) >= graph.source_count:
+                raise ProtocolError(f"a handover lists a source outside 0 to {graph.source_count - 1}")
             return decoded
         catalog, source_indices = self._catalogs[deployment.catalog_digest]
         rows = rows.copy()
@@ -198,23 +198,23 @@ class HandoverStore:
         self,
         stored: _StoredBatch,
         decoded: SourceBatch,
-        layout: Layout,
+        graph: CompiledGraph,
         incarnation: int,
         indices: IntArray,
         now: Instant,
     ) -> Iterator[Batch]:
-        """Yield the rows at `indices` that `incarnation` has not been given, as batches of `layout`."""
-        sent = stored.sent_rows.setdefault((layout.schema_digest, incarnation), BitMap())
+        """Yield the rows at `indices` that `incarnation` has not been given, as batches of `graph`."""
+        sent = stored.sent_rows.setdefault((graph.schema_digest, incarnation), BitMap())
         if not (unsent := BitMap(convert_sources(indices)) - sent):
             return
         sent.update(unsent)
         indices = convert_bitmap(unsent).astype(np.int64)
         names = tuple(stored.handover.source_names[index] for index in indices.tolist())
-        handover = Handover(stored.handover.pipeline, layout.deadline_ms, *layout.row_format, names)
-        for window, converted in _convert_format(decoded, stored.batch.window, stored.handover, layout):
-            if layout.is_window_open(window, now.wall):
+        handover = Handover(stored.handover.pipeline, graph.deadline_ms, *graph.row_format, names)
+        for window, converted in _convert_format(decoded, stored.batch.window, stored.handover, graph):
+            if graph.is_window_open(window, now.wall):
                 part, raw = converted.take_rows(indices), None
                 if len(raw_indices := (part.rows["flags"] & HAS_RAW).nonzero()[0]):
                     raw = encode_raw_readings(part.take_readings(raw_indices).readings, part.rate_counts)
-                header = stored.batch.incarnation, layout.schema_digest, window, stored.batch.merge_delay
+                header = stored.batch.incarnation, graph.schema_digest, window, stored.batch.merge_delay
                 yield Batch(*header, part.rows.tobytes(), raw, handover=handover)

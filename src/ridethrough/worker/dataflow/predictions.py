@@ -12,14 +12,14 @@ import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import BoolArray
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.pipeline import ANOMALY_KIND
 from ridethrough.operators.moments import INCOMPLETE, concatenate_rows
 from ridethrough.worker.dataflow.copy_table import SourceBatch
 from ridethrough.worker.dataflow.source_history import SourceHistory
 
-_PREDICTED_OPERATORS: WeakKeyDictionary[Layout, BoolArray] = WeakKeyDictionary()
+_PREDICTED_OPERATORS: WeakKeyDictionary[CompiledGraph, BoolArray] = WeakKeyDictionary()
 
 
 class Prediction(NamedTuple):
@@ -27,14 +27,14 @@ class Prediction(NamedTuple):
     uncertain: BitMap  # the sources that wait, and will probably get further readings
 
 
-def mark_predicted_operators(layout: Layout) -> BoolArray:
+def mark_predicted_operators(graph: CompiledGraph) -> BoolArray:
     """Mark the operators of a user-defined kind, and those upstream of one."""
-    if layout not in _PREDICTED_OPERATORS:
-        is_predicted = np.zeros(len(layout.levels), dtype=np.bool_)
-        if indices := [index for index, spec in layout.specs.items() if spec.kind != ANOMALY_KIND]:
-            is_predicted = layout.find_upstream(np.array(indices), ~is_predicted)
-        _PREDICTED_OPERATORS[layout] = is_predicted
-    return _PREDICTED_OPERATORS[layout]
+    if graph not in _PREDICTED_OPERATORS:
+        is_predicted = np.zeros(len(graph.levels), dtype=np.bool_)
+        if indices := [index for index, spec in graph.specs.items() if spec.kind != ANOMALY_KIND]:
+            is_predicted = graph.find_upstream(np.array(indices), ~is_predicted)
+        _PREDICTED_OPERATORS[graph] = is_predicted
+    return _PREDICTED_OPERATORS[graph]
 
 
 def take_sources(batches: Iterable[SourceBatch], sources: BitMap) -> list[SourceBatch]:

@@ -12,7 +12,7 @@ import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import compute_offsets, find_run_starts
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.data.summary import Annotation, Summary
 from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
@@ -40,29 +40,29 @@ class PredictedPart(NamedTuple):
 class WindowReadings:
     """One window's source-windows under one schema digest."""
 
-    def __init__(self, layout: Layout, window: int, history: SourceHistory) -> None:
-        self.layouts = {layout}  # their deadlines may differ
+    def __init__(self, graph: CompiledGraph, window: int, history: SourceHistory) -> None:
+        self.graphs = {graph}  # their deadlines may differ
         self.source_means: dict[int, bytes] = {}  # of each operator's latest partial in any epoch
-        self.copies = CopySelector(layout, window, history)
+        self.copies = CopySelector(graph, window, history)
         self._history = history
         self._producers: set[int] = set()
         self._reductions: dict[LeafGroups, _Reduction] = {}  # epochs with equal groups share one
         self._indexed_batches = self.copies.selected
-        self._raw_indices: dict[Layout, list[dict[int, SourceWindows]]] = {}  # for each of those, by leaf
+        self._raw_indices: dict[CompiledGraph, list[dict[int, SourceWindows]]] = {}  # for each of those, by leaf
 
     def is_open(self, window: int, wall_time: float) -> bool:
-        return any(layout.is_window_open(window, wall_time) for layout in self.layouts)
+        return any(graph.is_window_open(window, wall_time) for graph in self.graphs)
 
     @property
     def batch_count(self) -> int:
         """Increases whenever `summarize_groups` may return something new."""
         return self.copies.change_count
 
-    def add_batch(self, batch: Batch, layout: Layout, wall_time: float) -> None:
+    def add_batch(self, batch: Batch, graph: CompiledGraph, wall_time: float) -> None:
         if batch.claimed:
             self.copies.add_claims(batch.incarnation, batch.claimed)
         self.copies.add_peers(batch.incarnation, batch.peers, batch.required_peers)
-        decoded = decode_batch(batch, layout)
+        decoded = decode_batch(batch, graph)
         if batch.unverified:
             self.copies.delay_merge(batch.unverified, batch.merge_delay, wall_time)
         if batch.empty_parts:
@@ -93,52 +93,52 @@ class WindowReadings:
 
     def predict_groups(self, groups: LeafGroups, covered: BitMap) -> dict[int, PredictedPart]:
         """Return what each group will probably add to `covered`, unless it also waits for an uncertain source."""
-        prediction, layout = self.copies.predict_rows(), groups.layout
+        prediction, graph = self.copies.predict_rows(), groups.graph
         if not (batches := drop_sources(prediction.batches, covered)):
             return {}
         uncertain = set(groups.find_groups(convert_bitmap(prediction.uncertain))[1].tolist())
-        raw_indices = [_split_by_leaf(batch, layout) for batch in batches]
+        raw_indices = [_split_by_leaf(batch, graph) for batch in batches]
         return {
             group: PredictedPart(summary, [index[group] for index in raw_indices if group in index])
             for group, summary in _summarize_rows(concatenate_rows([batch.rows for batch in batches]), groups)
-            if summary.covered and group not in uncertain and mark_predicted_operators(layout)[group]
+            if summary.covered and group not in uncertain and mark_predicted_operators(graph)[group]
         }
 
-    def annotate_absent_sources(self, groups: Mapping[int, list[int]], layout: Layout) -> dict[int, BitMap]:
+    def annotate_absent_sources(self, groups: Mapping[int, list[int]], graph: CompiledGraph) -> dict[int, BitMap]:
         """Return, for each group of leaves, the annotations that tell its silent sources from its unreachable ones."""
-        reported = set(layout.find_edges(convert_bitmap(self.copies.received))[1].tolist())
-        offset = Annotation.SILENT_LEAF * layout.source_count
+        reported = set(graph.find_edges(convert_bitmap(self.copies.received))[1].tolist())
+        offset = Annotation.SILENT_LEAF * graph.source_count
         annotations = {
             group: BitMap([offset + leaf for leaf in leaves if leaf not in reported])
             for group, leaves in groups.items()
         }
         if len(unreachable := convert_bitmap(self._history.find_unreachable_sources(self._producers))):
-            indices, edge_leaves = layout.find_edges(unreachable)
-            entries = unreachable[indices] + Annotation.UNREACHABLE * layout.source_count
+            indices, edge_leaves = graph.find_edges(unreachable)
+            entries = unreachable[indices] + Annotation.UNREACHABLE * graph.source_count
             for group, leaves in groups.items():
                 annotations[group].update(convert_sources(entries[np.isin(edge_leaves, leaves, kind="table")]))
         return annotations
 
-    def list_leaf_readings(self, leaf: int, layout: Layout) -> list[SourceWindows]:
+    def list_leaf_readings(self, leaf: int, graph: CompiledGraph) -> list[SourceWindows]:
         """Return the raw readings of the sources that the summary of `leaf` covers."""
         if self._indexed_batches is not self.copies.selected:
             self._indexed_batches, self._raw_indices = self.copies.selected, {}
-        indices = self._raw_indices.setdefault(layout, [])
-        indices += [_split_by_leaf(batch, layout) for batch in self._indexed_batches[len(indices) :]]
+        indices = self._raw_indices.setdefault(graph, [])
+        indices += [_split_by_leaf(batch, graph) for batch in self._indexed_batches[len(indices) :]]
         return [index[leaf] for index in indices if leaf in index]
 
 
 def _summarize_rows(rows: SourceRows, groups: LeafGroups) -> list[tuple[int, Summary]]:
     indices, row_groups = groups.find_groups(rows["source"])
     rows = rows.take(indices)
-    if (needs_raw := groups.layout.needs_raw_readings[row_groups]).any():
+    if (needs_raw := groups.graph.needs_raw_readings[row_groups]).any():
         rows["flags"][needs_raw & (rows["flags"] & HAS_RAW == 0)] |= INCOMPLETE
-    return summarize_leaves(rows, groups.layout, row_groups)
+    return summarize_leaves(rows, groups.graph, row_groups)
 
 
-def _split_by_leaf(batch: SourceBatch, layout: Layout) -> dict[int, SourceWindows]:
-    indices, leaves = layout.find_edges(batch.rows["source"])
-    is_raw = layout.needs_raw_readings[leaves] & (batch.rows["flags"][indices] & (HAS_RAW | INCOMPLETE) == HAS_RAW)
+def _split_by_leaf(batch: SourceBatch, graph: CompiledGraph) -> dict[int, SourceWindows]:
+    indices, leaves = graph.find_edges(batch.rows["source"])
+    is_raw = graph.needs_raw_readings[leaves] & (batch.rows["flags"][indices] & (HAS_RAW | INCOMPLETE) == HAS_RAW)
     if not len(edges := is_raw.nonzero()[0]):
         return {}
     edges = edges[leaves[edges].argsort(kind="stable")]

@@ -13,7 +13,6 @@ import math
 import os
 import time
 from collections import deque
-from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -21,10 +20,7 @@ from ridethrough.operators.execution import Definition, Reply, Request
 from ridethrough.worker.operator_host import children
 from ridethrough.worker.operator_host.channel import Channel, create_socket_pair
 from ridethrough.worker.operator_host.children import OperatorCall, ProcessStatus
-from ridethrough.worker.operator_host.handle import OperatorHandle
-
-if TYPE_CHECKING:
-    from ridethrough.worker.operator_host.processes import ProcessPool
+from ridethrough.worker.operator_host.handle import OperatorHandle, Pool
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +36,7 @@ _REPLY_DECODER = msgspec.msgpack.Decoder(Reply)
 class ChildProcess:
     """One process, which answers its operators' calls in order."""
 
-    def __init__(self, pool: "ProcessPool", definition: Definition, is_exclusive: bool) -> None:
+    def __init__(self, pool: Pool, definition: Definition, is_exclusive: bool) -> None:
         self.operators: dict[OperatorHandle, None] = {}
         self.process_id = 0
         self._pool, self._deadline_ms, self._is_exclusive = pool, definition.deadline_ms, is_exclusive
@@ -189,5 +185,5 @@ class ChildProcess:
         if self._statm_descriptor is not None:
             os.close(self._statm_descriptor)
         self._channel = self._statm_descriptor = None
-        self._pool.processes.pop(self, None)
+        self._pool.remove_process(self)
         self._pool.server.kill_process(self)

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from ridethrough.model.compiled_graph import Layout
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Deployment, Epoch, EpochRecord, Replica
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.model.resources import MEMORY, SCALE
@@ -22,7 +22,7 @@ LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE = 0.08, 0.4  # left for each
 @dataclass(frozen=True, slots=True)
 class ReplicaConfig:
     incarnation: int  # of this worker
-    layout: Layout
+    graph: CompiledGraph
     definition: Definition
     staged_definition: Definition | None
     role: OperatorRole | None  # None while it only drains earlier epochs
@@ -43,7 +43,7 @@ class ReplicaConfig:
 
     @property
     def drain_seconds(self) -> float:
-        return (self.layout.window_ms + self.layout.deadline_ms) / 1000
+        return (self.graph.window_ms + self.graph.deadline_ms) / 1000
 
 
 class OfferTarget(NamedTuple):
@@ -53,18 +53,18 @@ class OfferTarget(NamedTuple):
 
 
 def _compute_limits(record: EpochRecord, deployment: Deployment, index: int, slot: int) -> Limits:
-    epoch, layout = record.epoch, record.layouts[deployment.layout_digest]
+    epoch, graph = record.epoch, record.graphs[deployment.graph_digest]
     machine_mib = math.inf
     if MEMORY in epoch.resource_names:
         capacities = epoch.get_machine_capacities()
         machine_mib = capacities.item(epoch.find_cluster(slot), epoch.resource_names.index(MEMORY)) / SCALE
-    growth_mib = max(MIN_MEMORY_GROWTH_MIB, MEMORY_GROWTH_FACTOR * layout.specs[index].memory_mib)
-    return Limits(max(MIN_CALL_TIMEOUT, 2 * layout.deadline_ms / 1000), growth_mib * MIB, machine_mib * MIB)
+    growth_mib = max(MIN_MEMORY_GROWTH_MIB, MEMORY_GROWTH_FACTOR * graph.specs[index].memory_mib)
+    return Limits(max(MIN_CALL_TIMEOUT, 2 * graph.deadline_ms / 1000), growth_mib * MIB, machine_mib * MIB)
 
 
-def _reserve_downstream_time(layout: Layout, index: int) -> float:
-    share = min(LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE / layout.depth)
-    return layout.heights[index] * share * layout.deadline_ms / 1000
+def _reserve_downstream_time(graph: CompiledGraph, index: int) -> float:
+    share = min(LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE / graph.depth)
+    return graph.heights[index] * share * graph.deadline_ms / 1000
 
 
 def _find_peers(epoch: Epoch, operator: int, replica: Replica) -> tuple[int, dict[Follower, bool]]:
@@ -96,11 +96,11 @@ def find_offer_targets(record: EpochRecord, names: Collection[tuple[str, str]]) 
     """Return the receiver of each operator's offers. Omit the operators without an earlier term."""
     epoch, targets = record.epoch, {}
     for deployment in epoch.deployments if names else ():
-        layout = record.layouts[deployment.layout_digest]
-        for index, spec in layout.specs.items():
+        graph = record.graphs[deployment.graph_digest]
+        for index, spec in graph.specs.items():
             name, operator = (deployment.name, spec.name), deployment.operator_offset + index
             if name in names and epoch.previous_terms is not None and epoch.previous_terms[operator]:
-                slot, digest = _find_offer_slot(epoch, operator), build_definition(layout, spec).digest
+                slot, digest = _find_offer_slot(epoch, operator), build_definition(graph, spec).digest
                 receiver = epoch.find_replica(operator, slot)
                 targets[name] = OfferTarget(slot, receiver.term if receiver else 0, digest)
     return targets
@@ -113,23 +113,23 @@ def compute_absent_share(epoch: Epoch) -> float:
 
 def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
     epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
-    staged_layouts = {item.name: record.layouts[item.layout_digest] for item in epoch.staged_deployments}
+    staged_graphs = {item.name: record.graphs[item.graph_digest] for item in epoch.staged_deployments}
     absent_share = compute_absent_share(epoch)
     for deployment in epoch.deployments:
-        layout, staged_layout = record.layouts[deployment.layout_digest], staged_layouts.get(deployment.name)
-        staged_specs = {spec.name: spec for spec in staged_layout.specs.values()} if staged_layout else {}
-        for operator in operators if layout.specs else ():
+        graph, staged_graph = record.graphs[deployment.graph_digest], staged_graphs.get(deployment.name)
+        staged_specs = {spec.name: spec for spec in staged_graph.specs.values()} if staged_graph else {}
+        for operator in operators if graph.specs else ():
             index = operator - deployment.operator_offset
-            if (spec := layout.specs.get(index)) is None or (replica := epoch.find_replica(operator, slot)) is None:
+            if (spec := graph.specs.get(index)) is None or (replica := epoch.find_replica(operator, slot)) is None:
                 continue
-            definition, staged = build_definition(layout, spec), None
-            if staged_layout and (staged_spec := staged_specs.get(spec.name)) and staged_spec.kind == spec.kind:
-                staged = build_definition(staged_layout, staged_spec)
+            definition, staged = build_definition(graph, spec), None
+            if staged_graph and (staged_spec := staged_specs.get(spec.name)) and staged_spec.kind == spec.kind:
+                staged = build_definition(staged_graph, staged_spec)
             sender_incarnation, followers = _find_peers(epoch, operator, replica)
             previous_replicas = epoch.list_previous_replicas(operator)
             config = ReplicaConfig(
                 incarnation=epoch.incarnations.item(slot),
-                layout=layout,
+                graph=graph,
                 definition=definition,
                 staged_definition=staged if staged and staged.digest != definition.digest else None,
                 role=replica.role,
@@ -145,7 +145,7 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 is_repair=epoch.cause_kind is CauseKind.FAILURE,
                 sender_incarnation=sender_incarnation,
                 followers=followers,
-                downstream_seconds=_reserve_downstream_time(layout, index),
+                downstream_seconds=_reserve_downstream_time(graph, index),
                 limits=_compute_limits(record, deployment, index, slot),
             )
             yield (deployment.name, spec.name), config

@@ -3,27 +3,57 @@
 import contextlib
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from ridethrough.operators.execution import Definition, Reply, Request
+from ridethrough.worker.operator_host.call_queue import CallQueue
+from ridethrough.worker.operator_host.fork_server import ForkServer
 from ridethrough.worker.operator_host.schedule import SLOW_EVALUATION_SECONDS
 
-if TYPE_CHECKING:
-    from ridethrough.worker.operator_host.child_process import ChildProcess
-    from ridethrough.worker.operator_host.processes import ProcessPool
-
 REPEATED_MOVE_SECONDS = 10.0  # an operator that moves twice in this time gets a process of its own
+
+
+class HostProcess(Protocol):
+    """The process that has loaded an operator. `ChildProcess` implements it."""
+
+    operators: dict["OperatorHandle", None]
+    process_id: int
+
+    @property
+    def is_shared(self) -> bool: ...
+
+    def remove_operator(self, operator: "OperatorHandle") -> None: ...
+
+    def send_call(self, operator: "OperatorHandle", *, request: Request) -> None: ...
+
+    def read_memory_bytes(self) -> int: ...
+
+
+class Pool(Protocol):
+    """The processes of one kind. `ProcessPool` implements it."""
+
+    server: ForkServer
+    queues: tuple[CallQueue, CallQueue]
+    schedule_advance: Callable[[], None]
+    failed_names: set[str]
+
+    @property
+    def identifiers(self) -> Iterator[int]: ...
+
+    def assign_process(self, operator: "OperatorHandle", is_exclusive: bool) -> None: ...
+
+    def remove_process(self, process: HostProcess) -> None: ...
 
 
 class OperatorHandle:
     """The production `OperatorProcess`. After a move, a new loading reply replaces the answer to its request."""
 
-    process: "ChildProcess"
+    process: HostProcess
 
-    def __init__(self, pool: "ProcessPool", definition: Definition, on_reply: Callable[[Reply], None]) -> None:
+    def __init__(self, pool: Pool, definition: Definition, on_reply: Callable[[Reply], None]) -> None:
         self.definition, self.identifier = definition, next(pool.identifiers)
         self.rebuild_seconds = 0.0  # to load it, restore its state and repeat an evaluation
         self._pool, self._on_reply = pool, on_reply

@@ -12,7 +12,7 @@ from ridethrough.operators.execution import Definition, Reply
 from ridethrough.worker.operator_host.call_queue import CallQueue
 from ridethrough.worker.operator_host.child_process import ChildProcess
 from ridethrough.worker.operator_host.fork_server import ForkServer
-from ridethrough.worker.operator_host.handle import OperatorHandle
+from ridethrough.worker.operator_host.handle import HostProcess, OperatorHandle
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +36,10 @@ class ProcessPool:
         process = process or ChildProcess(self, definition, is_exclusive)
         self.processes[process] = None
         process.add_operator(operator)
+
+    def remove_process(self, process: HostProcess) -> None:
+        if isinstance(process, ChildProcess):
+            self.processes.pop(process, None)
 
 
 class ForkLauncher:

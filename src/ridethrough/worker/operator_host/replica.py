@@ -152,7 +152,7 @@ class OperatorReplica:
         offset = now.wall - self._get_end_time(number)
         if window.progress is None:
             window.progress = WindowProgress(covered, offset)
-            remaining_seconds = self.config.layout.get_release_time(number) - self.config.downstream_seconds - now.wall
+            remaining_seconds = self.config.graph.get_release_time(number) - self.config.downstream_seconds - now.wall
             window.max_output_time = now.monotonic + OFFER_WAIT_SHARE * remaining_seconds
         elif len(covered) > len(window.progress.covered):
             window.progress.covered, window.progress.growth_time = covered, offset
@@ -225,7 +225,7 @@ class OperatorReplica:
         self._now, config, runner = now, self.config, self.runner
         if not config.is_warm and runner.instances and not self.is_draining:
             runner.set_definitions(config.definition, config.staged_definition, is_warm=False)
-        first_window = config.layout.find_first_open_window(now.wall)
+        first_window = config.graph.find_first_open_window(now.wall)
         runner.collect_replies(self._list_input_digests(), first_window, now.monotonic)
         if now.monotonic >= self._recovery_timeout or runner.is_stateless:
             self._set_recovery_timeout(math.inf)
@@ -244,9 +244,9 @@ class OperatorReplica:
         term, window = self._evaluation_terms.pop(item, None), self._windows.get(item.window)
         if reply.output is not None:
             self.schedule.record_duration(reply.evaluation_seconds, reply.queue_seconds)
-            instance, deadline_ms = self.runner.instances[item.definition_digest], self.config.layout.deadline_ms
-            if (milliseconds := reply.evaluation_seconds * 1000) > min(deadline_ms, self.config.layout.window_ms):
-                limit = f"window_ms {self.config.layout.window_ms} or deadline_ms {deadline_ms}"
+            instance, deadline_ms = self.runner.instances[item.definition_digest], self.config.graph.deadline_ms
+            if (milliseconds := reply.evaluation_seconds * 1000) > min(deadline_ms, self.config.graph.window_ms):
+                limit = f"window_ms {self.config.graph.window_ms} or deadline_ms {deadline_ms}"
                 instance.report_error(f"evaluate_window took {milliseconds:.0f} ms, which exceeds {limit}")
             else:
                 instance.error = ""
@@ -282,7 +282,7 @@ class OperatorReplica:
         return self._windows[number]
 
     def _get_end_time(self, number: int) -> float:
-        return (number + 1) * self.config.layout.window_ms / 1000
+        return (number + 1) * self.config.graph.window_ms / 1000
 
     def _convert_wall_time(self, wall_time: float) -> float:
         return self._now.monotonic + max(wall_time - self._now.wall, 1e-4)
@@ -309,14 +309,14 @@ class OperatorReplica:
 
     def _release_windows(self) -> float:
         """Commit the windows whose release time has come, and forget those that no epoch needs any more."""
-        layout, log, is_primary = self.config.layout, self.runner.log, self.runner.is_primary
+        graph, log, is_primary = self.config.graph, self.runner.log, self.runner.is_primary
         for number, window in list(self._windows.items()):
-            if layout.is_window_awaited(number, self._now.wall):
-                return self._convert_wall_time(layout.get_release_time(number)) if is_primary and log else math.inf
+            if graph.is_window_awaited(number, self._now.wall):
+                return self._convert_wall_time(graph.get_release_time(number)) if is_primary and log else math.inf
             entry = window.find_best_input()
             if entry is not None and (self.runner.expects_log if log is None else number > log.head.last_window):
                 if log is None or not is_primary:  # a recovery or a promotion commits it
-                    if not layout.is_window_open(number, self._now.wall):
+                    if not graph.is_window_open(number, self._now.wall):
                         window.inherited, window.submissions = entry, {}
                     continue
                 log.append_entry(entry)
@@ -332,7 +332,7 @@ class OperatorReplica:
                     self._log_missed_window(window, window.progress)
                 for sender in self.senders.values():
                     sender.forget_window(number)
-            if not layout.is_window_open(number, self._now.wall):
+            if not graph.is_window_open(number, self._now.wall):
                 del self._windows[number]
         return math.inf
 
@@ -372,22 +372,22 @@ class OperatorReplica:
                 later.evaluations = {key: value for key, value in items if value.position == evaluation.position}
 
     def _start_evaluations(self) -> float:
-        layout, log, now, next_time = self.config.layout, self.runner.log, self._now, math.inf
+        graph, log, now, next_time = self.config.graph, self.runner.log, self._now, math.inf
         uncommitted_time = math.inf  # the release time of the first window that has an input but is not in the log
         for number, window in self._windows.items():
             if log is not None and number <= log.head.last_window:
                 continue
             if log is not None:
                 # The state must include every window whose release precedes this one's end.
-                end_time, window_seconds = self._get_end_time(number), layout.window_ms / 1000
-                state_time = end_time - (end_time - layout.get_release_time(number)) % window_seconds
+                end_time, window_seconds = self._get_end_time(number), graph.window_ms / 1000
+                state_time = end_time - (end_time - graph.get_release_time(number)) % window_seconds
                 if now.wall < state_time:
                     return min(next_time, self._convert_wall_time(state_time))
                 if uncommitted_time <= end_time:
                     break
                 if window.submissions or window.inherited:
-                    uncommitted_time = min(uncommitted_time, layout.get_release_time(number))
-            if layout.is_window_awaited(number, now.wall) or (log is None and window.submissions):
+                    uncommitted_time = min(uncommitted_time, graph.get_release_time(number))
+            if graph.is_window_awaited(number, now.wall) or (log is None and window.submissions):
                 next_time = min(next_time, self._start_window(number, window))
         return next_time
 
@@ -406,15 +406,15 @@ class OperatorReplica:
                 continue
             offset = now.wall - end_time
             if submission.stage != Stage.COMPLETE:
-                release_time = self.config.layout.get_release_time(number) - end_time - self.config.downstream_seconds
+                release_time = self.config.graph.get_release_time(number) - end_time - self.config.downstream_seconds
                 is_replaying = now.monotonic < self._replay_end_time and submission.stage < Stage.SETTLED
                 if (start := schedule.find_start_time(covered, progress, release_time, offset, is_replaying)) > offset:
                     next_time = min(next_time, self._convert_wall_time(end_time + start))
                     continue
-            is_too_late = now.wall + schedule.duration > self.config.layout.get_deadline(number)
+            is_too_late = now.wall + schedule.duration > self.config.graph.get_deadline(number)
             if not (is_too_late and window.evaluations) and self._start_evaluation(item):
                 is_final = submission.stage == Stage.COMPLETE or schedule.is_slow or schedule.is_expected(covered)
-                delay = 0 if is_final else FORWARDING_DELAY_SHARE * self.config.layout.deadline_ms / 1000
+                delay = 0 if is_final else FORWARDING_DELAY_SHARE * self.config.graph.deadline_ms / 1000
                 window.forwarding_time = min(window.forwarding_time, now.monotonic + delay)
                 window.running[item] = submission
                 progress.evaluation_time = offset
@@ -428,7 +428,7 @@ class OperatorReplica:
     def _start_prediction(self, window: OpenWindow, item: WindowInput, may_start: bool) -> float:
         """Evaluate `item` if it can finish in time. Return the time until which further predictions may replace it."""
         now, schedule = self._now, self.schedule
-        if now.wall + schedule.duration > self.config.layout.get_release_time(item.window):
+        if now.wall + schedule.duration > self.config.graph.get_release_time(item.window):
             return math.inf
         if schedule.is_slow and now.monotonic < window.prediction_time + ARRIVAL_TOLERANCE:
             return window.prediction_time + ARRIVAL_TOLERANCE
@@ -490,7 +490,7 @@ class OperatorReplica:
         return epoch < self.config.term or not has_standby or not all(s.has_acknowledged(position) for s in required)
 
     def _publish_outputs(self) -> float:
-        layout, next_time = self.config.layout, math.inf
+        graph, next_time = self.config.graph, math.inf
         for number, window in self._windows.items():
             if (output_time := min(self.resumption.get_output_time(), window.max_output_time)) > self._now.monotonic:
                 next_time = min(next_time, output_time)
@@ -511,7 +511,7 @@ class OperatorReplica:
                     or submission.has_reported_failure
                 ):
                     continue
-                notice_time = layout.get_release_time(number) - FAILURE_NOTICE_SHARE * layout.deadline_ms / 1000
+                notice_time = graph.get_release_time(number) - FAILURE_NOTICE_SHARE * graph.deadline_ms / 1000
                 if submission.item.key in window.failure_counts or self._now.wall >= notice_time:
                     submission.publish_failure(self.name[1])
                 else:

@@ -198,9 +198,9 @@ async def test_one_covered_source_does_not_keep_a_gateway_from_its_device(monkey
             yield SimpleNamespace(source_names=NAMES, covered=BitMap([covered_source]), window_end_ms=now_ns // 10**6)
             await sleep(0)
 
-    layout = SimpleNamespace(window_ms=1000, deadline_ms=1000, outputs={"root": 0}, first_consumers=[-1])
+    graph = SimpleNamespace(window_ms=1000, deadline_ms=1000, outputs={"root": 0}, first_consumers=[-1])
     pipeline = SimpleNamespace(
-        name="grid", layout=layout, source_values=np.ones(16), get_schema=lambda: SCHEMA, read_time_ns=lambda: now_ns
+        name="grid", graph=graph, source_values=np.ones(16), get_schema=lambda: SCHEMA, read_time_ns=lambda: now_ns
     )
     monkeypatch.setattr(asyncio, "sleep", advance_clock)
     monitor = StandbyMonitor(pipeline, generate_results, lambda: True, GatewayMetrics())

@@ -39,7 +39,7 @@ HOUR_MS = 3_600_000
 class RecordingPipeline:
     """Replaces a `PipelineInput` whose windows of the last ten minutes are open."""
 
-    name, start_ns, max_lead_ns, layout = "grid", 0, 5 * 10**9, make_pipeline("grid")
+    name, start_ns, max_lead_ns, graph = "grid", 0, 5 * 10**9, make_pipeline("grid")
 
     def __init__(self):
         self.values, self.problems, self.read_time_ns = [], {}, time.time_ns

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.client.producer.api import DEFAULT_ALLOWED_LATENESS_MS
+from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS
 from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.fields import (
     DATA_ERROR_BITS,

@@ -239,7 +239,7 @@ class FrameReceiver:
         pipeline, now_ns = self._pipeline, self._pipeline.read_time_ns()
         self._expect_frame(frames[:, 0])
         times = pipeline.get_schema().expiry_ms * 10**6, now_ns, now_ns + pipeline.max_lead_ns
-        window_ns, self.decoder.is_shed = pipeline.layout.window_ms * 10**6, pipeline.get_schema().is_shed
+        window_ns, self.decoder.is_shed = pipeline.graph.window_ms * 10**6, pipeline.get_schema().is_shed
         decoded = self.decoder.decode_frames(data, frames, pipeline.required_metrics, window_ns, times)
         if late_count := decoded.unusable_counts["late"]:
             pipeline.record_lag(self._stream, late_count, int(self.decoder.devices["previous_ns"][frames[:, 0]].max()))

@@ -53,8 +53,8 @@ class StandbyMonitor:
                     covered_ms = self._covered_until_ms[exclusive_sources].max()
                 else:
                     covered_ms = self._covered_until_ms[sources].min() if len(sources) else 0
-                layout = self._pipeline.layout
-                due_ms = max(int(covered_ms), start_ms) + layout.window_ms + layout.deadline_ms
+                graph = self._pipeline.graph
+                due_ms = max(int(covered_ms), start_ms) + graph.window_ms + graph.deadline_ms
                 if (delay_s := due_ms / 1000 - self._pipeline.read_time_ns() / 1e9) > 0:
                     await asyncio.sleep(delay_s + 0.001)
                 elif self.is_connected():
@@ -73,12 +73,12 @@ class StandbyMonitor:
     def _compute_start_ms(self) -> int:
         """Return the start of the first window that a gateway which has just connected can deliver."""
         ready_ms = self._pipeline.read_time_ns() // 10**6 + random.randint(1000, 1500)
-        return -(-ready_ms // self._pipeline.layout.window_ms) * self._pipeline.layout.window_ms
+        return -(-ready_ms // self._pipeline.graph.window_ms) * self._pipeline.graph.window_ms
 
     def _update_subscriptions(self) -> None:
         """Follow the outputs that feed no operator while any device waits. Every source is upstream of one."""
-        layout = self._pipeline.layout
-        outputs = {name for name, operator in layout.outputs.items() if layout.first_consumers[operator] < 0}
+        graph = self._pipeline.graph
+        outputs = {name for name, operator in graph.outputs.items() if graph.first_consumers[operator] < 0}
         for output in self._tasks.keys() - (outputs if self._waiter_count else ()):
             self._tasks.pop(output).cancel()
         for output in outputs - self._tasks.keys() if self._waiter_count else ():

@@ -235,7 +235,7 @@ class PartitionSet:
     def compute_seek_time_ms(self) -> int:
         """Return a message time that also precedes each source's last reading before the open windows."""
         lead_ms = self._pipeline.max_lead_ns // 10**6
-        return self._pipeline.compute_replay_start_ms() - max(self._pipeline.layout.window_ms - lead_ms, 0)
+        return self._pipeline.compute_replay_start_ms() - max(self._pipeline.graph.window_ms - lead_ms, 0)
 
     def record_clock_lag(self, partition: int, lag_ns: int) -> None:
         """A sender's message times are `lag_ns` behind its readings, so the seek may have skipped open windows."""

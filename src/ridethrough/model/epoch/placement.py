@@ -3,98 +3,37 @@
 A *slot* is a machine's position in the fleet, from `slot_offsets[cluster]` on. The machine keeps its *index*, which is
 part of its name, while others are retired. An *incarnation* is the random positive identifier of one worker process.
 Operator indices run through all deployments in order.
-
-An operator has up to three *replicas*, each on its own worker. The primary produces its output. The standby holds its
-state in another failure domain, and if it is warm, has also loaded the operator. The learner is the target of a planned
-move: it loads the operator and receives the state, but its acknowledgements do not count.
 """
-
-from dataclasses import dataclass
-from enum import StrEnum
-from functools import cached_property
-from typing import NamedTuple
-from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
-from ridethrough.model.compiled_graph import Layout
-from ridethrough.model.encoding import compute_digest, decode_blob, make_decoder
-from ridethrough.model.errors import RidethroughError
+from ridethrough.model.epoch.membership import CauseKind, Evacuation
+from ridethrough.model.epoch.replicas import Replica, RunningReplicas
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.operator_report import OperatorRole
-from ridethrough.model.resources import select_memory
 
 FORMAT_VERSION = 1
 UNASSIGNED = -1
 
 
-class CauseKind(StrEnum):
-    REQUEST = "request"  # of an administrator; also stands for the unknown kind of an epoch that lacks the field
-    START = "start"
-    FAILURE = "failure"
-    LEAVE = "leave"
-    JOIN = "join"
-    EVACUATION = "evacuation"
-    REBALANCE = "rebalance"
-    RESTORE = "restore"
-    ADJUSTMENT = "adjustment"  # of standbys and measured demands
-    PREPARATION = "preparation"  # starts the replicas that a planned change needs
-
-
-class Symptom(StrEnum):
-    """In increasing severity."""
-
-    SLOW = "late probe replies"
-    LATE_LINKS = "late data links"
-    STALLED = "very late probe replies"
-    UNREACHABLE = "unreachable data path"
-
-
-class Evacuation(msgspec.Struct, frozen=True):
-    """Workers that run, but were removed from the epoch because they are slow."""
-
-    target: str  # a domain, a cluster or `worker:CLUSTER/INDEX`
-    symptom: Symptom
-    start_ms: int
-    release_ms: int  # the earliest time of their readmission
-
-
 class Deployment(msgspec.Struct, frozen=True):
     name: str
     pipeline_digest: bytes
-    layout_digest: bytes
+    graph_digest: bytes = msgspec.field(name="layout_digest")  # its name in the store
     catalog_digest: bytes
     operator_offset: int
     operator_count: int
 
     @property
     def digests(self) -> tuple[bytes, bytes, bytes]:
-        return self.pipeline_digest, self.layout_digest, self.catalog_digest
+        return self.pipeline_digest, self.graph_digest, self.catalog_digest
 
     @property
     def operators(self) -> slice:
         return slice(self.operator_offset, self.operator_offset + self.operator_count)
-
-
-class Replica(NamedTuple):
-    role: OperatorRole
-    is_warm: bool  # whether the worker loads the operator
-    start: int  # the epoch since which the worker has had one of the roles without interruption
-    term: int  # the epoch in which the operator's primary or standby last changed
-    previous_term: int  # the last earlier term that had a primary, or 0
-
-
-class RunningReplicas(msgspec.Struct, frozen=True, eq=False):
-    """What the workers keep running, because they ignore an epoch without workers. See `Replica`."""
-
-    members: IntArray  # `Epoch.incarnations` of the last epoch with workers
-    incarnations: tuple[IntArray, ...]  # of each operator's worker, or 0; one array for each role, as in `starts`
-    starts: tuple[IntArray, ...]
-    terms: IntArray
-    warm_standbys: BoolArray
 
 
 class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
@@ -245,93 +184,3 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
 
 def _get_item(values: IntArray | BoolArray | None, index: int) -> int:
     return 0 if values is None else values.item(index)
-
-
-def _add_loads(loads: IntArray, slot_range: slice, slots: IndexArray | None, demands: IntArray) -> None:
-    if slots is not None:
-        operators = ((slots >= slot_range.start) & (slots < slot_range.stop)).nonzero()[0]
-        np.add.at(loads, slots[operators] - slot_range.start, demands[operators])
-
-
-_EPOCH_DECODER = make_decoder(Epoch, accepts_runs=True)
-
-
-@dataclass(frozen=True, eq=False)
-class EpochRecord:
-    """An epoch with its encoding and the layouts that it names, keyed by digest."""
-
-    epoch: Epoch
-    data: bytes
-    digest: bytes
-    layouts: dict[bytes, Layout]
-    layout_blobs: dict[bytes, bytes]
-
-    def get_demands(self) -> IntArray:
-        demands = [self.layouts[deployment.layout_digest].demands for deployment in self.epoch.deployments]
-        return np.concatenate([np.zeros(0, dtype=np.int64), *demands])
-
-    def get_machine_demands(self) -> IntArray:
-        return self.epoch.unflatten_resources(self.epoch.machine_demands, len(self.epoch.operator_slots))
-
-    @cached_property
-    def is_aggregate(self) -> BoolArray:
-        is_aggregate = np.ones(len(self.epoch.operator_slots), np.bool_)
-        for deployment in self.epoch.deployments:
-            is_aggregate[deployment.operators][list(self.layouts[deployment.layout_digest].specs)] = False
-        return is_aggregate
-
-    def compute_slot_loads(self, slot_range: slice) -> IntArray:
-        """Return the `units` assigned to each slot of `slot_range`: those of primaries, and of aggregates' standbys."""
-        epoch, demands = self.epoch, self.get_demands()
-        loads = np.zeros(slot_range.stop - slot_range.start, dtype=np.int64)
-        _add_loads(loads, slot_range, epoch.operator_slots, demands)
-        _add_loads(loads, slot_range, epoch.standby_slots, demands * self.is_aggregate)
-        return loads
-
-    def compute_machine_loads(self, slot_range: slice | None = None) -> IntArray:
-        """Return the machine resources of all replicas, with one row for each slot of `slot_range`."""
-        epoch, count = self.epoch, len(self.epoch.operator_slots)
-        slot_range = slot_range or slice(0, len(epoch.incarnations))
-        warm, cold = (epoch.unflatten_resources(amounts, count) for amounts in (epoch.warm_demands, epoch.cold_demands))
-        standby_demands = cold if epoch.warm_standbys is None else np.where(epoch.warm_standbys[:, None], warm, cold)
-        loads = np.zeros((slot_range.stop - slot_range.start, len(epoch.resource_names)), dtype=np.int64)
-        _add_loads(loads, slot_range, epoch.operator_slots, self.get_machine_demands())
-        _add_loads(loads, slot_range, epoch.standby_slots, standby_demands)
-        _add_loads(loads, slot_range, epoch.learner_slots, select_memory(warm, epoch.resource_names))
-        return loads
-
-    def compute_cluster_loads(self) -> IntArray:
-        loads = self.compute_slot_loads(slice(0, len(self.epoch.incarnations)))
-        return np.add.reduceat(loads, self.epoch.slot_offsets[:-1])
-
-
-def decode_epoch(data: bytes) -> Epoch:
-    epoch: Epoch = _EPOCH_DECODER.decode(data)
-    if epoch.format_version != FORMAT_VERSION:
-        raise RidethroughError(
-            f"epoch {epoch.number} has format version {epoch.format_version}; this release reads {FORMAT_VERSION}"
-        )
-    return epoch
-
-
-_decoded_layouts: WeakValueDictionary[bytes, Layout] = WeakValueDictionary()  # by blob
-
-
-def _decode_layout(blob: bytes) -> Layout:
-    """A process follows the epochs once for each pipeline that it uses, and each epoch has every pipeline's layout."""
-    if (layout := _decoded_layouts.get(blob)) is None:
-        layout = _decoded_layouts[blob] = decode_blob(blob, Layout)
-    return layout
-
-
-def decode_record(data: bytes, layout_blobs: dict[bytes, bytes], previous: EpochRecord | None) -> EpochRecord:
-    """Decode an epoch. Each layout comes from `previous` or else from `layout_blobs`; KeyError if from neither."""
-    epoch = decode_epoch(data)
-    layouts, blobs = {}, {}
-    for deployment in (*epoch.deployments, *epoch.staged_deployments):
-        digest = deployment.layout_digest
-        if previous is not None and digest in previous.layouts:
-            layouts[digest], blobs[digest] = previous.layouts[digest], previous.layout_blobs[digest]
-        else:
-            layouts[digest], blobs[digest] = _decode_layout(layout_blobs[digest]), layout_blobs[digest]
-    return EpochRecord(epoch, data, compute_digest(data), layouts, blobs)

@@ -1,0 +1,36 @@
+"""Why an epoch was committed, and which running workers it excludes."""
+
+from enum import StrEnum
+
+import msgspec
+
+
+class CauseKind(StrEnum):
+    REQUEST = "request"  # of an administrator; also stands for the unknown kind of an epoch that lacks the field
+    START = "start"
+    FAILURE = "failure"
+    LEAVE = "leave"
+    JOIN = "join"
+    EVACUATION = "evacuation"
+    REBALANCE = "rebalance"
+    RESTORE = "restore"
+    ADJUSTMENT = "adjustment"  # of standbys and measured demands
+    PREPARATION = "preparation"  # starts the replicas that a planned change needs
+
+
+class Symptom(StrEnum):
+    """In increasing severity."""
+
+    SLOW = "late probe replies"
+    LATE_LINKS = "late data links"
+    STALLED = "very late probe replies"
+    UNREACHABLE = "unreachable data path"
+
+
+class Evacuation(msgspec.Struct, frozen=True):
+    """Workers that run, but were removed from the epoch because they are slow."""
+
+    target: str  # a domain, a cluster or `worker:CLUSTER/INDEX`
+    symptom: Symptom
+    start_ms: int
+    release_ms: int  # the earliest time of their readmission
