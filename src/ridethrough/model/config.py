@@ -21,6 +21,7 @@ class Role(StrEnum):
     WORKER = "worker"
     PRODUCER = "producer"
     READER = "reader"
+    GATEWAY = "gateway"
 
 
 class TlsConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -10,11 +10,13 @@ from pyroaring import BitMap
 from ridethrough.model.config import Role
 from ridethrough.model.data.operator_state import StateAcknowledgement, StateRecord
 from ridethrough.model.data.summary import Summary
+from ridethrough.model.epoch.membership import GatewayMember
+from ridethrough.model.epoch.owners import Fence, InputKey
 from ridethrough.model.pipeline import Milliseconds
 from ridethrough.model.placers import StoreReport
 from ridethrough.model.reports.operator_report import OperatorReport
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MAX_TIMER_DELAY = 0.015  # seconds, of a worker that keeps up with its input
 ACTIVATION_PERIOD = 0.6  # seconds after an epoch change in which workers connect, replay and recompute
 LINK_REPORT_INTERVAL = 0.5  # seconds
@@ -247,6 +249,8 @@ class Votes(msgspec.Struct, frozen=True, array_like=True):
     joined: frozenset[int] = frozenset()
     late: frozenset[int] = frozenset()  # have recently answered a probe late
     slow: frozenset[int] = frozenset()  # keep doing so
+    failed_gateways: frozenset[int] = frozenset()
+    joined_gateways: frozenset[int] = frozenset()
 
 
 class Diagnosis(Message, frozen=True):
@@ -273,6 +277,108 @@ class PlacerHeartbeat(Message, frozen=True):
     configured_placers: tuple[int, ...] = ()  # in the sender's file
     cluster: str | None = None  # that hosts the sender
     can_repair: bool = False  # it has heard the workers, and reaches the store
+
+
+class Claim(Message, frozen=True):
+    """From a producer or a gateway to every placer, until an epoch grants it. Without sources, it only registers."""
+
+    owner: int
+    pipeline: str
+    catalog_digest: bytes
+    input: InputKey
+    sources: BitMap
+
+
+class ClaimRefusal(Message, frozen=True):
+    catalog_digest: bytes
+    input: InputKey
+    sources: BitMap
+    reason: str
+
+
+class Release(Message, frozen=True):
+    """A closing owner gives up all of its sources."""
+
+    owner: int
+    pipeline: str
+    catalog_digest: bytes
+    fences: tuple[Fence, ...]
+
+
+class FenceRequest(Message, frozen=True):
+    """From the leader to the pipeline's other registered owners, before it grants `sources` to a claimant."""
+
+    sequence: int
+    catalog_digest: bytes
+    input: InputKey
+    sources: BitMap
+
+
+class FenceReply(Message, frozen=True):
+    sequence: int
+    retained: BitMap  # sources that have readings of another input in an open window, so the claim is refused
+    fences: tuple[Fence, ...]
+
+
+class LeafFenceRequest(DataMessage, frozen=True):
+    """From an owner whose predecessor has not answered, to a leaf's worker. It answers once it has `epoch`."""
+
+    epoch: int
+    schema_digest: bytes
+    sources: BitMap
+
+
+class LeafFenceReply(DataMessage, frozen=True):
+    epoch: int  # of the request
+    schema_digest: bytes
+    sources: BitMap  # of the request
+    fences: tuple[Fence, ...]  # the windows for which the worker has counted an earlier owner's copy
+
+
+class GatewayHeartbeat(Message, frozen=True):
+    """From a gateway to every placer. The first one registers it."""
+
+    member: GatewayMember
+    sequence: int
+    epoch: int
+    is_leaving: bool = False
+
+
+class GatewayHeartbeatReply(Message, frozen=True):
+    sequence: int
+    epoch: int
+    refusal: str | None = None  # why it cannot become a member
+
+
+class ForwardedReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Little-endian columns of equal length, and a watermark that follows them."""
+
+    sources: bytes  # int32, indices into the catalog
+    metrics: bytes  # int32, or empty if the pipeline has one metric
+    timestamps: bytes  # int64
+    values: bytes  # float64
+    watermark_ns: int | None = None
+    watermark_sources: BitMap | None = None
+
+
+class Forward(Message, frozen=True):
+    """HTTP readings between gateways: to the first owner of their shard, or from that owner to the next."""
+
+    sequence: int
+    pipeline: str
+    catalog_digest: bytes
+    owners: tuple[int, ...]  # of the shard; a receiver with a later `generation` refuses it
+    generation: int
+    readings: ForwardedReadings
+    is_ordered: bool = False  # the first owner has applied it
+    fences: tuple[Fence, ...] = ()  # from the first owner: what the receiver lacks
+
+
+class ForwardReply(Message, frozen=True):
+    sequence: int
+    outcomes: bytes = b""  # uint8 for each reading, or empty if all were accepted
+    refusal: str | None = None
+    epoch: int = 0
 
 
 class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -315,6 +421,8 @@ class Batch(DataMessage, frozen=True):
     handover: Handover | None = None
     is_last: bool = False  # the producer is closing, and has sent all of its rows
     empty_parts: BitMap | None = None  # split sources whose `window` this producer has sealed without a reading
+    owner: int = 0
+    epoch: int = 0  # in which `owner` has the rows' sources; a worker with that or a later one checks this
 
 
 class CopyConflict(DataMessage, frozen=True):
@@ -395,9 +503,11 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     ),
     Role.PRODUCER: (
         *(TimeRequest, Watch, CatalogRequest, Batch, Ping, LinkReport),
+        *(Claim, Release, FenceReply, LeafFenceRequest),
         *_ENDPOINT_MESSAGES,
     ),
     Role.READER: _SUBSCRIBER_MESSAGES,
+    Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, Forward),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
 SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)
@@ -419,4 +529,9 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     StateAcknowledgements,
     Partials,
     CopyConflict,
+    ClaimRefusal,
+    FenceRequest,
+    LeafFenceReply,
+    GatewayHeartbeatReply,
+    ForwardReply,
 )

@@ -1,4 +1,4 @@
-"""Why an epoch was committed, and which running workers it excludes."""
+"""Why an epoch was committed, which gateways it includes, and which running workers it excludes."""
 
 from enum import StrEnum
 
@@ -15,6 +15,7 @@ class CauseKind(StrEnum):
     REBALANCE = "rebalance"
     RESTORE = "restore"
     ADJUSTMENT = "adjustment"  # of standbys and measured demands
+    OWNERSHIP = "ownership"  # of sources; changes no operator's worker
     PREPARATION = "preparation"  # starts the replicas that a planned change needs
 
 
@@ -34,3 +35,12 @@ class Evacuation(msgspec.Struct, frozen=True):
     symptom: Symptom
     start_ms: int
     release_ms: int  # the earliest time of their readmission
+
+
+class GatewayMember(msgspec.Struct, frozen=True):
+    name: str
+    cluster: str
+    capacity: int  # readings/s
+    incarnation: int  # its identifier as an owner; 0 if it is down
+    address: str  # HOST:PORT, for other gateways
+    max_lead_ms: int  # by which a reading that it has accepted can be ahead of fleet time

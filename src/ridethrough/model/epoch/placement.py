@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
-from ridethrough.model.epoch.membership import CauseKind, Evacuation
+from ridethrough.model.epoch.membership import CauseKind, Evacuation, GatewayMember
+from ridethrough.model.epoch.owners import Ownership
 from ridethrough.model.epoch.replicas import Replica, RunningReplicas
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.operator_report import OperatorRole
@@ -91,6 +92,11 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     # Unused. Release 0.1 requires a map, so its placers, which can still reach etcd, cannot load a later epoch.
     checkpoint_slots: dict[int, int] | None = None
     recent_history: tuple[bytes, ...] = ()  # for the placers: the encoded entries of the last epochs, up to this one
+    gateways: tuple[GatewayMember, ...] = ()
+    ownerships: tuple[Ownership, ...] = ()  # of the deployments that have an owner, a shard or a fence
+
+    def find_ownership(self, pipeline: str) -> Ownership:
+        return next((item for item in self.ownerships if item.pipeline == pipeline), Ownership(pipeline))
 
     def get_standby_slot(self, operator: int) -> int:
         return UNASSIGNED if self.standby_slots is None else self.standby_slots.item(operator)

@@ -1,0 +1,62 @@
+"""Who may count each source's readings in an epoch.
+
+An *owner* is a producer or a gateway, identified by a positive integer: a gateway's incarnation, the digest of a
+producer's `id`, or else the producer's incarnation. A source is in at most one group, and each of that group's owners
+gets all of its readings. Sources are indices into the catalog of the pipeline's deployment in the same epoch.
+"""
+
+from enum import StrEnum
+
+import msgspec
+from pyroaring import BitMap
+
+
+class InputKind(StrEnum):
+    PRODUCER = "producer"
+    HTTP = "http"
+    KAFKA = "kafka"
+    C37118 = "c37118"
+
+
+class InputKey(msgspec.Struct, frozen=True):
+    """How a source's readings arrive. Claims with equal keys that are `is_redundant` become replicas of each other."""
+
+    kind: InputKind
+    is_redundant: bool = False
+    name: str = ""  # distinguishes inputs of one kind, such as Kafka topics; never an address or a credential
+
+
+class OwnerGroup(msgspec.Struct, frozen=True):
+    input: InputKey
+    sources: BitMap
+    owners: tuple[int, ...]  # empty if `Ownership.shards` names them
+
+
+class Shard(msgspec.Struct, frozen=True):
+    """The gateways that apply the forwarded HTTP readings of `sources`. The first orders them for the others."""
+
+    sources: BitMap
+    owners: tuple[int, ...]
+    generation: int  # the epoch in which `owners` last changed
+    start_ns: int = 0  # since no earlier owner remained: no window that starts before this time counts
+
+
+class Fence(msgspec.Struct, frozen=True):
+    """What a former owner of `sources` has done. It binds their later owners until those windows are due."""
+
+    sources: BitMap
+    closed_ns: int  # it may have sealed the windows before this time, so their further readings are late
+    start_ns: int = 0  # it has accepted readings before this time, so no window that starts earlier counts
+
+
+class Ownership(msgspec.Struct, frozen=True):
+    pipeline: str
+    groups: tuple[OwnerGroup, ...] = ()
+    shards: tuple[Shard, ...] = ()  # disjoint; they also include the sources that are in no group
+    fences: tuple[Fence, ...] = ()
+
+    def find_sources(self, owner: int) -> BitMap:
+        """Return the sources whose rows a leaf accepts from `owner`."""
+        own = (group.sources for group in self.groups if owner in group.owners)
+        forwarded = BitMap().union(*(group.sources for group in self.groups if not group.owners))
+        return BitMap().union(*own, *(shard.sources & forwarded for shard in self.shards if owner in shard.owners))
