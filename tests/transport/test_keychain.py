@@ -78,9 +78,9 @@ def test_a_proof_covers_its_payload():
         worker.verify_proof(proof, "a:1", b"changed")
 
 
-@pytest.mark.parametrize("version", [1, 3])
+@pytest.mark.parametrize("version", [2, 4])
 def test_another_protocol_version_is_refused_by_number(version):
-    with pytest.raises(ProtocolError, match=f"protocol version {version} is not supported; expected 2"):
+    with pytest.raises(ProtocolError, match=f"protocol version {version} is not supported; expected 3"):
         make_placer().verify_hello(messages.Hello(version, "reader-secret"))
 
 

@@ -8,7 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.epoch import CauseKind, EpochRecord
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.placers import Placer
 from ridethrough.placer.config import PlacerConfig
@@ -90,7 +90,7 @@ class PlacerCore:
         self._last_tick_time = self._next_tick_time = self._stall_end_time = -math.inf
         # These are on the observer clock.
         self._next_slow_tick_time = self._next_diagnosis_time = 0.0
-        self._epoch_time = self._adoption_deadline = 0.0
+        self._epoch_time = self._placement_time = self._adoption_deadline = 0.0
 
     def is_view_current(self, now: float) -> bool:
         """Return False right after a stall of this process, when its peers may have deposed it unnoticed."""
@@ -329,8 +329,8 @@ class PlacerCore:
         if self.election.is_leader and self.members.is_configured_set_due(now.monotonic):
             with contextlib.suppress(InvalidInputError):  # `placers apply` reports it
                 self.change_placers(self.members.configured.members)
-        is_quiet = now.monotonic >= self._epoch_time + PREPARATION_DELAY and not self._tasks.is_running("commit")
-        if is_quiet and state.epoch.number != self._prepared_epoch:
+        is_quiet = now.monotonic >= self._placement_time + PREPARATION_DELAY and not self._tasks.is_running("commit")
+        if is_quiet and state.epoch.placement.number != self._prepared_epoch:
             self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
         if state.epoch.number != self._scanned_epoch:  # on every placer, because any of them may commit
             self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
@@ -363,7 +363,7 @@ class PlacerCore:
             self.has_caught_up = controller.has_heard_workers and is_current
 
     async def _prepare_repairs(self, state: State) -> None:
-        self._prepared_epoch = state.epoch.number
+        self._prepared_epoch = state.epoch.placement.number
         await self.controller.prepare_repairs(state)
 
     async def _poll_store(self) -> None:
@@ -389,6 +389,8 @@ class PlacerCore:
 
     def _distribute_epoch(self, record: EpochRecord, now: Instant) -> None:
         self._epoch_time, self._adoption_deadline = now.monotonic, now.monotonic + ADOPTION_TIMEOUT
+        if record.epoch.cause_kind is not CauseKind.OWNERSHIP:
+            self._placement_time = now.monotonic
         self._startup.claims = {link: item for link, item in self._startup.claims.items() if item[1] > self.feed.number}
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record

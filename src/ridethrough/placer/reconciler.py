@@ -89,6 +89,7 @@ class Reconciler:
         self._rebalance_time = math.inf
         self._overload_time = self._refusal_time = -math.inf
         self._registered_time = 0.0
+        self._state: State | None = None
         self._placement: tuple[IntArray, IntArray] | None = None  # the clusters and demands of the last state
         self._standby_check_time = self._demand_check_time = math.inf
 
@@ -105,22 +106,26 @@ class Reconciler:
             self.membership.record_removal(identity, now.monotonic)
         self._detector.set_epoch(epoch, now)
         self.verifier.discard_results(previous_members ^ self._detector.members)
-        self.membership.record_epoch(len(self._detector.members), now.monotonic)
+        if epoch.cause_kind is not CauseKind.OWNERSHIP:  # those have their own pacing, and must not delay a repair
+            self.membership.record_epoch(len(self._detector.members), now.monotonic)
         self._evacuation.record_epoch(epoch, now.monotonic)
 
     def record_state(self, state: State, now: float) -> None:
-        epoch, settings = state.epoch, self._controller.settings
+        previous, self._state = self._state, state
+        if state.has_placement_of(previous):
+            return
+        epoch, cause, settings = state.epoch, state.epoch.placement.cause_kind, self._controller.settings
         placement = state.clusters, state.record.get_machine_demands()
         self._rebalance_stop[0] = 1
         is_pending = state.needs_rebalance(settings)
-        if epoch.cause_kind is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
+        if cause is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
             is_pending &= self._placement is None or not all(map(np.array_equal, self._placement, placement))
         self._placement = placement
         rebalance_time = now + settings.rebalance_delay_s if is_pending else math.inf
         standby_delay = PREPARATION_TIMEOUT if state.retains_preparation else STANDBY_CHECK_DELAY
-        if epoch.cause_kind is CauseKind.ADJUSTMENT:  # frequent ones must not postpone a rebalance
+        if cause is CauseKind.ADJUSTMENT:  # frequent ones must not postpone a rebalance
             rebalance_time = min(rebalance_time, self._rebalance_time)
-        elif epoch.cause_kind is CauseKind.PREPARATION:
+        elif cause is CauseKind.PREPARATION:
             rebalance_time = self._rebalance_time
         has_replicas = bool(state.specification.operator_keys or settings.standby_budget) and epoch.incarnations.any()
         self._rebalance_time = rebalance_time
@@ -165,7 +170,7 @@ class Reconciler:
             return
         elif self._is_adjustment_due(state, now.monotonic) and self._tasks.is_ready("rebalance", now):
             self._tasks.start_task("rebalance", partial(self._adjust_replicas, state, now.monotonic), now)
-        elif state.epoch.cause_kind is CauseKind.PREPARATION and self._standby_check_time < math.inf:
+        elif state.epoch.placement.cause_kind is CauseKind.PREPARATION and self._standby_check_time < math.inf:
             return
         elif self._is_rebalance_due(agreed, now.monotonic) and self._tasks.is_ready("rebalance", now):
             self._rebalance_time = now.monotonic + REBALANCE_RETRY_DELAY
@@ -234,12 +239,12 @@ class Reconciler:
         if checks_standbys:  # for the case that the adjustment fails
             self._standby_check_time = start_time + ADJUSTMENT_RETRY_DELAY
         await self._controller.adjust_replicas(checks_standbys)
-        if checks_standbys and self._controller.state is state:
+        if checks_standbys and state.has_placement_of(self._controller.state):
             self._standby_check_time = math.inf
 
     async def _rebalance_operators(self, state: State, stop: NDArray[np.uint8]) -> None:
         await self._controller.rebalance_operators(stop)
-        if self._controller.state is state and not stop[0]:
+        if state.has_placement_of(self._controller.state) and not stop[0]:
             self._rebalance_time = math.inf
 
     def _is_rebalance_due(self, agreed: Votes, now: float) -> bool:
@@ -260,6 +265,7 @@ class Reconciler:
             elif not await self._controller.evacuate_workers(change):
                 self._refusal_time = now.monotonic
 
-        self._rebalance_stop[0] = 1
+        if change.cause is not CauseKind.OWNERSHIP:
+            self._rebalance_stop[0] = 1
         self._tasks.start_task("commit", commit_change, now, on_failure=self._leadership.record_commit_failure)
         return "the store has not confirmed its commit"

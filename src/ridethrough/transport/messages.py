@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 from pyroaring import BitMap
 
+from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import Role
 from ridethrough.model.data.operator_state import StateAcknowledgement, StateRecord
 from ridethrough.model.data.summary import Summary
@@ -25,6 +26,7 @@ PATH_PROBE_TIMEOUT = 1.0
 MAX_PATH_PROBE_BYTES = 1 << 20
 
 Bounds = tuple[float, float]  # the least and the greatest possible value
+OwnerId = Annotated[int, msgspec.Meta(gt=0)]
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
@@ -280,13 +282,22 @@ class PlacerHeartbeat(Message, frozen=True):
 
 
 class Claim(Message, frozen=True):
-    """From a producer or a gateway to every placer, until an epoch grants it. Without sources, it only registers."""
+    """From an owner to every placer, until an epoch grants it. Without sources, it only registers the owner."""
 
-    owner: int
+    owner: OwnerId
     pipeline: str
     catalog_digest: bytes
+    generation: int  # of the sender's `Ownership`; if that is outdated, the claim takes no source from another owner
     input: InputKey
     sources: BitMap
+    max_lead_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_LEAD_MS)] = 0
+
+
+class ClaimAcknowledgement(Message, frozen=True):
+    """The leader's answer to a registration or a `Release`. It grants nothing after `epoch` without a fence request."""
+
+    epoch: int
+    is_release: bool = False
 
 
 class ClaimRefusal(Message, frozen=True):
@@ -299,10 +310,11 @@ class ClaimRefusal(Message, frozen=True):
 class Release(Message, frozen=True):
     """A closing owner gives up all of its sources."""
 
-    owner: int
+    owner: OwnerId
     pipeline: str
     catalog_digest: bytes
     fences: tuple[Fence, ...]
+    keeps_sources: bool = False  # for the next process with the same `owner`
 
 
 class FenceRequest(Message, frozen=True):
@@ -310,6 +322,7 @@ class FenceRequest(Message, frozen=True):
 
     sequence: int
     catalog_digest: bytes
+    generation: int  # the receiver accepts no reading of `sources` until its `Ownership` has another one
     input: InputKey
     sources: BitMap
 
@@ -529,6 +542,7 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     StateAcknowledgements,
     Partials,
     CopyConflict,
+    ClaimAcknowledgement,
     ClaimRefusal,
     FenceRequest,
     LeafFenceReply,

@@ -25,11 +25,27 @@ class InputKey(msgspec.Struct, frozen=True):
     is_redundant: bool = False
     name: str = ""  # distinguishes inputs of one kind, such as Kafka topics; never an address or a credential
 
+    @property
+    def is_shared(self) -> bool:
+        """Whether a claim joins the owners that have an equal key, instead of replacing them."""
+        return self.is_redundant or self == SHARDED_HTTP
+
+
+SHARDED_HTTP = InputKey(InputKind.HTTP, name="shards")  # of the member gateways, which forward to `Shard.owners`
+EXCLUSIVE_HTTP = InputKey(InputKind.HTTP)  # of one gateway that is no member
+REDUNDANT_HTTP = InputKey(InputKind.HTTP, is_redundant=True)
+
+
+def may_supersede(claimed: InputKey, held: InputKey) -> bool:
+    """Whether a claim takes a source even while its owner has readings in an open window."""
+    return claimed.kind is held.kind is InputKind.PRODUCER
+
 
 class OwnerGroup(msgspec.Struct, frozen=True):
     input: InputKey
     sources: BitMap
     owners: tuple[int, ...]  # empty if `Ownership.shards` names them
+    max_lead_ms: int = 0  # the greatest that one of their claims has declared
 
 
 class Shard(msgspec.Struct, frozen=True):
@@ -39,6 +55,7 @@ class Shard(msgspec.Struct, frozen=True):
     owners: tuple[int, ...]
     generation: int  # the epoch in which `owners` last changed
     start_ns: int = 0  # since no earlier owner remained: no window that starts before this time counts
+    changed_ms: int = 0  # when `owners` last changed
 
 
 class Fence(msgspec.Struct, frozen=True):
@@ -47,6 +64,12 @@ class Fence(msgspec.Struct, frozen=True):
     sources: BitMap
     closed_ns: int  # it may have sealed the windows before this time, so their further readings are late
     start_ns: int = 0  # it has accepted readings before this time, so no window that starts earlier counts
+    unconfirmed_ns: int = 0  # it has not answered, so only the leaves know which windows before this time it has sealed
+    input: InputKey | None = None  # through which it had them
+
+    def is_binding(self, input: InputKey) -> bool:
+        """A replica gets every reading itself, so it is independent of the other replicas."""
+        return not (input.is_redundant and input == self.input)
 
 
 class Ownership(msgspec.Struct, frozen=True):
@@ -54,6 +77,7 @@ class Ownership(msgspec.Struct, frozen=True):
     groups: tuple[OwnerGroup, ...] = ()
     shards: tuple[Shard, ...] = ()  # disjoint; they also include the sources that are in no group
     fences: tuple[Fence, ...] = ()
+    generation: int = 0  # the last epoch that decided claims or changed the catalog; 0 before the first claim
 
     def find_sources(self, owner: int) -> BitMap:
         """Return the sources whose rows a leaf accepts from `owner`."""

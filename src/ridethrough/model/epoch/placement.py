@@ -37,6 +37,14 @@ class Deployment(msgspec.Struct, frozen=True):
         return slice(self.operator_offset, self.operator_offset + self.operator_count)
 
 
+class PlacementOrigin(msgspec.Struct, frozen=True):
+    """Identifies an epoch that is no ownership epoch."""
+
+    number: int
+    created_ms: int
+    cause_kind: CauseKind
+
+
 class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     format_version: int = FORMAT_VERSION
     number: int
@@ -93,7 +101,14 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     checkpoint_slots: dict[int, int] | None = None
     recent_history: tuple[bytes, ...] = ()  # for the placers: the encoded entries of the last epochs, up to this one
     gateways: tuple[GatewayMember, ...] = ()
-    ownerships: tuple[Ownership, ...] = ()  # of the deployments that have an owner, a shard or a fence
+    ownerships: tuple[Ownership, ...] = ()  # of the deployments that have had a claim, or have shards
+    inherited_placement: PlacementOrigin | None = None  # of an ownership epoch
+    inherited_digest: bytes = b""  # of the epoch that `inherited_placement` names
+
+    @property
+    def placement(self) -> PlacementOrigin:
+        """Epochs with equal values differ only in their gateways and their sources' owners."""
+        return self.inherited_placement or PlacementOrigin(self.number, self.created_ms, self.cause_kind)
 
     def find_ownership(self, pipeline: str) -> Ownership:
         return next((item for item in self.ownerships if item.pipeline == pipeline), Ownership(pipeline))

@@ -33,6 +33,11 @@ class EpochRecord:
     graphs: dict[bytes, CompiledGraph]
     graph_blobs: dict[bytes, bytes]
 
+    @property
+    def placement_digest(self) -> bytes:
+        """The digest of the epoch that `Epoch.placement` names."""
+        return self.epoch.inherited_digest or self.digest
+
     def get_demands(self) -> IntArray:
         demands = [self.graphs[deployment.graph_digest].demands for deployment in self.epoch.deployments]
         return np.concatenate([np.zeros(0, dtype=np.int64), *demands])

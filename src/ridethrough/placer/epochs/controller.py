@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord, decode_epoch, decode_record
+from ridethrough.model.epoch.owners import Ownership
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.placers import PlacerSet
@@ -28,6 +29,7 @@ from ridethrough.placer.epochs.planned import prepare_replicas
 from ridethrough.placer.epochs.restoration import adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.ownership.epoch import build_ownership_state
 from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.placer.planning.preparation import PREPARED_REPAIR_COUNT, prepare_repair
 from ridethrough.placer.planning.proposal import Proposal
@@ -41,6 +43,7 @@ logger = logging.getLogger(__name__)
 BLOB_POLL_INTERVAL = 0.005
 MAX_PREPARATION_BACKOFF = 0.5
 MAX_UNCONFIRMED_ENTRIES = 32
+MAX_REBASE_COUNT = 8  # of one placement, onto the ownership epochs that precede its commit
 
 
 CONFIRMATION_TIMEOUT, CONFIRMATION_POLL_INTERVAL = 5.0, 0.01
@@ -162,10 +165,18 @@ class Controller:
 
     async def apply_membership(self, change: MembershipChange) -> None:
         base, evidence = self.get_state(), self.evidence
+        if change.cause is CauseKind.OWNERSHIP:
+            await self.commit_ownership(base, change, {})
+            return
         is_saved = not evidence.is_overridden and evidence.highest_reachable_epoch >= base.epoch.number
         if is_saved and not self.is_stored and change.cause is CauseKind.RESTORE:  # it would change every version
             raise RidethroughError(f"the store is being filled from a replica of epoch {base.epoch.number}; try again")
         await self.commit_repair(base, base.specification, change)
+
+    async def commit_ownership(self, base: State, change: MembershipChange, updated: Mapping[str, Ownership]) -> None:
+        """Commit an epoch that keeps the placement of `base`, unless another epoch has followed `base`."""
+        wall_time = self._runtime.read_clock().wall
+        await self._commit_state(base, partial(build_ownership_state, base, change, updated, wall_time=wall_time))
 
     async def evacuate_workers(self, change: MembershipChange) -> bool:
         """Return False, and commit nothing, if `change` would shed more value than it saves."""
@@ -180,7 +191,7 @@ class Controller:
     async def prepare_repairs(self, state: State) -> None:
         """Pause after each repair for twice its duration, which grows when the placer is short of CPU time."""
         for rank in range(PREPARED_REPAIR_COUNT):
-            if self.state is not state or rank >= len(state.domain_clusters):
+            if not state.has_placement_of(self.state) or rank >= len(state.domain_clusters):
                 return
             start_time = self._runtime.read_clock().monotonic
             await self._runtime.compute(partial(prepare_repair, state, self.settings, rank))
@@ -263,7 +274,13 @@ class Controller:
     ) -> State | None:
         wall_time = self._runtime.read_clock().wall
         build_state = partial(proposal.build_state, placement, wall_time=wall_time, changes=transaction.changes)
-        return await self._commit_state(base, build_state, transaction=transaction)
+        for _ in range(MAX_REBASE_COUNT):
+            if not (latest := self.get_state()).has_placement_of(base):
+                break
+            state = await self._commit_state(latest, partial(build_state, predecessor=latest), transaction=transaction)
+            if state is not None or self.state is latest:
+                return state
+        return None
 
     async def _commit_state(
         self,
@@ -324,6 +341,8 @@ class Controller:
     def _adopt_state(self, state: State) -> None:
         self._record_commit_end(state)
         if self.state is None or state.epoch.number > self.state.epoch.number:
+            if self.state is not None and self.state.has_placement_of(state):  # keeps the prepared repairs
+                state = self.state.replace_record(state.record)
             self.state = state
             self.reports.remove_obsolete(
                 set(state.epoch.incarnations.tolist()), set(state.specification.operator_keys.values())

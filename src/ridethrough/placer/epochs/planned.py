@@ -86,9 +86,9 @@ def preview_placement(base: State, proposal: Proposal, placement: IntArray | Sol
 async def _wait_for_other_change(controller: Committer, runtime: Runtime, deadline: float) -> None:
     """Let the change that has replaced this one's preparation finish, or the two would replace each other's forever."""
     state, loading_time = controller.state, runtime.read_clock().monotonic
-    while controller.get_state().epoch.cause_kind is CauseKind.PREPARATION:
+    while controller.get_state().epoch.placement.cause_kind is CauseKind.PREPARATION:
         now = runtime.read_clock().monotonic
-        if controller.state is not state or controller.reports.is_preparing():
+        if not controller.get_state().has_placement_of(state) or controller.reports.is_preparing():
             state, loading_time = controller.state, now
         if now > min(loading_time + COMMIT_ALLOWANCE, deadline):
             return
@@ -114,9 +114,9 @@ async def prepare_replicas(
     timeout = PREPARATION_TIMEOUT if proposal.is_background else REQUEST_TIMEOUT
     start_time = runtime.read_clock().monotonic
     async with transaction.yield_turn():
-        while state and controller.state and controller.state.record.digest == state.record.digest:
+        while state and controller.state and controller.state.has_placement_of(state):
             elapsed_seconds = runtime.read_clock().monotonic - start_time
-            pending = handover.find_pending(controller.reports, state.epoch.number, elapsed_seconds)
+            pending = handover.find_pending(controller.reports, state.epoch.placement.number, elapsed_seconds)
             if pending is None:
                 proposal.rebase(controller.state)
                 return controller.state, placement

@@ -6,7 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from ridethrough.model.arrays import IntArray
-from ridethrough.model.epoch import UNASSIGNED, EpochRecord
+from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord
+from ridethrough.model.epoch.owners import Ownership
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.fleet import build_fleet
@@ -38,8 +39,17 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
         evacuations=epoch.evacuations if epoch else (),
         planned_clusters=backup.clusters.astype(np.int32),
         fallback_slots=None,
+        gateways=epoch.gateways if epoch else (),
+        ownerships=_select_ownerships(backup.epoch, epoch) if epoch else (),
     )
     return State(dataclasses.replace(backup.record, epoch=merged), specification)
+
+
+def _select_ownerships(backup: Epoch, running: Epoch) -> tuple[Ownership, ...]:
+    """The store lacks the other catalogs of `running`, so their sources cannot be mapped. Owners claim them again."""
+    catalogs = [{(item.name, item.catalog_digest) for item in epoch.deployments} for epoch in (backup, running)]
+    pipelines = {name for name, _ in catalogs[0] & catalogs[1]}
+    return tuple(item for item in running.ownerships if item.pipeline in pipelines)
 
 
 def _map_operators(backup: EpochRecord, running: EpochRecord | None) -> IntArray:

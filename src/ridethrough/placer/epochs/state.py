@@ -1,5 +1,6 @@
 """A placer's current epoch, and what it derives from it in advance of a failure."""
 
+import copy
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -34,10 +35,19 @@ class State:
     def epoch(self) -> Epoch:
         return self.record.epoch
 
+    def has_placement_of(self, other: "State | None") -> bool:
+        return other is not None and other.epoch.placement == self.epoch.placement
+
+    def replace_record(self, record: EpochRecord) -> "State":
+        """Return the state of `record`, which has this one's workers and operators, with all that is derived so far."""
+        state = copy.copy(self)
+        object.__setattr__(state, "record", record)
+        return state
+
     @property
     def is_rebalanced(self) -> bool:
         """Whether this epoch ends a rebalance. A larger problem continues until no step is worth its moves."""
-        is_last_step = self.epoch.cause_kind is CauseKind.REBALANCE and self.epoch.planned_clusters is None
+        is_last_step = self.epoch.placement.cause_kind is CauseKind.REBALANCE and self.epoch.planned_clusters is None
         return is_last_step and int(np.sum(~self.is_settled)) <= MAX_OPERATORS_FOR_ONE_REBALANCE
 
     def needs_rebalance(self, settings: PlacerSettings) -> bool:
@@ -46,7 +56,7 @@ class State:
         if not (settings.repair and epoch.deployments and epoch.schedulable.any()) or self.is_rebalanced:
             return False
         is_solved = epoch.solve_seconds > 0 and len(epoch.deployments) == 1
-        is_solved &= epoch.cause_kind is not CauseKind.REBALANCE
+        is_solved &= epoch.placement.cause_kind is not CauseKind.REBALANCE
         return self.shed_count > 0 or (settings.solver == "auto" and not is_solved)
 
     @property
@@ -56,7 +66,7 @@ class State:
     @property
     def retains_preparation(self) -> bool:
         """Whether a planned change, on any placer, or a rebalance's next step may be waiting for these replicas."""
-        cause = self.epoch.cause_kind
+        cause = self.epoch.placement.cause_kind
         return cause is CauseKind.PREPARATION or (cause is CauseKind.REBALANCE and self.is_preparing)
 
     @cached_property

@@ -1,6 +1,7 @@
 """Checks a decoded epoch against the specification before its commit. Shares no code with the solver."""
 
 import numpy as np
+from pyroaring import BitMap
 
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import RidethroughError
@@ -37,6 +38,17 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
                 cluster = clusters[index]
                 is_allowed = not allowed.isdisjoint((cluster.name, *cluster.domains))
                 require(is_allowed, f"an operator is not allowed on cluster {cluster.name}")
+
+    for ownership in epoch.ownerships:
+        name = ownership.pipeline
+        require(name in specification.pipelines, f"pipeline {name} has owners, but is not deployed")
+        source_count = len(specification.pipelines[name].graph.source_values)
+        for kind, items in (("group", ownership.groups), ("shard", ownership.shards)):
+            sources = BitMap().union(*(item.sources for item in items))
+            require(len(sources) == sum(len(item.sources) for item in items), f"a source of {name} is in two {kind}s")
+            require(not sources or sources.max() < source_count, f"a {kind} of {name} has an unknown source")
+        for group in ownership.groups:
+            require(group.input.is_redundant or len(group.owners) <= 1, f"a source of {name} has two exclusive owners")
 
     sizes = np.diff(epoch.slot_offsets).tolist()
     names = list_machine_resources(cluster.capacity for cluster in clusters)

@@ -1,14 +1,19 @@
-"""An epoch's cause and history entry."""
+"""An epoch's cause and history entry, and its encoding."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from ridethrough.model.arrays import BoolArray
-from ridethrough.model.epoch import UNASSIGNED, Epoch
+from ridethrough.model.encoding import RUN_LENGTH_ENCODER
+from ridethrough.model.epoch import UNASSIGNED, Epoch, decode_record
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.reports.outage import name_clusters
+from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
+from ridethrough.placer.epochs.recent_history import append_entry
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.epochs.verification import verify_epoch
 from ridethrough.placer.planning.fleet import Fleet, find_target_slots, list_machine_indices
 
 MAX_NAMES_IN_CAUSE = 12
@@ -81,3 +86,14 @@ def build_history_entry(base: State | None, state: State) -> StoredHistoryEntry:
         moved_within_cluster_count=moved_within_cluster_count,
         packed_moves=packed_moves,
     )
+
+
+def finish_state(
+    base: State | None, draft: State, changes: tuple[AdminChange, ...] = ()
+) -> tuple[State, StoredHistoryEntry]:
+    """Encode and verify the epoch of `draft`, which follows `base`. Its history entry lists `changes`."""
+    entry = replace(build_history_entry(base, draft), changes=changes)
+    epoch = replace(draft.epoch, recent_history=append_entry(base.epoch.recent_history if base else (), entry))
+    record = decode_record(RUN_LENGTH_ENCODER.encode(epoch), {}, draft.record)
+    verify_epoch(record, draft.specification)
+    return State(record, draft.specification), replace(entry, digest=record.digest.hex())

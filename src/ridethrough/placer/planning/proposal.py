@@ -1,5 +1,6 @@
 """Computes the next epoch from the current one. Runs outside the event loop."""
 
+import dataclasses
 from typing import Any
 
 import numpy as np
@@ -7,21 +8,19 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
-from ridethrough.model.encoding import RUN_LENGTH_ENCODER
-from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord, Evacuation, decode_record
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord, Evacuation
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
-from ridethrough.placer.epochs.recent_history import append_entry
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.epochs.verification import verify_epoch
+from ridethrough.placer.ownership.transition import build_ownership_fields
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.fleet import build_fleet, find_target_slots
 from ridethrough.placer.planning.handover import Handover
-from ridethrough.placer.planning.history import build_history_entry, describe_cause
+from ridethrough.placer.planning.history import describe_cause, finish_state
 from ridethrough.placer.planning.measurements import NO_MEASUREMENTS, Measurements
 from ridethrough.placer.planning.replicas import LEARNER, PRIMARY
 from ridethrough.solver import planner
@@ -97,7 +96,7 @@ class Proposal:
         """
         assert self._base is not None
         epoch, allocator = self._base.epoch, self._allocator
-        if epoch.cause_kind is CauseKind.REBALANCE and epoch.planned_clusters is not None:
+        if epoch.placement.cause_kind is CauseKind.REBALANCE and epoch.planned_clusters is not None:
             clusters = self.adapt_placement(allocator.planned)
             return None if clusters is None else self._create_solution(clusters)
         if (first := allocator.rebalance_slots(self.previous_clusters, epoch.number, stop)) is None:
@@ -160,11 +159,15 @@ class Proposal:
         number: int,
         wall_time: float,
         changes: tuple[AdminChange, ...] = (),
+        predecessor: State | None = None,
     ) -> tuple[State, StoredHistoryEntry]:
-        """Return the verified epoch that runs `placement`, and its history entry, which lists `changes`."""
+        """Return the verified epoch that runs `placement`, and its history entry, which lists `changes`.
+
+        `predecessor` is the epoch that it follows, if ownership epochs have followed the base.
+        """
         solution = placement if isinstance(placement, planner.Solution) else None
         clusters = placement.clusters if isinstance(placement, planner.Solution) else placement
-        fleet, specification, base = self._fleet, self._specification, self._base
+        fleet, specification, base = self._fleet, self._specification, predecessor or self._base
         planned = self._next_clusters
         if not self._settings.repair or (self._change.failed and not fleet.incarnations.any()):
             planned = self._allocator.planned if self._allocator.keeps_plan else clusters
@@ -200,16 +203,13 @@ class Proposal:
             lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
             solve_seconds=solution.solve_seconds if solution else 0.0,
             fallback_slots=self._inherit_fallback(clusters),
+            **build_ownership_fields(base, specification, self._change, number, wall_time, {}),
         )
         draft = EpochRecord(epoch, b"", b"", self._allocator.graphs, specification.blobs)
         draft_state = State(draft, specification)
         if (fallback_slots := self._plan_fallback(draft_state)) is not None:
-            epoch = replace(epoch, fallback_slots=fallback_slots)
-        entry = replace(build_history_entry(base, draft_state), changes=changes)
-        epoch = replace(epoch, recent_history=append_entry(base.epoch.recent_history if base else (), entry))
-        record = decode_record(RUN_LENGTH_ENCODER.encode(epoch), {}, draft)
-        verify_epoch(record, specification)
-        return State(record, specification), replace(entry, digest=record.digest.hex())
+            draft = dataclasses.replace(draft, epoch=replace(epoch, fallback_slots=fallback_slots))
+        return finish_state(base, draft_state.replace_record(draft), changes)
 
     def _plan_fallback(self, state: State) -> IndexArray | None:
         """Return `Epoch.fallback_slots`. A repair has no time for it."""

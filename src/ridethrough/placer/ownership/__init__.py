@@ -1,0 +1,1 @@
+"""Records which producers and gateways may count each source."""
