@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from ridethrough.gateway.config import GatewayConfig
+from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.server import Gateway
 from ridethrough.gateway.sinks.http.proxy import OutputProxy
@@ -40,11 +41,10 @@ def revoke_reader(keychain):
 async def run_gateway(answer_gateway):
     """Yield a reader's session and the keychain. `answer_gateway` runs shortly after the first connection."""
 
-    async def watch_epochs(probes_relays):
+    async def answer_later():
         for _ in range(5):
             await asyncio.sleep(0.01)
         answer_gateway(keychain)
-        yield await asyncio.Future()
 
     async def stream_lines(request):
         await (response := web.StreamResponse()).prepare(request)
@@ -67,8 +67,10 @@ async def run_gateway(answer_gateway):
         outputs.router.add_get(ARCHIVE_PATH, stream_lines)
         server = await stack.enter_async_context(TestServer(outputs))
         proxy = OutputProxy(await stack.enter_async_context(aiohttp.ClientSession(server.make_url(""))), metrics)
-        client = SimpleNamespace(keychain=keychain, watch_epochs=watch_epochs, read_time=time.time)
-        task = asyncio.create_task(Gateway(config, client, metrics, proxy).serve_requests(shutdown))
+        network = SimpleNamespace(keychain=keychain, failure=asyncio.Future(), schedule_advance=lambda: None)
+        client = SimpleNamespace(read_time=time.time)
+        gateway = Gateway(config, client, metrics, proxy, Membership(config, network), network)
+        task = asyncio.gather(gateway.serve_requests(shutdown), answer_later())
         stack.push_async_callback(asyncio.wait_for, task, 30)
         stack.callback(shutdown.set)
         session = aiohttp.ClientSession(f"http://{address}", headers={"Authorization": "Bearer reader-secret"})

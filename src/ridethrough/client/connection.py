@@ -62,10 +62,10 @@ class Client:
         await asyncio.to_thread(load_kernels)
         from ridethrough.client.producer.core import ProducerCore  # deferred, because it imports Numba
 
-        network = self._create_network(Role.PRODUCER)
+        network = self.create_network(Role.PRODUCER)
         core = ProducerCore(self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms)
         core.follower.request_confirmation()  # the first version determines the source indices
-        with self._create_driver(network, core, core.follower).run_node() as driver:
+        with self.create_driver(network, core, core.follower).run_node() as driver:
             await driver.wait_until_connected(lambda: core.follower.has_current_view)
             core.reset_source_indices(network.read_clock())
             producer = Producer(core, driver, network)
@@ -102,14 +102,14 @@ class Client:
 
         With `probes_relays`, also maintain `is_cut_off`.
         """
-        network = self._create_network(None)
+        network = self.create_network(None)
         probe = ReachabilityProbe(self._placer_addresses, network)
         if self.keychain is not None:
             network.keychain.copy_token_votes(self.keychain)
         follower, self.keychain = probe.follower, network.keychain
         if probes_relays:
             self._probe = probe
-        with self._create_driver(network, probe if probes_relays else follower, follower).run_node() as driver:
+        with self.create_driver(network, probe if probes_relays else follower, follower).run_node() as driver:
             await driver.wait_until_connected(lambda: follower.feed.record)
             while record := follower.feed.record:
                 yield record
@@ -132,18 +132,18 @@ class Client:
     def _open_subscriber(self, pipeline: str) -> Subscriber:
         subscriber = self._subscribers.get(pipeline)
         if subscriber is None or not subscriber.accepts_subscriptions:
-            network = self._create_network(Role.READER)
+            network = self.create_network(Role.READER)
             core = SubscriberCore(self._placer_addresses, pipeline, network)
-            subscriber = Subscriber(core, self._create_driver(network, core, core.follower), network)
+            subscriber = Subscriber(core, self.create_driver(network, core, core.follower), network)
             self._subscribers[pipeline] = subscriber
         return subscriber
 
-    def _create_network(self, role: Role | None) -> TcpNetwork:
+    def create_network(self, role: Role | None) -> TcpNetwork:
         network = TcpNetwork(self.config, role)
         network.clock = self.clock
         return network
 
-    def _create_driver(self, network: TcpNetwork, node: Node, follower: EpochFollower) -> ClientDriver:
+    def create_driver(self, network: TcpNetwork, node: Node, follower: EpochFollower) -> ClientDriver:
         driver = ClientDriver(network, node, follower)
         self._drivers.add(driver)
         follower.adopt_placers(self._placers)

@@ -42,8 +42,8 @@ class EpochFollower:
         self.view: PipelineView | None = None
         self.error: RidethroughError | None = None
         self.placer_links = LinkPool(network, self.send_watch)
-        self._relay_links = LinkPool(network, self._watch_relay)
-        self._relay_addresses: set[str] = set()
+        self.relay_links = LinkPool(network, self._watch_relay)
+        self.relay_addresses: set[str] = set()
         self._confirmation: EpochConfirmation | None = None
         self._relay_slots: set[int] = set()
         self._placer_addresses = self._seeds = placer_addresses
@@ -80,7 +80,7 @@ class EpochFollower:
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         placer_address = self.placer_links.get_address(link)
         match message:
-            case Pong() if self._confirmation and (relay_address := self._relay_links.get_address(link)):
+            case Pong() if self._confirmation and (relay_address := self.relay_links.get_address(link)):
                 self._confirmation.record_relay_answer(relay_address, now.monotonic)
             case EpochUpdate():
                 if self._confirmation and placer_address:
@@ -106,7 +106,7 @@ class EpochFollower:
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self.placer_links.handle_close(link, now.monotonic)
-        self._relay_links.handle_close(link, now.monotonic)
+        self.relay_links.handle_close(link, now.monotonic)
 
     def advance(self, now: Instant) -> float:
         if not self._is_started:
@@ -120,16 +120,16 @@ class EpochFollower:
         if now.monotonic >= self._next_relay_request_time:  # no placer has answered, and a relay may reach one
             self._next_relay_request_time = now.monotonic + self._retry_interval
             self._relay_request_count += 1
-            if links := list(self._relay_links.list_links()):
+            if links := list(self.relay_links.list_links()):
                 links[self._relay_request_count % len(links)].send(CatalogRequest(self._requested_digest))
         next_time = min(self._next_request_time, self._next_relay_request_time)
         if confirmation := self._confirmation:
-            timeout_time = confirmation.advance(self._placer_addresses, self._relay_addresses, now.monotonic)
+            timeout_time = confirmation.advance(self._placer_addresses, self.relay_addresses, now.monotonic)
             next_time, self._confirmation = (
                 min(next_time, timeout_time),
                 None if confirmation.is_confirmed else confirmation,
             )
-        return min(next_time, self.placer_links.advance(now.monotonic), self._relay_links.advance(now.monotonic))
+        return min(next_time, self.placer_links.advance(now.monotonic), self.relay_links.advance(now.monotonic))
 
     def _watch_relay(self, address: str, link: Link) -> None:
         self.send_watch(address, link)
@@ -157,8 +157,8 @@ class EpochFollower:
             min(self._relay_slots.intersection(part), default=part[int(self.relay_position * len(part))])
             for part in parts
         }
-        self._relay_addresses = set(map(record.epoch.get_address, self._relay_slots))
-        self._relay_links.set_addresses(self._relay_addresses, now.monotonic)
+        self.relay_addresses = set(map(record.epoch.get_address, self._relay_slots))
+        self.relay_links.set_addresses(self.relay_addresses, now.monotonic)
 
     def _update_view(self, record: EpochRecord, now: Instant) -> None:
         self._requested_digest, self._next_request_time, self._next_relay_request_time = b"", math.inf, math.inf

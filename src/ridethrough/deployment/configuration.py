@@ -32,6 +32,7 @@ class ConfigBuilder:
         self._hosts_file, self._placers, self._keyring = hosts_file, placers, keyring
         self._token_digests = keyring.compute_token_digests()
         self._token_names = keyring.compute_token_names()
+        self._gateway_names: set[str] = set()
         self._endpoints = tuple(
             PlacerEndpoint(format_address(placer.host, placer.ports["placer"]), _format_url(placer, "placer_http"))
             for placer in placers
@@ -67,8 +68,17 @@ class ConfigBuilder:
         )
 
     def create_gateway_config(self, process: Process, settings: dict[str, Any]) -> GatewayConfig:
-        fields = self._create_server_fields(process) | {"follows_placer_tokens": True}
-        config = build_gateway_config(f"gateway:{process.index}", settings, fields)
+        fields = self._create_server_fields(process) | {
+            "follows_placer_tokens": True,
+            "cluster": process.cluster,
+            "peer_listen": self._format_listen_address(process, "gateway_peer"),
+            "advertised_host": process.host,
+        }
+        address = format_address(process.host, process.ports["gateway"])
+        config = build_gateway_config(address, settings, fields)
+        if config.name in self._gateway_names:  # several gateways may share a settings file
+            config = msgspec.structs.replace(config, name=address)
+        self._gateway_names.add(config.name)
         if config.archive is None:
             return config
         state_directory = get_state_directory(process)

@@ -73,6 +73,8 @@ class Credentials:
             raise InvalidInputError(f"{path}: cannot read the credentials: {error.strerror}") from None
         except msgspec.DecodeError as error:
             raise InvalidInputError(f"{path}: {error}") from None
+        if Role.GATEWAY not in self.tokens:  # release 0.2 derived it
+            self.tokens[Role.GATEWAY] = hash_token(self.tokens[Role.PRODUCER] + self.tokens[Role.READER])
 
     def compute_token_digests(self) -> dict[Role, tuple[str, ...]]:
         return {role: (hash_token(token),) for role, token in self.tokens.items()}

@@ -22,7 +22,7 @@ def read_gateway_settings(path: Path) -> dict[str, Any]:
 
 
 def build_gateway_config(name: str, settings: dict[str, Any], server_fields: dict[str, Any]) -> GatewayConfig:
-    if reserved := sorted(settings.keys() & ServerConfig.__struct_fields__):
+    if reserved := sorted(settings.keys() & {*ServerConfig.__struct_fields__, *server_fields}):
         raise InvalidInputError(f"remove the generated keys: {', '.join(reserved)}")
     try:
         return msgspec.convert({"name": name} | settings | server_fields, GatewayConfig)

@@ -34,6 +34,7 @@ class Ports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     placer_http: Port = 7401
     etcd_client: Port = 7402  # Debian's own etcd service occupies 2379 and 2380
     etcd_peer: Port = 7403
+    gateway_peer: Port = 7440
     gateway: Port = 7480
     worker: Port = 7500
     worker_metrics: Port = 8500
@@ -51,6 +52,7 @@ class PlacerHost(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class GatewayHost(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     host: str
+    cluster: str | None = None  # whose failure it shares; by default that of a worker on the same host
     settings_file: str | None = None  # TOML with further keys of `GatewayConfig`, relative to the hosts file
 
 
@@ -89,7 +91,7 @@ class Process(msgspec.Struct, frozen=True):
 _PORT_NAMES: dict[ProcessKind, tuple[str, ...]] = {
     "placer": ("placer", "placer_http", "etcd_client", "etcd_peer"),
     "worker": ("worker", "worker_metrics"),
-    "gateway": ("gateway",),
+    "gateway": ("gateway", "gateway_peer"),
 }
 
 
@@ -134,18 +136,21 @@ def plan_processes(
                 raise InvalidInputError(f"ports: {name} needs port {port} on {host}, which is taken or out of range")
         processes.append(Process(kind, host, ordinal, index, cluster, ports))
 
+    def add_hosted_process(kind: ProcessKind, entry: PlacerHost | GatewayHost, index: int) -> None:
+        host = _normalize_host(entry.host)
+        if entry.cluster is not None:
+            _check_cluster_name(entry.cluster, inventory)
+        add_process(kind, host, index, entry.cluster or host_clusters.get(host))
+
     for index, placer in enumerate(_select_placers(inventory, hosts_file, worker_hosts, previous_placer_hosts)):
         with prefix_errors(f"placers[{index}]"):
-            host = _normalize_host(placer.host)
-            if placer.cluster is not None:
-                _check_cluster_name(placer.cluster, inventory)
-            add_process("placer", host, index, placer.cluster or host_clusters.get(host))
+            add_hosted_process("placer", placer, index)
     for cluster, hosts in worker_hosts.items():
         for index, host in enumerate(hosts):
             add_process("worker", host, index, cluster)
     for index, gateway in enumerate(hosts_file.gateways):
         with prefix_errors(f"gateways[{index}]"):
-            add_process("gateway", _normalize_host(gateway.host), index, None)
+            add_hosted_process("gateway", gateway, index)
     return processes
 
 

@@ -21,8 +21,7 @@ from ridethrough.transport.keychain import derive_placer_key
 
 RotationStep = Literal["add", "switch", "retire"]
 
-TOKEN_ROLES: dict[str, tuple[Role, ...]] = {role.value: (role,) for role in Role}
-TOKEN_ROLES["gateway"] = (Role.PRODUCER, Role.READER)
+TOKEN_ROLES = {role.value: role for role in Role}
 _AUTHORITIES = {f"{authority}-ca": authority for authority in Authority}
 CREDENTIAL_NAMES = (*TOKEN_ROLES, *_AUTHORITIES)
 
@@ -57,14 +56,13 @@ class Keyring(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def compute_token_digests(self) -> dict[Role, tuple[str, ...]]:
         digests: dict[Role, list[str]] = {role: [] for role in Role}
-        for name, roles in (TOKEN_ROLES | {name: (role,) for name, role in self.named_roles.items()}).items():
-            for role in roles:
-                digests[role] += (hash_token(cast(str, token)) for token in self._list_accepted(name))
+        for name, role in (TOKEN_ROLES | self.named_roles).items():
+            digests[role] += (hash_token(cast(str, token)) for token in self._list_accepted(name))
         return {role: tuple(sorted(values)) for role, values in digests.items()}
 
     def compute_token_names(self) -> dict[str, str]:
         """Return the name of each token that is not named for its role, by digest."""
-        names = ("gateway", *self.named_roles)
+        names = self.named_roles
         return dict(sorted((hash_token(cast(str, item)), name) for name in names for item in self._list_accepted(name)))
 
     def derive_placer_keys(self) -> tuple[bytes, ...]:

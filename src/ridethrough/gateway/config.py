@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
-from ridethrough.model.config import ServerConfig, split_address
+from ridethrough.model.config import Role, ServerConfig, split_address
 from ridethrough.model.fields import PositiveFloat, Probability
 
 MEBIBYTE = 2**20
@@ -88,9 +88,13 @@ class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
 
 
 class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
-    """`listen` is the HTTP address. `token` needs the producer role for inputs and the reader role for results."""
+    """`listen` is the HTTP address. `token` needs the gateway role, or else the producer and reader roles."""
 
-    name: str = "gateway"  # in logs
+    name: Annotated[str, Meta(max_length=300)] = ""  # unique among the gateways; by default its HTTP address
+    cluster: str | None = None  # whose failures it shares
+    capacity: PositiveInt = 5_000_000  # readings/s
+    peer_listen: str | None = None  # HOST:PORT, for other gateways; by default a free port of the host of `listen`
+    advertised_host: str | None = None  # at which other gateways reach it; by default the host of `peer_listen`
     allowed_lateness_ms: Annotated[int, Meta(ge=0, le=86_400_000)] = 100
     max_lead_ms: Annotated[int, Meta(ge=0, le=MAX_LEAD_MS // 2)] = 5000
     min_coverage: Probability = 1.0  # a result is delivered as soon as it reaches this coverage
@@ -98,3 +102,18 @@ class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     archive: ArchiveConfig | None = None
     pmus: tuple[PmuConfig, ...] = ()
     kafka: KafkaConfig | None = None
+
+    def __post_init__(self) -> None:
+        if self.joins_cluster and self.get_advertised_host() in ("0.0.0.0", "::"):
+            raise ValueError(f"other gateways cannot connect to {self.get_advertised_host()}; set advertised_host")
+
+    @property
+    def joins_cluster(self) -> bool:
+        """Whether the gateway becomes a member, which the placers give shards."""
+        return bool(self.cluster or self.peer_listen) and Role.GATEWAY in self.find_roles(self.token)
+
+    def get_peer_listen(self) -> str:
+        return self.peer_listen or f"{self.listen.rpartition(':')[0]}:0"
+
+    def get_advertised_host(self) -> str:
+        return self.advertised_host or split_address(self.get_peer_listen())[0]

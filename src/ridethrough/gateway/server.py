@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from contextlib import suppress
 from functools import partial
 
@@ -15,34 +16,47 @@ from ridethrough.gateway.http_errors import HttpError, convert_routing_errors
 from ridethrough.gateway.ingest import load_decoder
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S, InputRegistry
 from ridethrough.gateway.kernels import load_kernels
+from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.output_process import create_output_application
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.http.proxy import OutputProxy, connect_outputs
 from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH, STREAM_PATH
 from ridethrough.model.config import Role, ServerConfig
-from ridethrough.process.setup import run_process
+from ridethrough.model.epoch import EpochRecord
+from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.process.sidecars import fork_sidecars
 from ridethrough.transport.http import Handler, create_json_response, find_request_roles, require_role, serve_http
+from ridethrough.transport.tcp import TcpNetwork
 
 logger = logging.getLogger(__name__)
 
 _VOTE_POLL_INTERVAL_S, _MAX_VOTE_POLL_COUNT = 0.01, 200  # a count, so that a stall of this process uses up no timeout
+_LEAVE_POLL_INTERVAL_S, _LEAVE_TIMEOUT_S = 0.01, 10.0  # below the unit's TimeoutStopSec
 
 
 class Gateway:
-    def __init__(self, config: GatewayConfig, client: Client, metrics: GatewayMetrics, outputs: OutputProxy) -> None:
+    def __init__(
+        self,
+        config: GatewayConfig,
+        client: Client,
+        metrics: GatewayMetrics,
+        outputs: OutputProxy,
+        membership: Membership,
+        network: TcpNetwork,
+    ) -> None:
         self._config = config
-        self._client = client
+        self._membership = membership
+        self._network = network
         self._metrics = metrics
         self._inputs = InputRegistry(client, config, self._metrics)
         self._outputs = outputs
-        self._metrics.connected.set_function(lambda: bool(self._epoch_number) and not client.is_cut_off)
+        self._metrics.connected.set_function(lambda: bool(self._epoch_number) and membership.probe.reaches_majority)
         self._epoch_number = 0
         self._has_epoch = asyncio.Event()
+        membership.on_epoch.append(self._adopt_epoch)
 
     async def serve_requests(self, shutdown: asyncio.Event) -> None:
-        watcher = asyncio.create_task(run_with_retries("epochs", self._follow_epochs, self._metrics))
         controller = asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics))
         monitor = asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics))
         try:
@@ -51,38 +65,50 @@ class Gateway:
                 self._create_application(), self._config, self._config.listen, self._get_config
             ) as port:
                 logger.info("listening", extra={"port": port})
-                await shutdown.wait()
+                if self._membership.is_enabled:
+                    http_address = f"{self._config.get_advertised_host()}:{port}"
+                    self._membership.join_cluster(http_address, self._network.keychain.address)
+                    self._network.schedule_advance()
+                await wait_for_shutdown(shutdown, self._network.failure)
+                await self._leave_cluster()
         finally:
-            watcher.cancel()
+            self._membership.on_epoch.remove(self._adopt_epoch)
             controller.cancel()
             monitor.cancel()
             pipelines = self._inputs.list_pipelines()
-            await asyncio.wait([watcher, controller, monitor, *self._inputs.update_pipelines(set())])
+            await asyncio.wait([controller, monitor, *self._inputs.update_pipelines(set())])
         for pipeline in pipelines:
             if pipeline.close_error is not None:
                 raise pipeline.close_error
 
+    async def _leave_cluster(self) -> None:
+        """Keep serving until an epoch has moved the shards, unless no placers can commit one."""
+        membership, deadline = self._membership, time.monotonic() + _LEAVE_TIMEOUT_S
+        membership.leave_cluster()
+        self._network.schedule_advance()
+        while membership.is_member and (now := time.monotonic()) < deadline and membership.hears_placers(now):
+            await asyncio.sleep(_LEAVE_POLL_INTERVAL_S)
+
     async def _wait_for_token_votes(self) -> None:
         """Let reachable placers overrule the file's tokens before the first request."""
         for _ in range(_MAX_VOTE_POLL_COUNT if self._config.follows_placer_tokens else 0):
-            if self._client.keychain and self._client.keychain.has_token_majority:
+            if self._network.keychain.has_token_majority:
                 return
             await asyncio.sleep(_VOTE_POLL_INTERVAL_S)
 
     def _check_own_token(self) -> None:
-        if self._client.keychain and self._client.keychain.is_token_refused:
+        if self._network.keychain.is_token_refused:
             raise HttpError(503, "most placers refuse the gateway's credentials; install its current files")
 
     def _get_config(self) -> ServerConfig:
         self._check_own_token()  # a client's token may be valid, so 401 would be wrong
-        return self._client.keychain.get_config() if self._client.keychain else self._config
+        return self._network.keychain.get_config()
 
-    async def _follow_epochs(self) -> None:
-        async for record in self._client.watch_epochs(probes_relays=True):
-            self._inputs.update_pipelines({entry.name for entry in record.epoch.deployments})
-            self._epoch_number = record.epoch.number
-            self._has_epoch.set()
-            self._metrics.epoch.set(record.epoch.number)
+    def _adopt_epoch(self, record: EpochRecord) -> None:
+        self._inputs.update_pipelines({entry.name for entry in record.epoch.deployments})
+        self._epoch_number = record.epoch.number
+        self._has_epoch.set()
+        self._metrics.epoch.set(record.epoch.number)
 
     def _create_application(self) -> web.Application:
         ingest = IngestHandlers(self._inputs, self._config.limits)
@@ -137,7 +163,9 @@ class Gateway:
     async def _get_health(self, request: web.Request) -> web.Response:
         self._check_own_token()
         self._check_epoch()
-        if self._client.is_cut_off:
+        if self._membership.refusal is not None:
+            raise HttpError(503, f"the placers do not admit the gateway: {self._membership.refusal}")
+        if not self._membership.probe.reaches_majority:
             raise HttpError(503, f"the gateway is cut off: most relays of epoch {self._epoch_number} do not answer")
         if self._outputs.is_unresponsive:
             raise HttpError(503, "the gateway's output process does not answer")
@@ -159,10 +187,20 @@ def run_gateway(config: GatewayConfig) -> None:
         asyncio.get_running_loop().add_reader(sidecar.supervisor.sentinel, shutdown.set)
         metrics = GatewayMetrics()
         async with connect(config) as client, connect_outputs(sidecar, metrics) as outputs:
-            await Gateway(config, client, metrics, outputs).serve_requests(shutdown)
+            if config.cluster and not config.joins_cluster:
+                logger.warning("the token lacks the gateway role, so `cluster` is ignored and this is no member")
+            network = client.create_network(Role.GATEWAY if config.joins_cluster else None)
+            membership = Membership(config, network)
+            gateway = Gateway(config, client, metrics, outputs, membership, network)
+            driver = client.create_driver(network, membership, membership.probe.follower)
+            if membership.is_enabled:
+                await network.listen(config.get_peer_listen(), config.get_advertised_host())
+            with driver.run_node():
+                await gateway.serve_requests(shutdown)
 
-    with fork_sidecars({f"{config.name}-outputs": partial(create_output_application, config)}, {}) as [sidecar]:
+    name = config.name or "gateway"
+    with fork_sidecars({f"{name}-outputs": partial(create_output_application, config)}, {}) as [sidecar]:
         for entry in config.kafka.inputs if config.kafka else ():
             load_decoder(entry.format)  # reports a missing extra at the start
         load_kernels()
-        run_process(config.name, serve_gateway)
+        run_process(name, serve_gateway)

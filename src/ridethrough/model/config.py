@@ -65,9 +65,9 @@ class ServerConfig(ClientConfig, frozen=True, kw_only=True):
         return self.token_names.get(digest) or next(roles, None)
 
     def find_digest_roles(self, digest: str) -> frozenset[Role]:
-        """Return the roles of the token with `digest`. An admin may also produce and read."""
+        """Return the roles of the token with `digest`. An admin or a gateway may also produce and read."""
         roles = {role for role, digests in self.token_digests.items() if digest in digests}
-        if Role.ADMIN in roles:
+        if roles & {Role.ADMIN, Role.GATEWAY}:
             roles |= {Role.PRODUCER, Role.READER}
         return frozenset(roles)
 

@@ -184,6 +184,10 @@ class PlacerCore:
                 self._peer_diagnoses[link] = message
             case messages.TimeRequest():
                 self.time_server.handle_request(link, message, arrival_time)
+            case messages.Ping():  # renews a gateway's lease
+                if link in self.feed.watchers:
+                    self.feed.send_update(link)
+                link.send(messages.Pong())
             case messages.Register():
                 self._register_worker(link, message, now)
             case messages.Leave():

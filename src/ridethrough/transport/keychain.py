@@ -114,7 +114,7 @@ class Keychain:
         statement = ("certificate", proof.public_key, certificate.token_digest)
         self._verify_placer_signature(certificate.signature, statement)
         roles = self._config.find_digest_roles(certificate.token_digest)
-        is_server = Role.WORKER in roles and self._role in (Role.PRODUCER, Role.READER)  # of a gateway's client
+        is_server = Role.WORKER in roles and self._role in (Role.PRODUCER, Role.READER, Role.GATEWAY)  # on a gateway
         return Sender(frozenset() if is_server else roles, incarnation)
 
     def create_hello(self, address: str) -> Hello:
@@ -138,8 +138,9 @@ class Keychain:
             roles, incarnation = self.verify_proof(hello.proof, audience, b"")
         if not roles:
             raise ProtocolError(INVALID_TOKEN_REASON)
-        if hello.role is not None and hello.role not in roles:
-            raise ProtocolError(f"the token does not have the {hello.role} role")
+        for role in (hello.role, Role.GATEWAY if self._role is Role.GATEWAY else None):
+            if role is not None and role not in roles:
+                raise ProtocolError(f"the token does not have the {role} role")
         return Sender(roles, incarnation)
 
     def create_grant(self, hello: Hello) -> Grant | None:

@@ -352,15 +352,11 @@ class GatewayHeartbeat(Message, frozen=True):
     """From a gateway to every placer. The first one registers it."""
 
     member: GatewayMember
-    sequence: int
-    epoch: int
     is_leaving: bool = False
 
 
-class GatewayHeartbeatReply(Message, frozen=True):
-    sequence: int
-    epoch: int
-    refusal: str | None = None  # why it cannot become a member
+class GatewayRefusal(Message, frozen=True):
+    reason: str  # why it cannot become a member
 
 
 class ForwardedReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -546,6 +542,6 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     ClaimRefusal,
     FenceRequest,
     LeafFenceReply,
-    GatewayHeartbeatReply,
+    GatewayRefusal,
     ForwardReply,
 )

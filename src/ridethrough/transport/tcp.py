@@ -30,6 +30,7 @@ from ridethrough.transport.messages import (
     Batch,
     Compressed,
     EpochUpdate,
+    GatewayHeartbeat,
     Grant,
     Hello,
     Message,
@@ -283,9 +284,13 @@ class TcpLink(asyncio.Protocol):
         if type(message) is EpochUpdate:
             self.network.keychain.verify_epoch(message, self.address)
         elif isinstance(message, SELF_IDENTIFYING_MESSAGES):
-            is_own = self.address is not None or message.incarnation == self._peer_incarnation
-            if not is_own:
-                raise ProtocolError(f"incarnation {message.incarnation} is not the sender's")
+            self._verify_incarnation(message.incarnation)
+        elif type(message) is GatewayHeartbeat:
+            self._verify_incarnation(message.member.incarnation)
+
+    def _verify_incarnation(self, incarnation: int) -> None:
+        if self.address is None and incarnation != self._peer_incarnation:
+            raise ProtocolError(f"incarnation {incarnation} is not the sender's")
 
 
 class TcpNetwork:

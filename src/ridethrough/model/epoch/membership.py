@@ -4,6 +4,9 @@ from enum import StrEnum
 
 import msgspec
 
+GATEWAY_HEARTBEAT_INTERVAL = 0.05
+LEASE_MS = 1000  # for which a gateway acknowledges readings alone after it last confirmed that its epoch is current
+
 
 class CauseKind(StrEnum):
     REQUEST = "request"  # of an administrator; also stands for the unknown kind of an epoch that lacks the field
@@ -39,8 +42,12 @@ class Evacuation(msgspec.Struct, frozen=True):
 
 class GatewayMember(msgspec.Struct, frozen=True):
     name: str
-    cluster: str
+    cluster: str  # empty if it is outside every failure domain
     capacity: int  # readings/s
     incarnation: int  # its identifier as an owner; 0 if it is down
     address: str  # HOST:PORT, for other gateways
     max_lead_ms: int  # by which a reading that it has accepted can be ahead of fleet time
+    http_address: str = ""  # a process with the same one is its successor, and has its record of early readings
+    is_draining: bool = False  # it is leaving, or its cluster is drained
+    last_incarnation: int = 0  # while it is down
+    down_ms: int = 0  # since when

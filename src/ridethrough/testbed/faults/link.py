@@ -25,7 +25,8 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         Traffic.HEARTBEATS,
     ),
     messages.PathProbe: Traffic.DATA,
-    messages.ReportAcknowledgement: Traffic.HEARTBEATS,
+    **dict.fromkeys((messages.ReportAcknowledgement, messages.GatewayHeartbeat), Traffic.HEARTBEATS),
+    **dict.fromkeys((messages.Forward, messages.ForwardReply), Traffic.DATA),
     **dict.fromkeys((messages.DataMessage, messages.DeliveryMessage, messages.Ping, messages.Pong), Traffic.DATA),
 }
 

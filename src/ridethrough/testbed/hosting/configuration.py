@@ -14,7 +14,7 @@ import msgspec
 from ridethrough.deployment.credentials import Authority, Credentials, ensure_credentials, write_private_file
 from ridethrough.deployment.gateway_settings import build_gateway_config
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, TlsConfig, hash_token, write_config
+from ridethrough.model.config import ClientConfig, PlacerEndpoint, Role, TlsConfig, write_config
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.placer.config import PlacerConfig, PlacerSettings
@@ -135,10 +135,7 @@ class _ConfigBuilder:
             for node in self._placers
         )
         self._tls = TlsConfig(*self._issue_certificate(Authority.CLUSTER, "host")) if options.tls else None
-        self._gateway_token = hash_token(credentials.tokens[Role.PRODUCER] + credentials.tokens[Role.READER])
         self._token_digests = credentials.compute_token_digests()
-        for role in (Role.PRODUCER, Role.READER):
-            self._token_digests[role] += (hash_token(self._gateway_token),)
 
     def create_client_config(self, role: Role) -> ClientConfig:
         tls = TlsConfig(self._tls.ca_file) if self._tls else None
@@ -155,8 +152,9 @@ class _ConfigBuilder:
         )
 
     def create_gateway_config(self, node: NodeSpec) -> GatewayConfig:
-        fields = self._create_server_fields(Role.PRODUCER, node.ports["http"])
-        fields["token"] = self._gateway_token
+        fields = self._create_server_fields(Role.GATEWAY, node.ports["http"])
+        # `NodeRunner` supplies the reserved port, so that a copy of the file does not collide with this gateway's.
+        fields |= {"cluster": node.cluster, "peer_listen": f"{self.listen_host}:0", "advertised_host": self._host}
         config = build_gateway_config(node.name, self._options.gateway_settings.get(node.index, {}), fields)
         if config.archive is None:
             return config

@@ -85,7 +85,8 @@ class NodeRunner:
         from ridethrough.gateway.config import GatewayConfig
         from ridethrough.gateway.server import run_gateway
 
-        run_gateway(load_config(self.directory.get_gateway_config_path(node.index), GatewayConfig))
+        config = load_config(self.directory.get_gateway_config_path(node.index), GatewayConfig)
+        run_gateway(msgspec.structs.replace(config, peer_listen=f"{self.config.listen_host}:{node.ports['frames']}"))
 
     def _run_placer(self, node: NodeSpec) -> None:
         # Imported after the fork: Numba and aiohttp would enlarge the page tables that every worker copies.

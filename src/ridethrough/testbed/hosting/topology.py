@@ -29,7 +29,7 @@ _PORT_NAMES = {
     NodeKind.WORKER: ("frames",),
     NodeKind.PRODUCER: (),
     NodeKind.SUBSCRIBER: (),
-    NodeKind.GATEWAY: ("http",),
+    NodeKind.GATEWAY: ("http", "frames"),
 }
 
 

@@ -1,0 +1,149 @@
+"""A gateway's heartbeats, its leave and its lease. Performs no I/O and reads no clock.
+
+The *lease* bounds how long a gateway can miss an epoch unknowingly. Placers and relays send each epoch ahead of
+their answer to a ping. A majority of the placers renew the lease, or, so that ingestion outlasts them, a majority of
+the watched relays. It runs from the time of the ping, so an answer that was buffered during a pause renews nothing.
+"""
+
+import logging
+import math
+from collections.abc import Callable, Collection
+
+from ridethrough.client.reachability import ReachabilityProbe
+from ridethrough.gateway.config import GatewayConfig
+from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, LEASE_MS, GatewayMember
+from ridethrough.transport.messages import (
+    Forward,
+    ForwardReply,
+    GatewayHeartbeat,
+    GatewayRefusal,
+    Message,
+    Ping,
+    Pong,
+)
+from ridethrough.transport.node import Instant, Link, Network, Node
+
+logger = logging.getLogger(__name__)
+
+LEASE = LEASE_MS / 1000
+RENEWAL_INTERVAL = LEASE / 5
+
+
+def _find_majority_time(times: dict[str, float], addresses: Collection[str]) -> float:
+    """Return the latest time that a majority of `addresses` have reached."""
+    ordered = sorted((times.get(address, -math.inf) for address in addresses), reverse=True)
+    return ordered[len(ordered) // 2] if ordered else -math.inf
+
+
+class Membership:
+    """The `Node` of a gateway. It follows the epochs, and after `join_cluster` also sends heartbeats."""
+
+    def __init__(self, config: GatewayConfig, network: Network) -> None:
+        self.network = network
+        self.owner = network.keychain.incarnation
+        self.is_enabled = config.joins_cluster
+        self.probe = ReachabilityProbe([placer.address for placer in config.placers], network)
+        self.record: EpochRecord | None = None
+        self.on_epoch: list[Callable[[EpochRecord], None]] = []
+        self.forwarder: Node | None = None  # receives the messages of other gateways
+        self.refusal: str | None = None  # why the placers do not admit this gateway
+        self._config = config
+        self._follower = self.probe.follower
+        self._identity: GatewayMember | None = None
+        self._addresses: dict[int, str] = {}  # of the gateways that are up, by incarnation
+        self._is_leaving = False
+        self._next_heartbeat_time, self._next_ping_time = math.inf, -math.inf
+        self._answer_times: dict[str, float] = {}  # by address: when the latest answered ping was sent
+        self._ping_times: dict[Link, float] = {}  # of the one unanswered ping on each link
+        self._lease_time = -math.inf
+
+    @property
+    def is_member(self) -> bool:
+        return self.owner in self._addresses
+
+    def find_address(self, owner: int) -> str | None:
+        return self._addresses.get(owner)
+
+    def has_lease(self, now: float) -> bool:
+        return now < self._lease_time + LEASE
+
+    def hears_placers(self, now: float) -> bool:
+        return now < _find_majority_time(self._answer_times, self.network.keychain.placer_addresses) + LEASE
+
+    def join_cluster(self, http_address: str, peer_address: str) -> None:
+        """Call this once both addresses are bound, which proves that no predecessor serves them."""
+        config = self._config
+        self._identity = GatewayMember(
+            name=config.name or http_address,
+            cluster=config.cluster or "",
+            capacity=config.capacity,
+            incarnation=self.owner,
+            address=peer_address,
+            max_lead_ms=config.max_lead_ms,
+            http_address=http_address,
+        )
+        self._next_heartbeat_time = -math.inf
+
+    def leave_cluster(self) -> None:
+        """Ask the placers to move this gateway's shards. `is_member` becomes False once they have."""
+        if self._identity is not None:
+            self._is_leaving, self._next_heartbeat_time = True, -math.inf
+
+    def handle_message(self, link: Link, message: Message, now: Instant) -> None:
+        match message:
+            case Forward() | ForwardReply():
+                if self.forwarder is not None:
+                    self.forwarder.handle_message(link, message, now)
+            case GatewayRefusal():
+                if self.refusal != message.reason and not self.is_member:
+                    logger.error("the placers do not admit this gateway: %s", message.reason)
+                    self.refusal = message.reason
+            case Pong() if link in self._ping_times:
+                request_time = self._ping_times.pop(link)
+                if address := self._follower.placer_links.get_address(link) or self._follower.relay_links.get_address(
+                    link
+                ):
+                    self._renew_lease(address, request_time)
+            case _:
+                self.probe.handle_message(link, message, now)
+                if (record := self._follower.feed.record) is not self.record and record is not None:
+                    self._adopt_record(record)
+
+    def handle_close(self, link: Link, now: Instant) -> None:
+        self.probe.handle_close(link, now)
+        if self.forwarder is not None:
+            self.forwarder.handle_close(link, now)
+
+    def advance(self, now: Instant) -> float:
+        next_time = self.probe.advance(now)
+        if self._identity is not None and now.monotonic >= self._next_heartbeat_time:
+            self._next_heartbeat_time = now.find_next_multiple(GATEWAY_HEARTBEAT_INTERVAL)
+            self._follower.placer_links.broadcast(GatewayHeartbeat(self._identity, self._is_leaving))
+        if now.monotonic >= self._next_ping_time:
+            self._next_ping_time = now.find_next_multiple(RENEWAL_INTERVAL)
+            self._send_pings(now.monotonic)
+        if self.forwarder is not None:
+            next_time = min(next_time, self.forwarder.advance(now))
+        return min(next_time, self._next_heartbeat_time, self._next_ping_time)
+
+    def _send_pings(self, now: float) -> None:
+        links = [*self._follower.placer_links.list_links(), *self._follower.relay_links.list_links()]
+        for link in links:
+            if link not in self._ping_times:
+                link.send(Ping())
+        self._ping_times = {link: self._ping_times.get(link, now) for link in links}
+
+    def _renew_lease(self, address: str, request_time: float) -> None:
+        self._answer_times[address] = request_time
+        groups = self.network.keychain.placer_addresses, self._follower.relay_addresses
+        self._lease_time = max(self._lease_time, *(_find_majority_time(self._answer_times, group) for group in groups))
+
+    def _adopt_record(self, record: EpochRecord) -> None:
+        was_member, self.record = self.is_member, record
+        self._addresses = {item.incarnation: item.address for item in record.epoch.gateways if item.incarnation}
+        if self.is_member != was_member:
+            self.refusal = None
+            logger.info("joined" if self.is_member else "left", extra={"epoch": record.epoch.number})
+        for listener in self.on_epoch:
+            listener(record)
