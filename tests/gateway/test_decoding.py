@@ -71,6 +71,7 @@ async def test_json_is_read_the_same_however_it_was_saved(body):
         cast_column("value", pa.decimal128(18, 3)),
         cast_column("timestamp_ns", pa.decimal128(38, 0)),
         TABLE.append_column("__index_level_0__", pa.array([7, 8, 11])),
+        TABLE.append_column("note", pa.array(["a" * 300] * 3, pa.string_view())).append_column("tags", [[[1]] * 3]),
         replace_column(
             "timestamp_ns", TABLE["timestamp_ns"].cast(pa.timestamp("ns", "UTC")).cast(pa.timestamp("ms", "+01:00"))
         ),
@@ -87,6 +88,42 @@ async def test_unknown_names_and_null_values_mark_only_their_readings(encode, de
     assert list_columns(readings)[:2] == [[UNKNOWN, 0, 1], [0, UNKNOWN, 1]]
     assert np.isnan(readings.values).tolist() == [False, False, True]
     assert readings.unknown_names == ("c", "volts")
+
+
+@pytest.mark.parametrize("repeat_count", [1, 100], ids=["records", "columns"])
+@pytest.mark.parametrize(
+    "text", ["NaN", "Infinity", "-Infinity", "nan", "-inf", "1e999", "9" * 400, '"NaN"'], ids=lambda text: text[:9]
+)
+async def test_a_non_finite_number_marks_only_its_reading(text, repeat_count):
+    schema = Schema()
+    schema.update_names(["a", 'NaN": NaN'], ["value"])
+    rows = [
+        {"source": name, "timestamp_ns": TIME_NS, "value": value} for name, value in (("a", 0.5), ('NaN": NaN', 900))
+    ]
+    readings = await decode_json_lines(encode_json(rows).replace(b"0.5", text.encode()) * repeat_count, schema)
+    assert readings.sources.tolist() == [0, 1] * repeat_count
+    assert not np.isfinite(readings.values[::2]).any() and (readings.values[1::2] == 900).all()
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"@timestamp": "2027-01-15T08:00:00Z", "quality": float("nan")},
+        {"host": {"source": "a", "timestamp_ns": TIME_NS // 2, "tags": [[], {"value": 7}]}, "empty": {}},
+        {"timestamp_rx": TIME_NS - 10**9, 'x"source': "c", 'x"timestamp_ns': TIME_NS - 10**9},
+    ],
+    ids=["scalars", "nested", "similar_keys"],
+)
+async def test_other_fields_are_ignored_by_the_record_decoder_the_filter_and_the_column_parser(fields):
+    schema = Schema(is_shed=np.array([False, False, True]))
+    schema.update_names(["a", "b", "c"], ["frequency", "value"])
+    body = encode_json(fields | row for row in ROWS)
+    assert list_columns(await decode_json_lines(body, schema)) == EXPECTED_COLUMNS
+    lines = split_lines(data := np.frombuffer(body, np.uint8))
+    outcomes = mark_skipped_lines(data, lines, schema, TIME_NS // 10**6)
+    assert not outcomes.any()
+    if line_parser.IS_AVAILABLE:
+        assert list_columns(line_parser.parse_lines(data, lines, outcomes, schema)) == EXPECTED_COLUMNS
 
 
 @both_formats
@@ -170,7 +207,9 @@ def test_a_metric_index_keeps_its_meaning_across_updates():
     [
         (b'{"source": "a", "value": 1}', "missing required field `timestamp_ns`"),
         (b'{"source": "a", "timestamp_ns": 1, "value": "1"}', r"\$.value"),
-        (b'{"source": "a", "timestamp_ns": 1, "value": 1, "unit": "MW"}', "unknown field `unit`"),
+        (b'{"source": "a", "timestamp_ns": NaN, "value": 1}', r"\$.timestamp_ns"),
+        (b'{"source": "a", "timestamp_ns": 1, "value": 1NaN}', "malformed"),
+        (b'{"source": "a", "timestamp_ns": 1, "value": 1, "tags": ' + b"[" * 50_000, "nested too deeply"),
         (b'{"source": "a", "timestamp_ns": 9223372036854775808, "value": 1}', r"\$.timestamp_ns"),
         (b'{"source": "\xff", "timestamp_ns": 1, "value": 1}', "(utf|UTF)-8"),
         (b"[" * 50_000, "Expected `object`"),
@@ -290,6 +329,10 @@ VALUE_TEXTS = [
     "[1]",
     "{}",
     "NaN",
+    "-Infinity",
+    "inf",
+    '"NaN"',
+    '{"value": [2, {"source": "b"}], "metric": NaN}',
     "01",
     "1.",
 ]
@@ -319,6 +362,8 @@ def test_the_column_parser_accepts_only_what_the_record_decoder_does_with_the_sa
         lines = split_lines(data)
         if readings := lines and line_parser.parse_lines(data, lines, np.zeros(len(lines.starts), np.int32), SCHEMA):
             expected = convert_records(decode_records(body), SCHEMA)
+            for values in (readings.values, expected.values):
+                values[np.isinf(values)] = np.nan  # both are `non_finite`
             np.testing.assert_equal(tuple(readings), tuple(expected), repr(body))
             accepted_count += 1
     assert accepted_count > 2000

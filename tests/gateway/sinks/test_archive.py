@@ -240,3 +240,11 @@ def test_the_command_names_the_archived_outputs_when_given_another(tmp_path):
     write_results(tmp_path, [make_result(0)])
     process = run_archive(tmp_path, "grid", "rot")
     assert process.returncode == 2 and "it has: grid/root" in process.stderr
+
+
+def test_an_insert_respects_the_variable_limit_of_an_old_sqlite(tmp_path):
+    results = [make_result(index) for index in range(600)]
+    with closing(ArchiveWriter(ArchiveConfig(data_directory=str(tmp_path)))) as writer:
+        writer._connection.setlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER, 999)
+        writer.append_results(results, START_MS)
+    assert read_results(tmp_path) == results

@@ -1,7 +1,6 @@
 """Decodes readings from the Arrow IPC streaming format. Needs the `arrow` extra."""
 
 import asyncio
-import re
 import struct
 from collections.abc import Hashable
 from typing import Any
@@ -30,7 +29,7 @@ MAX_MESSAGE_COUNT = 1000
 MAX_EXPANSION_FACTOR = 16
 _RECORD_BATCH_HEADER = 3
 _REQUIRED_COLUMNS = ["source", "timestamp_ns", "value"]
-_PANDAS_INDEX_PATTERN = re.compile(r"__index_level_\d+__")  # pandas adds an unnamed index, for example after a filter
+_USED_COLUMNS = ["metric", *_REQUIRED_COLUMNS]  # any other is ignored
 
 
 async def decode_arrow(data: bytes, schema: Schema) -> Readings:
@@ -128,21 +127,22 @@ def _read_table(data: bytes) -> pa.Table:
     for batch in reader:
         batch.validate()
         arrays = []
-        for column in batch.columns:
+        for name, column in zip(batch.schema.names, batch.columns, strict=True):
             is_encoded = pa.types.is_dictionary(column.type)
-            arrays.append(column.indices if is_encoded else column)
+            arrays.append((name, column.indices if is_encoded else column))
             if is_encoded and (key := _identify_dictionary(column)) not in dictionary_keys:
                 dictionary_keys.add(key)
-                arrays.append(column.dictionary)
-        byte_budget -= sum(array.get_total_buffer_size() for array in arrays)
+                arrays.append((name, column.dictionary))
+        byte_budget -= sum(array.get_total_buffer_size() for _, array in arrays)
         if byte_budget < 0:
             raise InvalidInputError(
                 f"the batches and their dictionaries exceed {MAX_EXPANSION_FACTOR} times the size of the stream; "
                 "send fewer, larger batches"
             )
-        for array in arrays:
-            _check_view_lengths(array)
-            array.validate(full=True)
+        for name, array in arrays:
+            if name in _USED_COLUMNS:
+                _check_view_lengths(array)
+                array.validate(full=True)
         batches.append(batch)
     return pa.Table.from_batches(batches, reader.schema)
 
@@ -154,8 +154,8 @@ def _identify_dictionary(column: pa.DictionaryArray) -> Hashable:
 
 
 def _check_columns(schema: pa.Schema) -> None:
-    columns = [column for column in schema if not _PANDAS_INDEX_PATTERN.fullmatch(column.name)]
-    if sorted(column.name for column in columns) not in (_REQUIRED_COLUMNS, ["metric", *_REQUIRED_COLUMNS]):
+    columns = [column for column in schema if column.name in _USED_COLUMNS]
+    if sorted(column.name for column in columns) not in (_REQUIRED_COLUMNS, _USED_COLUMNS):
         raise InvalidInputError(
             f"the columns are {quote_value(', '.join(schema.names))}; "
             "expected source, timestamp_ns, value and optionally metric"

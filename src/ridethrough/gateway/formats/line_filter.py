@@ -16,9 +16,10 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 KEPT = 0
 MAX_LINE_BYTES = 2**16
 _MIN_LINE_BYTES = len('{"source":"","timestamp_ns":0,"value":0}')
-_QUOTE, _COLON, _SPACE, _OPENING_BRACE, _CLOSING_BRACE, _ZERO, _NINE, _NEWLINE, _RETURN = b'": {}09\n\r'
-_SOURCE_KEY, _TIMESTAMP_KEY = np.frombuffer(b'"source""timesta', np.int64).tolist()
-_SOURCE_KEY_SIZE, _TIMESTAMP_KEY_SIZE = len('"source"'), len('"timestamp_ns"')
+_QUOTE, _COLON, _SPACE, _OPENING_BRACE, _CLOSING_BRACE, _ZERO, _NINE, _NEWLINE, _RETURN, _BACKSLASH = b'": {}09\n\r\\'
+_SOURCE_KEY, _TIMESTAMP_KEY = (  # each as its first eight bytes, its last eight bytes and its size
+    (*np.frombuffer(key[:8] + key[-8:], np.int64).tolist(), len(key)) for key in (b'"source"', b'"timestamp_ns"')
+)
 _TIMESTAMP_DIGITS = 19
 
 
@@ -83,26 +84,28 @@ def _count_up_to_two(bits: int) -> int:
 
 
 @compile_inline
-def _is_key(data: ByteArray, key: int, key_size: int, position: int, end: int) -> bool:
-    colon = position + key_size
-    return bool(colon + 2 < end and load_word(data, position) == key and data[np.uint64(colon)] == _COLON)
+def _is_key(data: ByteArray, key: tuple[int, ...], position: int, end: int) -> bool:
+    colon = position + key[2]
+    if colon + 2 >= end or load_word(data, position) != key[0] or load_word(data, colon - 8) != key[1]:
+        return False
+    return bool(data[np.uint64(colon)] == _COLON and data[position - 1] != _BACKSLASH)
 
 
 @compile_inline
-def _find_value(data: ByteArray, key: int, key_size: int, start: int, end: int, offset: int) -> tuple[int, int]:
-    """Return the start of the value whose key begins with the eight bytes `key`, or `end`, and the key's offset.
+def _find_value(data: ByteArray, key: tuple[int, ...], start: int, end: int, offset: int) -> tuple[int, int]:
+    """Return the start of the value of `key`, or `end`, and the key's offset.
 
     `offset` is tried first.
     """
     position = start + offset
-    if not _is_key(data, key, key_size, position, end):
+    if not _is_key(data, key, position, end):
         position = start
-        while position < end and not _is_key(data, key, key_size, position, end):
-            candidates = match_bytes(data, position + 1, _QUOTE) & match_bytes(data, position + 2, key >> 8 & 255)
+        while position < end and not _is_key(data, key, position, end):
+            candidates = match_bytes(data, position + 1, _QUOTE) & match_bytes(data, position + 2, key[0] >> 8 & 255)
             position += 1 + count_trailing_zeros(candidates)
         if position >= end:
             return end, offset
-    value_start = position + key_size + 1
+    value_start = position + key[2] + 1
     return value_start + int(data[np.uint64(value_start)] == _SPACE), position - start
 
 
@@ -113,7 +116,7 @@ def _mark_expired_lines(
     """Compare each timestamp of 19 digits, as text, with the 13 digits of `expiry`."""
     offset, limit = 0, (swap_bytes(load_word(expiry, 0)), swap_bytes(load_word(expiry, 5)))
     for row in range(len(starts)):
-        start, offset = _find_value(data, _TIMESTAMP_KEY, _TIMESTAMP_KEY_SIZE, starts[row], ends[row], offset)
+        start, offset = _find_value(data, _TIMESTAMP_KEY, starts[row], ends[row], offset)
         end = start + _TIMESTAMP_DIGITS
         if end < ends[row] and _is_digit(data, start) and _is_digit(data, end - 1) and not _is_digit(data, end):
             digits = swap_bytes(load_word(data, start)), swap_bytes(load_word(data, start + 5))
@@ -131,7 +134,7 @@ def _find_source_names(
 ) -> None:
     offset = 0
     for row in range(len(starts)):
-        position, offset = _find_value(data, _SOURCE_KEY, _SOURCE_KEY_SIZE, starts[row], ends[row], offset)
+        position, offset = _find_value(data, _SOURCE_KEY, starts[row], ends[row], offset)
         name_starts[row] = position = min(position + 1, ends[row])
         size = BLOCK_SIZE
         while size == BLOCK_SIZE and position < ends[row]:

@@ -21,10 +21,10 @@ from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 # From yyjson.h. A document starts with the address of its values. A value is a tag and an 8-byte payload, and a tag is
-# a length above an 8-bit type. An object's keys and values follow it.
+# a length above an 8-bit type. An object's keys and values follow it, and a container's payload is its size in bytes.
 _VALUE_SIZE, _PAYLOAD_OFFSET, _LENGTH_SHIFT, _TYPE_MASK, _SUBTYPE_MASK = 16, 8, 8, 0x07, 0x1F
-_NULL, _STRING, _OBJECT, _UNSIGNED, _SIGNED, _REAL = 0x02, 0x05, 0x07, 0x04, 0x0C, 0x14
-_READ_IN_SITU, _ALLOCATOR_SIZE = 1, 64
+_NULL, _STRING, _ARRAY, _OBJECT, _UNSIGNED, _SIGNED, _REAL = 0x02, 0x05, 0x06, 0x07, 0x04, 0x0C, 0x14
+_READ_FLAGS, _ALLOCATOR_SIZE = 1 | 16, 64  # YYJSON_READ_INSITU and YYJSON_READ_ALLOW_INF_AND_NAN
 _PADDING_SIZE = 8  # yyjson needs four zero bytes after its input, and a key is read as one word
 _POOL_SIZE = 4 * MAX_LINE_BYTES
 
@@ -120,14 +120,15 @@ def _parse_lines(
         for index in range(4):
             names[np.uint64(position + size + index)] = 0
         _initialize_pool(allocator, allocator + _ALLOCATOR_SIZE, len(pool) - _ALLOCATOR_SIZE)
-        document = _read_document(base + position, size, _READ_IN_SITU, allocator, 0)
+        document = _read_document(base + position, size, _READ_FLAGS, allocator, 0)
         root = load_address(document) if document else 0
         if not root or load_address(root) & _TYPE_MASK != _OBJECT:
             return False
         keys = name_start = name_size = 0
         metrics[row] = default_metric
-        for index in range(load_address(root) >> _LENGTH_SHIFT):
-            address = root + (2 * index + 2) * _VALUE_SIZE
+        address = root
+        for _ in range(load_address(root) >> _LENGTH_SHIFT):
+            address += 2 * _VALUE_SIZE
             key, tag = _identify_key(address - _VALUE_SIZE), load_address(address)
             payload, kind = load_address(address + _PAYLOAD_OFFSET), tag & _SUBTYPE_MASK
             if key == _SOURCE and tag & _TYPE_MASK == _STRING:
@@ -138,6 +139,8 @@ def _parse_lines(
                 values[row] = _convert_number(kind, payload)
             elif key == _METRIC and tag & _TYPE_MASK == _STRING:
                 metrics[row] = find_name(metric_table, names, payload - base, payload - base + (tag >> _LENGTH_SHIFT))
+            elif not key:
+                address += payload - _VALUE_SIZE if tag & _TYPE_MASK >= _ARRAY else 0
             elif key != _METRIC or kind != _NULL or keys & _METRIC:
                 return False
             keys |= key

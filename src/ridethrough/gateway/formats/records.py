@@ -1,6 +1,8 @@
-"""The definition of a JSON reading."""
+"""The definition of a JSON reading. Other fields are ignored."""
 
-from typing import Annotated
+import math
+import re
+from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
@@ -8,16 +10,42 @@ import numpy as np
 from ridethrough.gateway.formats.readings import Readings, Schema, resolve_names
 
 TimestampNs = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Value = float | Literal["NaN", "Infinity", "-Infinity"] | None  # as JSON encoders write the non-finite numbers
+
+# A string, a bare non-finite number as yyjson reads it, or a number that may overflow. No branch backtracks.
+_TOKEN_PATTERN = re.compile(
+    rb'"(?:[^"\\]|\\.)*+"?|(?<![\w.+-])(-?(?:nan|inf(?:inity)?|[1-9]\d*+(?:\.\d++)?+(?:e[+-]?\d++)?+))', re.IGNORECASE
+)
 
 
-class Reading(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+class Reading(msgspec.Struct, omit_defaults=True, gc=False):
     source: str
     timestamp_ns: TimestampNs
-    value: float | None  # JSON encoders write null for NaN
+    value: Value
     metric: str | None = None
 
 
-decode_records = msgspec.json.Decoder(Reading).decode_lines
+_decode_lines = msgspec.json.Decoder(Reading).decode_lines
+
+
+def replace_non_finite(data: bytes | memoryview) -> bytes:
+    """Replace each bare NaN or Infinity, which Python writes but JSON lacks, and each overflowing number by null."""
+    return _TOKEN_PATTERN.sub(
+        lambda match: b"null" if match[1] and not math.isfinite(float(match[1])) else match[0], data
+    )
+
+
+def decode_records(data: bytes | memoryview) -> list[Reading]:
+    """Raise ValueError if a line is invalid."""
+    try:
+        try:
+            return _decode_lines(data)
+        except msgspec.DecodeError as error:
+            if isinstance(error, msgspec.ValidationError) and "out of range" not in str(error):
+                raise
+            return _decode_lines(replace_non_finite(data))
+    except RecursionError:
+        raise ValueError("a field is nested too deeply") from None
 
 
 def convert_records(records: list[Reading], schema: Schema) -> Readings:

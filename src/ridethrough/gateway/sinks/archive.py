@@ -7,7 +7,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import zstandard
 
@@ -200,10 +200,12 @@ class ArchiveWriter:
         if (growth_bytes := byte_count - self._path.stat().st_size) > 0:
             os.posix_fallocate(self._reservation.fileno(), 0, growth_bytes)
 
-    def _insert_rows(self, statement: str, rows: Sequence[tuple[Any, ...]]) -> None:
+    def _insert_rows(self, statement: str, rows: Sequence[EncodedResult]) -> None:
         """Insert `rows` with their last column compressed, in few calls that release the interpreter lock."""
-        for start in range(0, len(rows), _ROWS_PER_INSERT):
-            chunk = rows[start : start + _ROWS_PER_INSERT]
+        variable_limit = self._connection.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER)  # 999 before SQLite 3.32
+        row_count = min(_ROWS_PER_INSERT, variable_limit // len(EncodedResult._fields))
+        for start in range(0, len(rows), row_count):
+            chunk = rows[start : start + row_count]
             blobs = self._compressor.multi_compress_to_buffer([row[-1] for row in chunk])
             parameters = [value for index, row in enumerate(chunk) for value in (*row[:-1], blobs[index].tobytes())]
             placeholders = f"({','.join('?' * len(chunk[0]))})"

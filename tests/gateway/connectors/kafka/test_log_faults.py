@@ -233,6 +233,22 @@ def create_window_result(start_ms, output="root"):
     return EncodedResult("grid", output, start_ms, start_ms + 1000, 1.0, data)
 
 
+async def test_results_beyond_the_producer_s_queue_limit_are_written_in_order_also_at_a_stop(kafka):
+    kafka.create_topic("queued")
+    properties = create_properties(kafka) | {"queue.buffering.max.messages": 10}
+    sink, now_ms = KafkaSink("queued", [("grid", "root")], properties, GatewayMetrics()), time.time_ns() // 10**6
+    results = [create_window_result(now_ms + index) for index in range(100)]
+    for result in results[:50]:
+        sink.enqueue_result(result)
+    writing = asyncio.create_task(sink.write_results())
+    await wait_until(lambda: not sink.pending_count)
+    for result in results[50:]:
+        sink.enqueue_result(result)
+    sink.request_stop()
+    await writing
+    assert [message.value() for message in kafka.read_messages("queued")] == [result.data for result in results]
+
+
 @pytest.mark.parametrize("written_count", [0, 2])
 async def test_a_new_sink_writes_an_old_backlog_without_a_recent_message_or_a_new_result(
     kafka, tmp_path, written_count

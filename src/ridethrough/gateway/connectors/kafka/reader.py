@@ -31,6 +31,8 @@ _MIN_SKIPPED_MS = 1000  # a shorter expired backlog is read, because a new posit
 # readings after a start, which bounds the cost at high rates.
 _UNFILTERED_READING_COUNT = 2_000_000
 
+_OPENING_BRACE = ord("{")
+
 _Body = tuple[bytes, Message]
 _call_headers = methodcaller("headers")
 
@@ -78,20 +80,21 @@ def _split_messages(messages: list[Message]) -> Iterator[list[Message]]:
 def _group_json_bodies(bodies: list[_Body]) -> Iterator[list[_Body]]:
     """Group small bodies to be decoded together.
 
-    A reading has no nested object and a string has no newline. So bodies that end with a brace are valid when joined
-    only if each is valid alone.
+    No JSON value contains a closing brace, a newline and an opening brace in a row. So bodies that start and end with
+    a brace are valid when joined only if each is valid alone.
     """
     group: list[_Body] = []
     byte_count = 0
     for entry in bodies:
-        if len(entry[0]) >= CHUNK_BYTES // 4 or not entry[0].endswith((b"}\n", b"}", b"}\r\n")):
+        body = entry[0]
+        if len(body) >= CHUNK_BYTES // 4 or body[0] != _OPENING_BRACE or not body.endswith((b"}\n", b"}", b"}\r\n")):
             yield [entry]
             continue
-        if byte_count + len(entry[0]) >= CHUNK_BYTES:
+        if byte_count + len(body) >= CHUNK_BYTES:
             yield group
             group, byte_count = [], 0
         group.append(entry)
-        byte_count += len(entry[0]) + 1
+        byte_count += len(body) + 1
     if group:
         yield group
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 import zlib
+from collections import deque
 from collections.abc import Collection, Iterable
 from contextlib import closing, suppress
 from functools import partial
@@ -80,6 +81,7 @@ class KafkaSink:
         self._producer: Producer | None = None
         self._pending: dict[_WindowKey, EncodedResult] = {}
         self._pending_bytes = 0
+        self._unsent: deque[_WindowKey] = deque()  # a suffix of `_pending`, which the producer has not taken yet
         self._written: set[_WindowKey] = set()  # before the current producer started
         self._read_since_ms = 0  # `_written` has at least the windows that end at or after this time
         self._needs_read = False  # a queued window ends before that
@@ -107,8 +109,9 @@ class KafkaSink:
         if self._backlog and not (has_recent_message and self._backlog.is_empty):
             self._save_backlog([key])
         self._needs_read |= result.window_end_ms < self._read_since_ms
-        if self._producer is not None and self._failure is None and not self._needs_read:
-            self._send_result(self._producer, key)
+        if self._producer is not None and not self._needs_read:
+            self._unsent.append(key)
+            self._send_results(self._producer)
         self._wakeup.set()
 
     def request_stop(self) -> None:
@@ -147,19 +150,23 @@ class KafkaSink:
             await self._omit_written_windows()
             while self._needs_read:
                 await self._omit_written_windows()
-            self._producer, self._failure = producer, None
-            for key in list(self._pending):
-                self._send_result(producer, key)
+            self._producer, self._failure, self._unsent = producer, None, deque(self._pending)
             await self._poll_producer(producer, monitor)
             if self._failure is not None:
                 raise KafkaException(self._failure)
-            await asyncio.to_thread(producer.flush, _FLUSH_TIMEOUT_S)
+            await self._flush_producer(producer)
             self._delete_backlog()
         finally:
             self._producer = None
             self._save_backlog(self._pending)
             producer.purge(blocking=False)
             await asyncio.to_thread(monitor.close)
+
+    async def _flush_producer(self, producer: Producer) -> None:
+        deadline = time.monotonic() + _FLUSH_TIMEOUT_S
+        while (len(producer) or self._unsent) and self._failure is None and time.monotonic() < deadline:
+            self._send_results(producer)
+            await asyncio.to_thread(producer.flush, max(deadline - time.monotonic(), 0))
 
     def _save_backlog(self, keys: Iterable[_WindowKey]) -> None:
         if self._backlog and self._backlog_starts is not None:
@@ -175,6 +182,7 @@ class KafkaSink:
         oldest_key, report_time = None, 0.0
         while not self._is_stopping and self._failure is None and not self._needs_read:
             producer.poll(0)
+            self._send_results(producer)
             self._delete_backlog()
             if monitor.detect_recreation():
                 self._failure = "it was deleted and created again"
@@ -341,17 +349,23 @@ class KafkaSink:
                     raise KafkaException(error)
         return windows
 
-    def _send_result(self, producer: Producer, key: _WindowKey) -> None:
-        result, callback = self._pending[key], partial(self._record_delivery, key)
-        try:
-            message_key = f"{key.pipeline}/{key.output}"
-            producer.produce(
-                self._topic, result.data, message_key, timestamp=result.window_end_ms, on_delivery=callback
-            )
-        except BufferError as error:
-            self._remove_result(key, error)
-        except KafkaException as error:
-            callback(error.args[0], None)
+    def _send_results(self, producer: Producer) -> None:
+        """Pass the unsent results in order, until the producer's queue is full. By default it has 100,000 entries."""
+        while self._unsent and self._failure is None:
+            key = self._unsent[0]
+            result, callback = self._pending[key], partial(self._record_delivery, key)
+            try:
+                message_key = f"{key.pipeline}/{key.output}"
+                producer.produce(
+                    self._topic, result.data, message_key, timestamp=result.window_end_ms, on_delivery=callback
+                )
+            except BufferError as error:
+                if len(producer):
+                    return
+                self._remove_result(key, error)  # it exceeds queue.buffering.max.kbytes by itself
+            except KafkaException as error:
+                callback(error.args[0], None)
+            self._unsent.popleft()
 
     def _record_delivery(self, key: _WindowKey, error: KafkaError | None, _: Message | None) -> None:
         if error is not None and error.code() not in _PERMANENT_ERRORS:
