@@ -39,6 +39,7 @@ PLACER_COUNT = 5
 MIN_FAULT_SECONDS, MAX_FAULT_SECONDS = 0.05, 20.0
 RECOVERY_TIMEOUT = 60.0  # twice the longest probation
 FINAL_WINDOW_COUNT = 3
+INGEST_KINDS = ("redundant-http", "http", "c37118")  # by seed, for a run with gateways
 GATEWAY_COUNTS = (0, 0, 2, 0, 1)  # by seed; without a gateway, the load generators have their own producers
 
 
@@ -219,7 +220,7 @@ def run_seed(arguments: argparse.Namespace, output_directory: Path, seed: int) -
         cluster=ClusterOptions(
             placer_count=PLACER_COUNT, gateway_clusters=tuple(select_disjoint_clusters(inventory, gateway_count))
         ),
-        uses_gateways=gateway_count > 0,
+        ingest=INGEST_KINDS[seed % len(INGEST_KINDS)] if gateway_count else "producer",
         load=LoadProfile(seed=seed, late_share=0.05, silent_share=0.01 if seed % 3 == 0 else 0.0),
         producer_copies=1 if gateway_count else 1 + seed % 2,
         history_directory=directory / "history",

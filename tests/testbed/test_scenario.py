@@ -66,6 +66,9 @@ async def test_loss_is_reported_when_repair_is_off():
     assert report.window_count == 4
     assert [point.coverage for point in report.series[1:]] == [0, 0, 0]
     assert report.lost_coverage_seconds >= 3
+    assert report.output_lost_coverage_seconds["root"] == pytest.approx(report.lost_coverage_seconds)
+    assert report.output_lost_coverage_seconds.keys() == report.output_coverages.keys()
+    assert report.cores["worker"] > 0 and report.cores["placer"] > 0 and report.cores["gateway"] == 0
     assert [episode.min_coverage for episode in report.loss_episodes] == [0]
 
 

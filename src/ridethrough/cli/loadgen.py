@@ -13,7 +13,7 @@ from ridethrough.cli.options import (
 )
 from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.testbed.load.signal_kind import SignalKind
+from ridethrough.testbed.load.kinds import SignalKind
 
 app = typer.Typer()
 
@@ -106,6 +106,7 @@ def generate_load(
                 share_index=host_index * process_count + index,
                 share_count=host_count * process_count,
                 duration_s=duration,
+                is_redundant=copies > 1,
             )
             for index in range(process_count)
         ]

@@ -15,6 +15,7 @@ from ridethrough.cli.options import (
 )
 from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.testbed.load.kinds import IngestKind
 
 if TYPE_CHECKING:
     from ridethrough.model.inventory import Inventory
@@ -41,6 +42,10 @@ LoadOption = Annotated[
 ProducerCountOption = Annotated[
     int | None, typer.Option("--producers", min=1, max=10_000, help="Load generators; default: from the rate.")
 ]
+GatewaysOption = Annotated[
+    list[str] | None, typer.Option("--gateway", metavar="CLUSTER", help="Also start a gateway in this cluster.")
+]
+IngestOption = Annotated[IngestKind, typer.Option(help="How the load enters. All but producer need --gateway.")]
 MinCoverageOption = Annotated[float, typer.Option(min=0, max=1, help="Coverage at which a window is delivered.")]
 
 
@@ -64,9 +69,7 @@ def start_cluster(
     workers_per_cluster: WorkerCountOption = None,
     detach: Annotated[bool, typer.Option("--detach", help="Return once ready, and keep running until `down`.")] = False,
     tls: TlsOption = False,
-    gateways: Annotated[
-        list[str] | None, typer.Option("--gateway", metavar="CLUSTER", help="Also start a gateway in this cluster.")
-    ] = None,
+    gateways: GatewaysOption = None,
     settings: SettingsOption = None,
 ) -> None:
     """Start every process of an inventory on this machine, and write DIR/client.toml."""
@@ -174,6 +177,8 @@ def run_scenario_file(
     tls: TlsOption = False,
     settings: SettingsOption = None,
     load: LoadOption = None,
+    ingest: IngestOption = "producer",
+    gateways: GatewaysOption = None,
     producer_count: ProducerCountOption = None,
     producer_clusters: Annotated[
         list[str] | None, typer.Option("--producer-cluster", help="Host one load generator in this cluster.")
@@ -193,9 +198,15 @@ def run_scenario_file(
 
     options = ScenarioOptions(
         cluster=create_cluster_options(
-            placer_count, workers_per_cluster, tls, settings, producer_clusters=tuple(producer_clusters or ())
+            placer_count,
+            workers_per_cluster,
+            tls,
+            settings,
+            producer_clusters=tuple(producer_clusters or ()),
+            gateway_clusters=tuple(gateways or ()),
         ),
         load=parse_assignments("--load", load, LoadProfile),
+        ingest=ingest,
         producer_count=producer_count,
         producer_copies=producer_copies,
         min_coverage=min_coverage,

@@ -52,6 +52,8 @@ def run_host(
     tls: testbed.TlsOption = True,
     settings: testbed.SettingsOption = None,
     load: testbed.LoadOption = None,
+    ingest: testbed.IngestOption = "producer",
+    gateways: testbed.GatewaysOption = None,
     producer_count: testbed.ProducerCountOption = None,
     min_coverage: testbed.MinCoverageOption = 1.0,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Print every host's processes as JSON, and exit.")] = False,
@@ -87,8 +89,11 @@ def run_host(
 
     with show_progress() as report_progress:
         options = ScenarioOptions(
-            cluster=testbed.create_cluster_options(placer_count, workers_per_cluster, tls, settings, fleet=fleet),
+            cluster=testbed.create_cluster_options(
+                placer_count, workers_per_cluster, tls, settings, fleet=fleet, gateway_clusters=tuple(gateways or ())
+            ),
             load=testbed.parse_assignments("--load", load, LoadProfile),
+            ingest=ingest,
             producer_count=producer_count,
             min_coverage=min_coverage,
             data_directory=data_directory,

@@ -34,6 +34,7 @@ class HostSummary(msgspec.Struct):
     end_time: float
     steps: list[Step] = []
     failures: list[Violation] = []  # faults that could not be injected, and processes that exited without one
+    cores: dict[str, float] = {}
 
 
 class LossEpisode(msgspec.Struct, frozen=True):
@@ -57,6 +58,7 @@ class EpochSummary(msgspec.Struct, frozen=True):
 class ScenarioReport(Report, kw_only=True):
     start_time: float
     host_count: int  # whose files are present
+    cores: dict[str, float]  # mean CPU use before the first fault, by process kind
     steps: list[Step]
     loss_episodes: list[LossEpisode]
     epochs: list[EpochSummary]
@@ -76,10 +78,16 @@ def check_run(history_directory: Path) -> ScenarioReport:
         **msgspec.structs.asdict(report),
         start_time=start_times[0],
         host_count=host_count,
+        cores=_sum_cores(summaries),
         steps=merge_steps(summaries),
         loss_episodes=find_loss_episodes(report.series, report.lost_coverage_seconds),
         epochs=_summarize_epochs(records),
     )
+
+
+def _sum_cores(summaries: list[HostSummary]) -> dict[str, float]:
+    hosts = {summary.host_index: summary.cores for summary in summaries if summary.cores}.values()
+    return {kind: round(sum(cores[kind] for cores in hosts), 3) for kind in next(iter(hosts), {})}
 
 
 def merge_steps(summaries: list[HostSummary]) -> list[Step]:

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -20,13 +21,17 @@ from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.model.scenario import ADMIN_ACTIONS, Action, Scenario, TimelineEvent
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster, ProgressCallback
+from ridethrough.testbed.cpu_usage import CpuSample, compute_cores, sample_cpu_times
 from ridethrough.testbed.history.files import HistoryWriter
 from ridethrough.testbed.history.observation import describe_inventory, record_request
 from ridethrough.testbed.history.recorder import RecorderConfig, run_recorder
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
+from ridethrough.testbed.ingest import list_gateway_pmus, validate_ingest
 from ridethrough.testbed.injector import Injector
 from ridethrough.testbed.load.generator import GeneratorConfig, choose_process_count, run_generator
+from ridethrough.testbed.load.kinds import IngestKind
+from ridethrough.testbed.load.model import LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.report import SUMMARY_SUFFIX, HostSummary, ScenarioReport, Step, check_run, read_summaries
 from ridethrough.testbed.timeline import (
@@ -43,6 +48,7 @@ _CONNECTION_ALLOWANCE = 0.5  # from the last client's start to the first measure
 _FLEET_DEPLOYMENT_LEAD = 30.0
 _FLEET_SHUTDOWN_DELAY = 3.0  # so that no subscriber records this host's shutdown as a failure
 _POLL_INTERVAL = 0.05
+_CPU_SAMPLE_LEAD = 0.4  # before the first fault, so that reading the process table does not delay it
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -51,7 +57,7 @@ class ScenarioOptions:
     load: LoadProfile = field(default_factory=LoadProfile)
     producer_count: int | None = None  # by default from the pipeline's rate; `cluster.producer_clusters` overrides it
     producer_copies: int = 1  # redundant producers of each source
-    uses_gateways: bool = False  # the load goes to each of `cluster.gateway_clusters` over HTTP
+    ingest: IngestKind = "producer"  # any other kind sends through the gateways of `cluster.gateway_clusters`
     min_coverage: float = 1.0
     data_directory: Path | None = None  # keeps the logs and the store; by default temporary
     history_directory: Path | None = None  # by default inside the data directory
@@ -93,6 +99,10 @@ class ScenarioRun:
         self._resources = contextlib.AsyncExitStack()
         self._summary = HostSummary(self._options.cluster.host_index, 0.0, 0.0)
         self._is_finished = False
+        self._cpu_measurement: asyncio.Task[None] | None = None
+        self._profile = self._options.load
+        if self._options.ingest == "c37118":
+            self._profile = msgspec.structs.replace(self._profile, has_frame_rates=True)
         self.cluster = LocalCluster(inventory, self._create_cluster_options(), self._options.data_directory)
         default_directory = self.cluster.directory.path / "history" / time.strftime("%Y%m%dT%H%M%S")
         self.history_directory = (self._options.history_directory or default_directory).absolute()
@@ -120,6 +130,9 @@ class ScenarioRun:
             )
             await self._deploy_pipeline()
             await self._start_clients()
+            self._load_time = time.time()  # after `start_time` on a host that rejoins
+            self._first_cpu_sample = asyncio.create_task(self._sample_cpu_times(self.start_time))
+            resources.callback(self._first_cpu_sample.cancel)
             if self._options.report_result is not None:
                 resources.callback(asyncio.create_task(self._forward_results(self._options.report_result)).cancel)
             self._resources = resources.pop_all()
@@ -133,19 +146,20 @@ class ScenarioRun:
         self._summary.end_time = self.start_time + scenario.duration_s
         self._write_summary()
         skip_before = time.time() if self._fleet else 0.0
-        await self._player.play_events(self._schedule_events(scenario.timeline, self.start_time), skip_before)
+        await self._play_events(scenario.timeline, self.start_time, skip_before)
         await self.stop_load(self._summary.end_time)
 
     async def apply_events(self, *events: TimelineEvent) -> list[Step]:
         """Apply `events`, whose `at_s` counts from now."""
         self._documents.update(load_documents(events, self._options.base_directory))
         step_count = len(self._summary.steps)
-        await self._player.play_events(self._schedule_events(events, time.time()))
+        await self._play_events(events, time.time())
         return self._summary.steps[step_count:]
 
     async def stop_load(self, end_time: float) -> None:
         """Send load until the Unix time `end_time`, and record until the last window is due."""
         self._summary.end_time = end_time
+        await self._measure_cores(end_time)
         await sleep_until(end_time)
         self._options.report_progress("waiting for the last window")
         await self._stop_nodes(NodeKind.PRODUCER)
@@ -173,6 +187,7 @@ class ScenarioRun:
 
     def _create_cluster_options(self) -> ClusterOptions:
         options = self._options
+        validate_ingest(options.ingest, len(options.cluster.gateway_clusters), options.producer_copies)
         share_count = choose_process_count(self._pipeline) if options.producer_count is None else options.producer_count
         clusters = options.cluster.producer_clusters or (None,) * share_count * options.producer_copies
         if options.producer_copies < 1 or len(clusters) % options.producer_copies:
@@ -180,7 +195,11 @@ class ScenarioRun:
         placer_clusters = options.cluster.placer_clusters
         if options.cluster.placer_count == 1 and not placer_clusters:
             placer_clusters = (None,)  # No standby could replace a single placer, so it runs outside every domain.
-        return dataclasses.replace(options.cluster, placer_clusters=placer_clusters, producer_clusters=clusters)
+        cluster = dataclasses.replace(options.cluster, placer_clusters=placer_clusters, producer_clusters=clusters)
+        if options.ingest != "c37118":
+            return cluster
+        model = LoadModel(PipelineIndex(self._pipeline), self._profile)
+        return dataclasses.replace(cluster, list_gateway_pmus=partial(list_gateway_pmus, model))
 
     async def _deploy_pipeline(self) -> None:
         client = await self._injector.connect_client()
@@ -228,17 +247,20 @@ class ScenarioRun:
         if producers:
             pipeline_path.write_bytes(msgspec.json.encode(self._pipeline))
         share_count = len(self.cluster.options.producer_clusters) // options.producer_copies
-        gateway_count = len(options.cluster.gateway_clusters) if options.uses_gateways else 0
         load_start_time = self._fleet.start_time if self._fleet else time.time()
         for node in producers:
             generator_config = GeneratorConfig(
                 client=load_config(directory / f"{Role.PRODUCER}.toml", ClientConfig),
                 pipeline_file=str(pipeline_path),
                 history_directory=history_directory,
-                profile=msgspec.structs.replace(options.load, start_time=load_start_time),
+                profile=msgspec.structs.replace(self._profile, start_time=load_start_time),
                 share_index=node.index % share_count,
                 share_count=share_count,
-                gateway_urls=tuple(map(self.cluster.get_gateway_url, range(gateway_count))),
+                ingest=options.ingest,
+                is_redundant=options.producer_copies > 1,
+                producer_id=node.name,
+                gateway_urls=tuple(map(self.cluster.get_gateway_url, range(len(options.cluster.gateway_clusters)))),
+                device_address=self.cluster.topology.get_address(node, "devices"),
             )
             await self.cluster.launch_node(node, run_generator, generator_config)
         if self._fleet is None:
@@ -247,10 +269,25 @@ class ScenarioRun:
             await self._wait_until(
                 lambda: len(list(self.history_directory.glob("*.history"))) >= file_count, "the load", timeout
             )
+            if options.ingest != "producer" and producers:
+                await self._wait_for_steady_coverage()
             self._summary.start_time = self._round_up_to_window(time.time() + _CONNECTION_ALLOWANCE)
         else:
             self._summary.start_time = self._fleet.start_time
         options.report_progress("running")
+
+    async def _wait_for_steady_coverage(self) -> None:
+        """Gateways need time to connect to their devices and to claim sources. Wait until coverage stops rising."""
+        client, previous = await self._injector.connect_client(), 0.0
+        try:
+            async with asyncio.timeout(_CLIENT_TIMEOUT + 3 * self._pipeline.window_ms / 1000):
+                async for result in client.subscribe(self._pipeline.name, self._pipeline.outputs[0].operator):
+                    if result.coverage == 1 or result.coverage <= previous:
+                        return
+                    previous = result.coverage
+        except TimeoutError:
+            await self.cluster.check_processes()
+            raise RidethroughError(f"no result within {_CLIENT_TIMEOUT:.0f} s of load through the gateways") from None
 
     async def _wait_until(self, is_done: Callable[[], bool], description: str, timeout: float) -> None:
         deadline = time.monotonic() + timeout
@@ -276,8 +313,29 @@ class ScenarioRun:
             if self.start_time < result.window_end_ms / 1000 <= (self._summary.end_time or math.inf):
                 report_result(result)
 
-    def _schedule_events(self, events: Sequence[TimelineEvent], origin: float) -> list[tuple[float, TimelineEvent]]:
-        return [(compute_event_time(event, origin, self._pipeline.window_ms), event) for event in events]
+    async def _play_events(self, events: Sequence[TimelineEvent], origin: float, skip_before: float = 0.0) -> None:
+        schedule = [(compute_event_time(event, origin, self._pipeline.window_ms), event) for event in events]
+        if fault_times := [due_time for due_time, event in schedule if event.action not in ADMIN_ACTIONS]:
+            self._measure_cores(min(fault_times) - _CPU_SAMPLE_LEAD)
+        await self._player.play_events(schedule, skip_before)
+
+    def _measure_cores(self, end_time: float) -> asyncio.Task[None]:
+        """Only the first call counts. The summary has no `cores` if `end_time` leaves no time to measure them."""
+
+        async def record_cores() -> None:
+            if end_time > max(self.start_time, self._load_time) + _POLL_INTERVAL:
+                self._summary.cores = compute_cores(
+                    await self._first_cpu_sample, await self._sample_cpu_times(end_time)
+                )
+
+        if self._cpu_measurement is None:
+            self._cpu_measurement = asyncio.create_task(record_cores())
+            self._resources.callback(self._cpu_measurement.cancel)
+        return self._cpu_measurement
+
+    async def _sample_cpu_times(self, unix_time: float) -> CpuSample:
+        await sleep_until(unix_time)
+        return await asyncio.to_thread(sample_cpu_times, (await self.cluster.get_process_status()).process_ids)
 
     def _list_local_nodes(self, kind: NodeKind) -> list[NodeSpec]:
         return self.cluster.topology.list_nodes(kind, self._summary.host_index)

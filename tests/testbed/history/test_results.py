@@ -85,6 +85,27 @@ def test_refused_readings_are_expected_to_be_absent():
 
 
 @pytest.mark.parametrize(
+    ("rows", "offset", "expected"),
+    [
+        (np.arange(100), 0, []),
+        (np.delete(np.arange(100), [0]), 0, []),
+        (np.delete(np.arange(100), [0, 1]), 0, []),
+        (np.delete(np.arange(100), [0, 1, 2]), 0, ["exact_coverage"]),
+        (np.delete(np.arange(100), [0, 2]), 0, ["exact_coverage"]),
+        (np.arange(100), 1, ["exact_coverage"]),
+        (np.arange(-1, 100), 0, ["exactly_once"]),
+    ],
+)
+def test_only_unanswered_readings_may_or_may_not_count(rows, offset, expected):
+    sent = records.WindowSent("producer", START + 1, 0, 0.0, 196, BitMap(), unconfirmed=BitMap([0, 1, 10, 11]))
+
+    def select_rows(sources, values):
+        return sources[rows], values[rows] + offset
+
+    assert list_promises(sent, make_result(START + 1, transform=select_rows)) == expected
+
+
+@pytest.mark.parametrize(
     ("find_offsets", "expected"),
     [
         (lambda sources: 0, []),

@@ -125,6 +125,9 @@ def print_report(report: ScenarioReport, as_json: bool) -> None:
         ],
     )
     console.print(f"{report.window_count:,} windows at {report.readings_per_second:,.0f} readings/s")
+    if report.cores:
+        cores = ", ".join(f"{kind}s {count:.2f}" for kind, count in report.cores.items() if count)
+        console.print(f"cores in use before the first fault: {cores}")
     console.print(f"{report.lost_coverage_seconds:.3f} lost coverage-seconds")
     console.print(f"{report.max_commit_seconds * 1000:,.0f} ms at most from detection to commit")
     for violation in report.violations[:_MAX_PRINTED_VIOLATIONS]:
@@ -141,7 +144,9 @@ def _print_table(headers: Sequence[str], rows: Sequence[Iterable[object]]) -> No
 def _describe_processes(cluster: LocalCluster) -> str:
     worker_count, placer_count = len(cluster.topology.list_nodes(NodeKind.WORKER)), cluster.options.placer_count
     placers = "1 placer" if placer_count == 1 else f"{placer_count} placers"
-    return f"{worker_count:,} workers in {len(cluster.inventory.clusters):,} clusters, {placers}"
+    gateway_count = len(cluster.options.gateway_clusters)
+    gateways = {0: "", 1: ", 1 gateway"}.get(gateway_count, f", {gateway_count} gateways")
+    return f"{worker_count:,} workers in {len(cluster.inventory.clusters):,} clusters, {placers}{gateways}"
 
 
 def _format_time(unix_time: float) -> str:

@@ -128,9 +128,13 @@ class _HistoryChecker:
         measured_windows = set(ledger.list_windows() if is_measured else ())
         for window in sorted(measured_windows | results.keys()):
             get_copies = cache(partial(ledger.list_copies, window))
+            get_unconfirmed = cache(partial(ledger.list_unconfirmed, window))
             verified: dict[str, tuple[records.ResultReceived, PipelineVersion]] = {}
             for result in results.get(window, ()):
-                verdicts = {v: check_contents(result, v, get_copies(v)) for v in history.list_versions(result)}
+                verdicts = {
+                    item: check_contents(result, item, get_copies(item), get_unconfirmed(item))
+                    for item in history.list_versions(result)
+                }
                 version = next((version for version, violation in verdicts.items() if violation is None), None)
                 if version is None:
                     message = "its source list and output match no recorded pipeline of this epoch"

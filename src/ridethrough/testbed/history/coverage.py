@@ -27,6 +27,7 @@ class CoverageMeter:
         self._delivery_times: list[float] = []
         # Each value is the sum of the delivered coverage and the sum of the offered coverage.
         self._output_sums: dict[str, FloatArray] = defaultdict(lambda: np.zeros(2))
+        self._output_losses: dict[str, float] = defaultdict(float)
         self._region_sums: dict[str, FloatArray] = defaultdict(lambda: np.zeros(2))
 
     def add_window(
@@ -40,7 +41,9 @@ class CoverageMeter:
         for output in pipeline.outputs:
             name = output.operator
             coverage = on_time[name].coverage if name in on_time else 0.0
-            self._output_sums[name] += coverage, version.compute_coverage(name, offered)
+            offered_coverage = version.compute_coverage(name, offered)
+            self._output_sums[name] += coverage, offered_coverage
+            self._output_losses[name] += max(0.0, round(offered_coverage - coverage, 9)) * pipeline.window_ms / 1000
 
         name = pipeline.outputs[0].operator
         covered = get_covered_sources(on_time[name]) if name in on_time else np.zeros(0, dtype=np.int64)
@@ -77,6 +80,7 @@ class CoverageMeter:
         report.series = self._series
         report.window_count = len(self._series)
         report.lost_coverage_seconds = sum(self._lost_seconds)
+        report.output_lost_coverage_seconds = dict(self._output_losses)
         report.complete_share = self._lost_seconds.count(0.0) / len(self._series)
         if latencies := [point.latency_ms for point in self._series if point.latency_ms is not None]:
             percentiles = np.percentile(latencies, [50, 99, 100], method="higher").tolist()

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 import numpy as np
+from pyroaring import BitMap
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.testbed.history import records
@@ -48,13 +49,17 @@ class Ledger:
                 share.last_windows[sent.group_index] = sent.window
                 self.sent_windows.setdefault(sent.window, []).append(sent)
         self._batches: dict[int, dict[str, list[tuple[PipelineVersion, Batch]]]] = {}  # by window, then producer
+        self._unconfirmed_batches: dict[int, list[tuple[PipelineVersion, Batch]]] = defaultdict(list)  # by window
         for accepted in history.get_records(records.ReadingsAccepted):
             if version := versions.get(accepted.pipeline_digest):
                 batch = Batch(accepted.metric, accepted.sources.astype(np.int64), accepted.timestamps, accepted.values)
                 windows = accepted.timestamps // (version.pipeline.window_ms * 1_000_000)
                 for window in set(windows.tolist()):
-                    batches = self._batches.setdefault(window, {}).setdefault(accepted.producer, [])
-                    batches.append((version, _filter_batch(batch, windows == window)))
+                    if accepted.is_confirmed:
+                        batches = self._batches.setdefault(window, {}).setdefault(accepted.producer, [])
+                    else:
+                        batches = self._unconfirmed_batches[window]
+                    batches.append((version, filter_batch(batch, windows == window)))
         self._source_maps: dict[tuple[PipelineVersion, PipelineVersion], IntArray] = {}
 
     def list_windows(self) -> list[int]:
@@ -71,8 +76,9 @@ class Ledger:
         sent_sources: dict[tuple[PipelineVersion, LoadModel], list[IntArray]] = defaultdict(list)
         for sent in self.sent_windows.get(window, ()):
             share = self._shares[sent.producer]
-            if sent.refused:
-                copies.append((share.version, _reduce_batches(share.version, _regenerate_batches(share, sent))))
+            if excluded := sent.refused | sent.unconfirmed:
+                batches = _regenerate_batches(share, sent, excluded.flip(0, sent.accepted_count + len(excluded)))
+                copies.append((share.version, reduce_batches(share.version, batches)))
             else:
                 sent_sources[share.version, share.model].append(share.groups[sent.group_index])
         for (owner, model), groups in sent_sources.items():
@@ -80,6 +86,16 @@ class Ledger:
             copies.append((owner, _compute_ramp_copy(owner, counts, model.compute_means(window))))
         generated = [self._convert_copy(copy, owner, version) for owner, copy in copies]
         return self._list_application_copies(window, version) + generated
+
+    def list_unconfirmed(self, window: int, version: PipelineVersion) -> list[Batch]:
+        """Return the readings whose sender got no answer, indexed as in `version`."""
+        batches = list(self._unconfirmed_batches.get(window, ()))
+        for sent in self.sent_windows.get(window, ()):
+            if sent.unconfirmed:
+                share = self._shares[sent.producer]
+                batches += [(share.version, batch) for batch in _regenerate_batches(share, sent, sent.unconfirmed)]
+        metrics = version.pipeline.metrics
+        return [self._convert_batch(batch, owner, version) for owner, batch in batches if batch.metric in metrics]
 
     def find_offered(self, window: int, version: PipelineVersion) -> BoolArray:
         """Mark the sources that the schedule has complete by half the deadline, whether or not they were sent."""
@@ -118,13 +134,13 @@ class Ledger:
         groups = self._list_application_batches(window, version)
         if len(groups) > 1:
             groups.append(_unite_batches([batch for batches in groups for batch in batches]))
-        return [_reduce_batches(version, batches) for batches in groups]
+        return [reduce_batches(version, batches) for batches in groups]
 
     def _convert_batch(self, batch: Batch, owner: PipelineVersion, version: PipelineVersion) -> Batch:
         if owner.source_list_digest == version.source_list_digest:
             return batch
         sources = self.map_sources(version, owner)[batch.sources]
-        return _filter_batch(Batch(batch.metric, sources, batch.timestamps, batch.values), sources >= 0)
+        return filter_batch(Batch(batch.metric, sources, batch.timestamps, batch.values), sources >= 0)
 
     def _convert_sources(self, array: FloatArray, owner: PipelineVersion, version: PipelineVersion) -> FloatArray:
         if owner.source_list_digest == version.source_list_digest:
@@ -177,22 +193,23 @@ def _compute_ramp_copy(version: PipelineVersion, source_counts: IntArray, means:
     return copy
 
 
-def _filter_batch(batch: Batch, mask: BoolArray) -> Batch:
+def filter_batch(batch: Batch, mask: BoolArray) -> Batch:
     return Batch(batch.metric, batch.sources[mask], batch.timestamps[mask], batch.values[mask])
 
 
-def _regenerate_batches(share: _Share, sent: records.WindowSent) -> Iterable[Batch]:
+def _regenerate_batches(share: _Share, sent: records.WindowSent, indices: BitMap) -> Iterable[Batch]:
+    """Return the readings at `indices` in the order of the schedule."""
     schedule = WindowSchedule(share.model, sent.window, sent.group_index, share.groups[sent.group_index])
-    is_accepted = np.ones(sent.accepted_count + len(sent.refused), dtype=np.bool_)
-    is_accepted[np.asarray(sent.refused.to_array())] = False
+    is_selected = np.zeros(schedule.count_readings(schedule.tick_count), dtype=np.bool_)
+    is_selected[np.asarray(indices.to_array())] = True
     offset = 0
     for tick in range(schedule.tick_count):
         for batch in schedule.make_batches(tick):
-            yield _filter_batch(batch, is_accepted[offset : offset + len(batch.sources)])
+            yield filter_batch(batch, is_selected[offset : offset + len(batch.sources)])
             offset += len(batch.sources)
 
 
-def _reduce_batches(version: PipelineVersion, batches: Iterable[Batch]) -> FloatArray:
+def reduce_batches(version: PipelineVersion, batches: Iterable[Batch]) -> FloatArray:
     source_count = len(version.weights)
     by_metric: dict[str, list[Batch]] = defaultdict(list)
     for batch in batches:

@@ -45,7 +45,8 @@ class WindowSent(_Record, frozen=True):
     group_index: int
     lag_seconds: float  # behind the schedule
     accepted_count: int
-    refused: BitMap  # indices of the refused readings, in the order of sending
+    refused: BitMap  # indices of the refused or omitted readings, in the order of the schedule
+    unconfirmed: BitMap = msgspec.field(default_factory=BitMap)  # without an answer, so they may or may not count
 
 
 class ReadingsAccepted(_Record, frozen=True):
@@ -57,6 +58,7 @@ class ReadingsAccepted(_Record, frozen=True):
     sources: IndexArray
     timestamps: IntArray
     values: FloatArray
+    is_confirmed: bool = True  # otherwise the application got no answer, and each may or may not count
 
 
 class RecordingStarted(_Record, frozen=True):

@@ -61,6 +61,7 @@ class Report(msgspec.Struct, kw_only=True):
     epoch_count: int = 0
     readings_per_second: float = 0.0
     lost_coverage_seconds: float = 0.0
+    output_lost_coverage_seconds: dict[str, float] = {}
     max_commit_seconds: float = 0.0  # from detection until a client saw the epoch, while placers had a majority
     max_injection_to_commit_seconds: float = 0.0  # an unrepaired fault counts until its reversal or the history's end
     result_count: int = 0  # of all outputs

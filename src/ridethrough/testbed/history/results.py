@@ -1,7 +1,7 @@
 """Checks on results: their statistics and coverage, their agreement with their epoch, and their order."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from itertools import product
 
@@ -17,11 +17,14 @@ from ridethrough.testbed.history.ledger import (
     SINES,
     SQUARED_DEVIATIONS,
     SUM,
+    filter_batch,
     make_mask,
     mark_complete,
+    reduce_batches,
 )
 from ridethrough.testbed.history.records import ResultReceived
 from ridethrough.testbed.history.report import Promise, Violation
+from ridethrough.testbed.load.schedule import Batch
 
 TOLERANCE = 1e-9  # relative, for the statistics that involve a division; the others must be equal
 ANGLE_TOLERANCE = 1e-6
@@ -37,8 +40,13 @@ def get_covered_sources(result: ResultReceived) -> IntArray:
     return np.asarray(result.covered.to_array(), dtype=np.int64)
 
 
-def check_contents(result: ResultReceived, version: PipelineVersion, copies: list[FloatArray]) -> Violation | None:
-    """The result must equal the reduction of exactly one complete copy of each covered source."""
+def check_contents(
+    result: ResultReceived, version: PipelineVersion, copies: list[FloatArray], unconfirmed: Sequence[Batch] = ()
+) -> Violation | None:
+    """The result must equal the reduction of exactly one complete copy of each covered source.
+
+    It may also contain each of the `unconfirmed` readings once. Their sources have one sender, and so one copy.
+    """
     window_ms = version.pipeline.window_ms
     if result.window_start_ms % window_ms or result.window_end_ms != result.window_start_ms + window_ms:
         return create_violation(Promise.RESULT_ORDER, result, f"the window is not aligned to {window_ms} ms")
@@ -50,8 +58,17 @@ def check_contents(result: ResultReceived, version: PipelineVersion, copies: lis
         message = f"coverage is {result.coverage}, but the covered sources have {coverage} of the value"
         return create_violation(Promise.EXACT_COVERAGE, result, message)
 
+    is_covered = make_mask(version, covered)
+    unconfirmed = [filter_batch(batch, is_covered[batch.sources]) for batch in unconfirmed]
+    optional = reduce_batches(version, unconfirmed) if any(len(batch.sources) for batch in unconfirmed) else None
+    if optional is not None:
+        stacked = np.stack([np.zeros_like(optional), *copies])
+        largest = stacked[:, :, COUNT].sum(axis=1).argmax(axis=0)
+        copies = [np.take_along_axis(stacked, largest.reshape(1, 1, 1, -1), axis=0)[0]]
     selections = [copy if len(covered) == copy.shape[-1] else copy.take(covered, axis=-1) for copy in copies]
-    is_complete = np.array([mark_complete(copy, version)[covered] for copy in copies])
+    is_complete = np.array(
+        [mark_complete(copy if optional is None else copy + optional, version)[covered] for copy in copies]
+    )
     is_complete = is_complete.reshape(len(copies), len(covered))
     if len(unsent := covered[~is_complete.any(axis=0)]):
         name = version.pipeline.sources[unsent[0]].name
@@ -62,9 +79,33 @@ def check_contents(result: ResultReceived, version: PipelineVersion, copies: lis
     if set(result.metrics) != set(version.pipeline.metrics):
         message = f"metrics are {list(result.metrics)}; expected {list(version.pipeline.metrics)}"
         return create_violation(Promise.EXACT_COVERAGE, result, message)
+    if optional is not None:
+        return _compare_bounds(result, version, selections[0], unconfirmed)
     if len(selections) == 1:
         return _compare_statistics(result, version, selections[0])
     return _compare_combinations(result, version, np.stack(selections), is_complete)
+
+
+def _compare_bounds(
+    result: ResultReceived, version: PipelineVersion, copy: FloatArray, unconfirmed: Sequence[Batch]
+) -> Violation | None:
+    """`count` determines how many of the `unconfirmed` readings the result has, and that bounds its `sum`."""
+    if (violation := _compare_statistics(result, version, copy)) is None:
+        return None
+    extra_counts = []
+    for metric, fields in zip(version.pipeline.metrics, copy, strict=True):
+        values = np.sort(np.concatenate([[], *(batch.values for batch in unconfirmed if batch.metric == metric)]))
+        statistics, count = result.metrics[metric], int(fields[COUNT].sum())
+        extra_counts.append(extra_count := statistics.count - count)
+        if not 0 <= extra_count <= len(values):
+            promise = Promise.EXACT_COVERAGE if extra_count < 0 else Promise.EXACTLY_ONCE
+            message = f"count of {metric} is {statistics.count}; expected {count} to {count + len(values)}"
+            return create_violation(promise, result, message)
+        low, high = (fields[SUM].sum() + part[:extra_count].sum() for part in (values, values[::-1]))
+        if not low <= statistics.sum <= high:
+            message = f"sum of {metric} is {statistics.sum}; expected {low} to {high} for {statistics.count} readings"
+            return create_violation(Promise.EXACT_COVERAGE, result, message)
+    return None if any(extra_counts) else violation
 
 
 def _compare_combinations(

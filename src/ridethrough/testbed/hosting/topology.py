@@ -27,7 +27,7 @@ class NodeKind(StrEnum):
 _PORT_NAMES = {
     NodeKind.PLACER: ("frames", "http", "etcd_client", "etcd_peer"),
     NodeKind.WORKER: ("frames",),
-    NodeKind.PRODUCER: (),
+    NodeKind.PRODUCER: ("devices",),
     NodeKind.SUBSCRIBER: (),
     NodeKind.GATEWAY: ("http", "frames"),
 }

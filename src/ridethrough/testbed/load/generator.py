@@ -2,11 +2,9 @@
 
 import asyncio
 import math
-import time
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, nullcontext
 from functools import partial
-from typing import TYPE_CHECKING
 
 import msgspec
 from pyroaring import BitMap
@@ -21,17 +19,13 @@ from ridethrough.process.setup import run_process
 from ridethrough.testbed.history.files import HistoryWriter
 from ridethrough.testbed.history.observation import describe_pipeline
 from ridethrough.testbed.history.records import LoadStarted, WindowSent
+from ridethrough.testbed.load.kinds import IngestKind
 from ridethrough.testbed.load.model import DEFAULT_RATE, LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.load.schedule import WindowSchedule
-
-if TYPE_CHECKING:
-    from ridethrough.client.producer.api import Producer
-    from ridethrough.testbed.load.gateway_sender import GatewaySender
+from ridethrough.testbed.load.sender import ProducerSender, WindowSender, read_true_time
 
 READINGS_PER_SECOND_PER_PROCESS = 500_000
-# Devices have their own clocks, so the schedule ignores an injected shift of this host's `time.time`.
-_read_true_time = partial(time.clock_gettime, time.CLOCK_REALTIME)
 
 
 class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -42,7 +36,11 @@ class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     share_index: int = 0
     share_count: int = 1
     duration_s: float | None = None  # counted from the connection
-    gateway_urls: tuple[str, ...] = ()  # each gets every reading, instead of the generator's own producer
+    ingest: IngestKind = "producer"
+    is_redundant: bool = False  # for `producer`: another generator sends the same share
+    producer_id: str | None = None  # for `producer`: equal after a restart
+    gateway_urls: tuple[str, ...] = ()  # for `http` and `redundant-http`
+    device_address: str = ""  # for `c37118`: the HOST:PORT to listen on
 
 
 class LoadTotals(msgspec.Struct):
@@ -66,35 +64,55 @@ def run_generator(config: GeneratorConfig, totals: LoadTotals | None = None) -> 
     run_process(f"producer:{config.share_index}", generate_load)
 
 
+async def _open_senders(
+    config: GeneratorConfig, model: LoadModel, groups: list[IntArray], stack: AsyncExitStack
+) -> Sequence[WindowSender]:
+    """Return one for each delay group. The imports are deferred, because a producer needs none of them."""
+    pipeline = model.index.pipeline
+    if config.ingest == "http":
+        from ridethrough.testbed.load.balancer import open_balancer
+        from ridethrough.testbed.load.http_sender import HttpSender
+
+        deadline_s = pipeline.deadline_ms / 1000
+        balancer = await stack.enter_async_context(open_balancer(config.client, config.gateway_urls, deadline_s))
+        return [HttpSender(balancer, pipeline, sources) for sources in groups]
+    if config.ingest == "redundant-http":
+        from ridethrough.testbed.load.redundant_sender import open_redundant_sender
+
+        senders = (open_redundant_sender(config.client, config.gateway_urls, pipeline) for _ in groups)
+        return [await stack.enter_async_context(sender) for sender in senders]
+    if config.ingest == "c37118":
+        from ridethrough.testbed.load.concentrators import ConcentratorSender, plan_concentrators, serve_concentrators
+
+        devices = plan_concentrators(model, config.share_index, config.share_count)
+        await stack.enter_async_context(serve_concentrators(model, devices, config.device_address))
+        return [ConcentratorSender([item for item in devices if item.group_index == key]) for key in range(len(groups))]
+    client = await stack.enter_async_context(ridethrough.connect(config.client))
+    producer = await stack.enter_async_context(client.producer(pipeline.name))
+    deployed = (list(producer.source_names), tuple(producer.metrics), producer.window_ms)
+    if deployed != (list(model.index.source_indices), pipeline.metrics, pipeline.window_ms):
+        raise InvalidInputError(
+            f'{config.pipeline_file}: sources, metrics or window_ms differ from the deployed "{pipeline.name}"; '
+            "deploy this file first"
+        )
+    return [ProducerSender(producer)] * len(groups)
+
+
 async def _generate_load(
     config: GeneratorConfig, model: LoadModel, totals: LoadTotals, shutdown: asyncio.Event
 ) -> None:
-    pipeline = model.index.pipeline
-    definition = describe_pipeline(pipeline)
+    definition = describe_pipeline(model.index.pipeline)
     groups = model.split_share(config.share_index, config.share_count)
     directory = config.history_directory
-    async with (
-        ridethrough.connect(config.client) as client,
-        client.producer(pipeline.name) as producer,
-        AsyncExitStack() as stack,
-    ):
-        deployed = (list(producer.source_names), tuple(producer.metrics), producer.window_ms)
-        if deployed != (list(model.index.source_indices), pipeline.metrics, pipeline.window_ms):
-            raise InvalidInputError(
-                f'{config.pipeline_file}: sources, metrics or window_ms differ from the deployed "{pipeline.name}"; '
-                "deploy this file first"
-            )
-        producers: list[Producer | GatewaySender] = [producer] * len(groups)
-        if config.gateway_urls:
-            from ridethrough.testbed.load.gateway_sender import open_sender  # deferred, because it imports aiohttp
-
-            senders = (open_sender(config.client, config.gateway_urls, pipeline) for _ in groups)
-            producers = [await stack.enter_async_context(sender) for sender in senders]
+    async with AsyncExitStack() as stack:
+        senders = await _open_senders(config, model, groups, stack)
         with HistoryWriter(directory, f"producer-{config.share_index}") if directory else nullcontext() as writer:
             if writer and config.share_index == 0:
                 writer.append(definition)
-            start_time, duration = _read_true_time(), math.inf if config.duration_s is None else config.duration_s
-            sender = ShareSender(model, producers, writer, totals, start_time, start_time + duration)
+            start_time, duration = read_true_time(), math.inf if config.duration_s is None else config.duration_s
+            sender = ShareSender(
+                model, senders, writer, totals, start_time, start_time + duration, config.ingest == "http"
+            )
             if writer:
                 share = config.share_index, config.share_count
                 writer.append(
@@ -110,25 +128,28 @@ class ShareSender:
     """Sends every window from the one that contains `start_time` to the one that contains `end_time`.
 
     The first of them lacks the ticks before `start_time`, as after any restart. It is not recorded as sent, so the
-    checker reports a result that covers it.
+    checker reports a result that covers it. With `records_partial_window`, a result may cover what was acknowledged:
+    gateways that have been running cannot distinguish a new sender from a source that was silent.
     """
 
     def __init__(
         self,
         model: LoadModel,
-        producers: Sequence["Producer | GatewaySender"],  # by delay group
+        senders: Sequence[WindowSender],  # by delay group
         writer: HistoryWriter | None,
         totals: LoadTotals,
         start_time: float,
         end_time: float,
+        records_partial_window: bool,
     ) -> None:
-        self._model, self._producers, self._writer, self._totals = model, producers, writer, totals
+        self._model, self._senders, self._writer, self._totals = model, senders, writer, totals
+        self._records_partial_window = records_partial_window
         self._start_time, self._end_time = start_time, end_time
         self._window_seconds = model.index.pipeline.window_ms / 1000
         self.first_window = int(start_time / self._window_seconds) + 1
 
     def request_stop(self) -> None:
-        self._end_time = min(self._end_time, _read_true_time())
+        self._end_time = min(self._end_time, read_true_time())
 
     async def send_group(self, group_index: int, sources: IntArray) -> None:
         deadline_seconds = (self._model.index.pipeline.deadline_ms + self._model.get_delay_ms(group_index)) / 1000
@@ -138,30 +159,29 @@ class ShareSender:
             # Preparing the next window at once would delay the transmission of the one just sealed.
             await asyncio.sleep(min(self._model.profile.tick_ms / 1000, self._window_seconds / 2) / 2)
             # After a pause of this process, the windows that are already due are skipped.
-            window = max(window + 1, int((_read_true_time() - deadline_seconds) / self._window_seconds))
+            window = max(window + 1, int((read_true_time() - deadline_seconds) / self._window_seconds))
 
     async def _send_window(self, window: int, group_index: int, sources: IntArray) -> None:
-        schedule = WindowSchedule(self._model, window, group_index, sources)
-        producer, is_partial = self._producers[group_index], window < self.first_window
-        refused, sent_count = BitMap(), 0
-        for tick in range(schedule.tick_count):
-            if is_partial and (tick == 0 or schedule.get_due_time(tick) < self._start_time):
-                continue
-            batches = schedule.make_batches(tick)
-            while (delay := schedule.get_due_time(tick) - _read_true_time()) > 0:
-                await asyncio.sleep(delay)
-            for batch in batches:
-                report = await producer.send(batch.sources, batch.timestamps, batch.values, metric=batch.metric)
-                refused.update(sent_count + int(index) for index in report.refused)
-                sent_count += len(batch.sources)
-        if not is_partial:
-            lag = _read_true_time() - schedule.get_due_time(schedule.tick_count - 1)
-            accepted_count = sent_count - len(refused)
+        schedule, sender = WindowSchedule(self._model, window, group_index, sources), self._senders[group_index]
+        first_tick = 0
+        if window < self.first_window:
+            first_tick = max(
+                1, sum(schedule.get_due_time(tick) < self._start_time for tick in range(schedule.tick_count))
+            )
+        outcome = await sender.send_window(schedule, first_tick)
+        lag = read_true_time() - schedule.get_due_time(schedule.tick_count - 1)
+        accepted_count = outcome.reading_count - len(outcome.refused) - len(outcome.unconfirmed)
+        if not first_tick:
             totals = self._totals
             totals.window_count = max(totals.window_count, window - self.first_window + 1)
             totals.accepted_count += accepted_count
-            totals.refused_count += len(refused)
+            totals.refused_count += len(outcome.refused)
             totals.max_load_lag_seconds = max(totals.max_load_lag_seconds, lag)
-            if self._writer:
-                self._writer.append(WindowSent(self._writer.name, window, group_index, lag, accepted_count, refused))
-        await producer.advance_watermark(schedule.end_ns, schedule.reporting_sources)
+        if self._writer and (self._records_partial_window or not first_tick):
+            omitted_count = schedule.count_readings(first_tick)
+            refused = BitMap(range(omitted_count)) | outcome.refused.shift(omitted_count)
+            unconfirmed = outcome.unconfirmed.shift(omitted_count)
+            self._writer.append(
+                WindowSent(self._writer.name, window, group_index, lag, accepted_count, refused, unconfirmed)
+            )
+        await sender.seal_window(schedule)

@@ -25,6 +25,8 @@ SILENCE_WINDOWS = 10
 STEP_WARMUP_WINDOWS = 30
 STEP_INTERVAL_WINDOWS = 40
 STEP_WINDOWS = 3
+# Readings per window. They include the reporting rates of C37.118 for windows of 100 ms and 1 s.
+_FRAME_COUNTS = np.unique(np.outer(10 ** np.arange(7), [10, 12, 15, 20, 25, 30, 40, 50, 60, 70, 80, 90]) // 10)
 _STATIC_STREAM, _COUNT_STREAM, _SILENCE_STREAM = range(3)
 
 
@@ -91,6 +93,10 @@ class LoadModel:
         default_rates = DEFAULT_RATE * generator.lognormal(-(profile.skew**2) / 2, profile.skew, source_count)
         default_counts = np.maximum(default_rates * window_seconds, 1)
         self.mean_counts = np.where(index.rates > 0, index.rates * window_seconds, default_counts) * profile.rate_scale
+        if profile.has_frame_rates:
+            nearest = ((_FRAME_COUNTS[1:] + _FRAME_COUNTS[:-1]) / 2).searchsorted(self.mean_counts)
+            sufficient = _FRAME_COUNTS[:-1].searchsorted(np.minimum(index.required_counts, self.mean_counts))
+            self.mean_counts = _FRAME_COUNTS[np.maximum(nearest, sufficient)].astype(np.float64)
         self._levels = generator.uniform(50, 250, (len(pipeline.metrics), source_count))
         self._always_silent = generator.permutation(source_count)[: round(profile.silent_share / 2 * source_count)]
         late = generator.permutation(source_count)[: round(profile.late_share * source_count)]
@@ -140,10 +146,10 @@ class LoadModel:
         counts: IntArray = (self.mean_counts * (phase + 1) + 1e-6).astype(np.int64)
         counts -= (self.mean_counts * phase + 1e-6).astype(np.int64)
         generator = self._create_generator(_COUNT_STREAM, window)
-        if window % BURST_INTERVAL_WINDOWS == 0:
+        if window % BURST_INTERVAL_WINDOWS == 0 and not self.profile.has_frame_rates:
             start = int(generator.integers(len(counts)))
             counts[start : start + 1 + int(BURST_SOURCE_SHARE * len(counts))] *= self.profile.burst_factor
-        if self.profile.incomplete_share:
+        if self.profile.incomplete_share and not self.profile.has_frame_rates:
             counts[generator.random(len(counts)) < self.profile.incomplete_share] //= 2
         counts[self.find_silent(window)] = 0
         return counts

@@ -24,32 +24,36 @@ class WindowSchedule:
         self._metrics = model.index.pipeline.metrics
         window_ms = model.index.pipeline.window_ms
         self._window_ns = window_ms * 1_000_000
-        self._start_ns = window * self._window_ns
+        self.start_ns = window * self._window_ns
         self._delay_seconds = model.get_delay_ms(group_index) / 1000
-        self._sources = sources
-        self._counts = model.compute_counts(window)[sources]
-        self._first_values = model.compute_means(window)[:, sources] - (self._counts - 1) * RAMP_SLOPE
-        self._intervals = self._window_ns // np.maximum(self._counts, 1)
+        self.sources = sources
+        self.counts = model.compute_counts(window)[sources]
+        self.first_values = model.compute_means(window)[:, sources] - (self.counts - 1) * RAMP_SLOPE
+        self._intervals = self._window_ns // np.maximum(self.counts, 1)
         self.tick_count = min(max(2, round(window_ms / model.profile.tick_ms)), MAX_TICK_COUNT)
-        self.end_ns = self._start_ns + self._window_ns
+        self.end_ns = self.start_ns + self._window_ns
         self.reporting_sources = sources[~model.find_silent(window)[sources]]
         self._has_metrics = model.index.has_metrics[:, sources]
 
     def get_due_time(self, tick: int) -> float:
-        return (self._start_ns + self._window_ns * (tick + 1) // self.tick_count) / 1e9 + self._delay_seconds
+        return (self.start_ns + self._window_ns * (tick + 1) // self.tick_count) / 1e9 + self._delay_seconds
+
+    def count_readings(self, tick_count: int) -> int:
+        """Return the number of readings in the first `tick_count` ticks."""
+        return int((-(-self.counts * tick_count // self.tick_count) * self._has_metrics).sum())
 
     def make_batches(self, tick: int) -> list[Batch]:
-        starts = -(-self._counts * tick // self.tick_count)
-        lengths = -(-self._counts * (tick + 1) // self.tick_count) - starts
+        starts = -(-self.counts * tick // self.tick_count)
+        lengths = -(-self.counts * (tick + 1) // self.tick_count) - starts
         return self._create_batches(starts, lengths)
 
     def _create_batches(self, starts: IntArray, lengths: IntArray) -> list[Batch]:
         ordinals = expand_ranges(starts, lengths)
-        sources = np.repeat(self._sources, lengths)
-        timestamps = self._start_ns + ordinals * np.repeat(self._intervals, lengths)
+        sources = np.repeat(self.sources, lengths)
+        timestamps = self.start_ns + ordinals * np.repeat(self._intervals, lengths)
         ramp = ordinals * (2 * RAMP_SLOPE)
         batches = []
-        for metric, first_values, has_metric in zip(self._metrics, self._first_values, self._has_metrics, strict=True):
+        for metric, first_values, has_metric in zip(self._metrics, self.first_values, self._has_metrics, strict=True):
             rows = slice(None) if has_metric.all() else np.repeat(has_metric, lengths)
             values = np.repeat(first_values, lengths) + ramp
             batches.append(Batch(metric, sources[rows], timestamps[rows], values[rows]))

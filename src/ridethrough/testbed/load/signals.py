@@ -3,7 +3,7 @@
 import numpy as np
 
 from ridethrough.model.arrays import FloatArray
-from ridethrough.testbed.load.signal_kind import SignalKind
+from ridethrough.testbed.load.kinds import SignalKind
 
 _NOISE_STREAM = 3
 _TIME_SCALES = (4, 16, 64, 256)  # windows

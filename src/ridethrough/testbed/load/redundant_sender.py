@@ -13,14 +13,14 @@ from dataclasses import dataclass, field
 
 import aiohttp
 import msgspec
-import numpy as np
 
-from ridethrough.client.producer.reports import SendReport
 from ridethrough.gateway.formats.records import Reading
-from ridethrough.model.arrays import NO_INDICES, FloatArray, IntArray
 from ridethrough.model.config import ClientConfig
 from ridethrough.model.pipeline import Pipeline
-from ridethrough.transport.tls import create_client_context
+from ridethrough.testbed.load.balancer import open_session
+from ridethrough.testbed.load.encoding import JsonEncoder
+from ridethrough.testbed.load.schedule import WindowSchedule
+from ridethrough.testbed.load.sender import WindowOutcome, pace_batches
 
 REQUEST_TIMEOUT_S = 0.5
 RETRY_DELAY_S = 0.05
@@ -72,28 +72,28 @@ class _Channel:
     async def _post_body(self, window: _Window, path: str, body: bytes) -> None:
         while self.windows[0] is window:
             with suppress(aiohttp.ClientError, TimeoutError):
-                async with self._session.post(f"{self._url}/{path}", data=body, raise_for_status=True) as response:
+                async with self._session.post(f"{self._url}/{path}?redundant=true", data=body) as response:
                     await response.read()
                     return
             await asyncio.sleep(RETRY_DELAY_S)
 
 
-class GatewaySender:
-    """Stands in for the `Producer` of one delay group. Every window must end with a watermark."""
-
+class RedundantSender:
     def __init__(self, channels: Sequence[_Channel], pipeline: Pipeline) -> None:
-        self._channels = channels
-        self._names = np.array([source.name for source in pipeline.sources], dtype=object)
+        self._channels, self._encoder = channels, JsonEncoder(pipeline)
 
-    async def send(self, sources: IntArray, timestamps: IntArray, values: FloatArray, metric: str) -> SendReport:
-        batch = list(map(Reading, self._names[sources], timestamps.tolist(), values.tolist(), [metric] * len(values)))
-        for channel in self._channels:
-            channel.windows[-1].batches.append(batch)
-            channel.changed.set()
-        return SendReport(len(batch), 0, 0, 0, NO_INDICES)
+    async def send_window(self, schedule: WindowSchedule, first_tick: int) -> WindowOutcome:
+        outcome = WindowOutcome()
+        async for batch in pace_batches(schedule, first_tick):
+            readings = self._encoder.list_readings(batch)
+            outcome.reading_count += len(readings)
+            for channel in self._channels:
+                channel.windows[-1].batches.append(readings)
+                channel.changed.set()
+        return outcome
 
-    async def advance_watermark(self, timestamp_ns: int, sources: IntArray) -> None:
-        body = msgspec.json.encode({"timestamp_ns": timestamp_ns, "sources": self._names[sources].tolist()})
+    async def seal_window(self, schedule: WindowSchedule) -> None:
+        body = self._encoder.encode_watermark(schedule)
         for channel in self._channels:
             channel.windows[-1].watermark = body
             channel.windows.append(_Window())
@@ -101,20 +101,15 @@ class GatewaySender:
 
 
 @asynccontextmanager
-async def open_sender(config: ClientConfig, urls: Sequence[str], pipeline: Pipeline) -> AsyncIterator[GatewaySender]:
+async def open_redundant_sender(
+    config: ClientConfig, urls: Sequence[str], pipeline: Pipeline
+) -> AsyncIterator[RedundantSender]:
     """Leaving the block waits for the queued windows, for at most the pipeline's deadline."""
-    async with (
-        aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(config) or True),
-            headers={"Authorization": f"Bearer {config.token}"},
-            timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S),
-        ) as session,
-        asyncio.TaskGroup() as group,
-    ):
+    async with open_session(config, REQUEST_TIMEOUT_S) as session, asyncio.TaskGroup() as group:
         window_count = pipeline.deadline_ms // pipeline.window_ms + _EXTRA_WINDOW_COUNT
         channels = [_Channel(session, f"{url}/v1/pipelines/{pipeline.name}", window_count) for url in urls]
         tasks = [group.create_task(channel.post_windows()) for channel in channels]
-        yield GatewaySender(channels, pipeline)
+        yield RedundantSender(channels, pipeline)
         with suppress(TimeoutError):
             async with asyncio.timeout(pipeline.deadline_ms / 1000):
                 while any(len(channel.windows) > 1 for channel in channels):

@@ -1,0 +1,109 @@
+"""Posts requests to gateways as a load balancer with retries and health checks does."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from typing import NamedTuple
+
+import aiohttp
+
+from ridethrough.model.config import ClientConfig
+from ridethrough.transport.tls import create_client_context
+
+logger = logging.getLogger(__name__)
+
+RETRY_DELAY_S = 0.02  # after an attempt has failed at every gateway
+HEALTH_CHECK_INTERVAL_S = 0.5
+
+
+class Response(NamedTuple):
+    body: bytes
+    is_retry: bool  # another attempt may have been applied before this one
+
+
+def open_session(config: ClientConfig, timeout_s: float) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=create_client_context(config) or True, limit=0),
+        headers={"Authorization": f"Bearer {config.token}"},
+        timeout=aiohttp.ClientTimeout(timeout_s),
+        raise_for_status=True,
+    )
+
+
+class Balancer:
+    """Takes the gateways in turn, and skips one that has failed or timed out until it passes a health check.
+
+    An attempt that has timed out stays open, so that an overloaded gateway's work is not wasted.
+    """
+
+    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], retry_timeout_s: float) -> None:
+        self._session, self._urls, self._retry_timeout_s = session, list(urls), retry_timeout_s
+        self._unhealthy_urls: set[str] = set()
+        self._request_indices = itertools.count()
+
+    async def post_request(self, path: str, body: bytes, content_type: str) -> Response:
+        """Retry until a gateway answers with status 200."""
+        attempts: dict[asyncio.Task[bytes | None], str] = {}
+        attempt_count = 0
+        try:
+            while True:
+                for url in self._order_urls():
+                    if url in attempts.values():
+                        continue
+                    attempts[asyncio.create_task(self._post_attempt(url, path, body, content_type))] = url
+                    attempt_count += 1
+                    if (reply := await self._wait_for_reply(attempts)) is not None:
+                        return Response(reply, attempt_count > 1)
+                    self._unhealthy_urls.add(url)
+                if len(attempts) < len(self._urls):
+                    await asyncio.sleep(RETRY_DELAY_S)
+                elif (reply := await self._wait_for_reply(attempts)) is not None:
+                    return Response(reply, attempt_count > 1)
+        finally:
+            for task in attempts:
+                task.cancel()
+
+    async def monitor_health(self, url: str) -> None:
+        while True:
+            await asyncio.sleep(HEALTH_CHECK_INTERVAL_S)
+            if url in self._unhealthy_urls:
+                with suppress(aiohttp.ClientError, TimeoutError):
+                    async with asyncio.timeout(self._retry_timeout_s), self._session.get(f"{url}/healthz"):
+                        self._unhealthy_urls.discard(url)
+
+    def _order_urls(self) -> list[str]:
+        healthy = [url for url in self._urls if url not in self._unhealthy_urls]
+        candidates = healthy or self._urls
+        start = next(self._request_indices) % len(candidates)
+        return list(dict.fromkeys([*candidates[start:], *candidates[:start], *self._urls]))
+
+    async def _wait_for_reply(self, attempts: dict[asyncio.Task[bytes | None], str]) -> bytes | None:
+        """Remove the finished tasks from `attempts`. Return None after a failure or the retry timeout."""
+        done, _ = await asyncio.wait(attempts, timeout=self._retry_timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        for task in done:
+            url = attempts.pop(task)
+            if (reply := task.result()) is not None:
+                self._unhealthy_urls.discard(url)
+                return reply
+        return None
+
+    async def _post_attempt(self, url: str, path: str, body: bytes, content_type: str) -> bytes | None:
+        try:
+            async with self._session.post(url + path, data=body, headers={"Content-Type": content_type}) as response:
+                return await response.read()
+        except (aiohttp.ClientError, TimeoutError) as error:
+            if url not in self._unhealthy_urls:
+                logger.warning("a request failed", extra={"url": url + path, "error": str(error)})
+            return None
+
+
+@asynccontextmanager
+async def open_balancer(config: ClientConfig, urls: Sequence[str], deadline_s: float) -> AsyncIterator[Balancer]:
+    async with open_session(config, 2 * deadline_s) as session, asyncio.TaskGroup() as group:
+        balancer = Balancer(session, urls, retry_timeout_s=deadline_s / 5)
+        monitors = [group.create_task(balancer.monitor_health(url)) for url in urls]
+        yield balancer
+        for monitor in monitors:
+            monitor.cancel()

@@ -1,0 +1,65 @@
+import asyncio
+import contextlib
+
+import msgspec
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from ridethrough.model.config import ClientConfig, PlacerEndpoint
+from ridethrough.testbed.load.balancer import Response, open_balancer
+from ridethrough.testbed.load.http_sender import record_response
+from ridethrough.testbed.load.sender import WindowOutcome
+
+CONFIG = ClientConfig(placers=(PlacerEndpoint("127.0.0.1:1", "http://127.0.0.1:1"),), token="unused")
+
+
+@pytest.mark.parametrize(
+    ("report", "is_retry", "refused", "unconfirmed"),
+    [
+        (None, False, [], [10, 11, 12, 13]),
+        ({"accepted": 4}, True, [], []),
+        ({"accepted": 1, "repeated": 3, "refused": [[1, 4]]}, True, [], []),
+        ({"accepted": 2, "refused": [[1, 3]]}, False, [11, 12], []),
+        ({"accepted": 2, "refused": [[1, 3]]}, True, [], [11, 12]),
+        ({"accepted": 2, "repeated": 1, "refused": [[1, 3]]}, False, [], [11, 12]),
+        ({"accepted": 2, "refused": [[1, 2]]}, False, [], [11, 12, 13]),
+    ],
+)
+def test_a_reading_is_refused_only_if_no_attempt_can_have_applied_it(report, is_retry, refused, unconfirmed):
+    outcome = WindowOutcome(10)
+    record_response(outcome, 4, report and Response(msgspec.json.encode(report), is_retry))
+    assert (outcome.reading_count, list(outcome.refused), list(outcome.unconfirmed)) == (14, refused, unconfirmed)
+
+
+@pytest.mark.parametrize("failure", ["status", "silence"])
+async def test_requests_alternate_and_avoid_a_failed_gateway_until_it_is_healthy(failure):
+    is_failing, has_recovered = False, asyncio.Event()
+
+    def create_server(name):
+        async def handle_request(request):
+            if name == "first" and is_failing:
+                if failure == "silence":
+                    await has_recovered.wait()
+                raise web.HTTPServiceUnavailable
+            return web.Response(text=name)
+
+        application = web.Application()
+        application.router.add_route("*", "/{path}", handle_request)
+        return TestServer(application)
+
+    async def post_requests(count):
+        return [await balancer.post_request("/readings", b"", "text/plain") for _ in range(count)]
+
+    async with contextlib.AsyncExitStack() as stack:
+        servers = [await stack.enter_async_context(create_server(name)) for name in ("first", "second")]
+        urls = [f"http://{server.host}:{server.port}" for server in servers]
+        balancer = await stack.enter_async_context(open_balancer(CONFIG, urls, deadline_s=2.0))
+        assert await post_requests(2) == [(b"first", False), (b"second", False)]
+        is_failing = True
+        assert await post_requests(3) == [(b"second", True), (b"second", False), (b"second", False)]
+        is_failing = False
+        has_recovered.set()
+        async with asyncio.timeout(10):
+            while (b"first", False) not in await post_requests(2):
+                await asyncio.sleep(0.05)

@@ -1,0 +1,50 @@
+from collections import Counter
+
+import pytest
+
+from ridethrough.model.errors import InvalidInputError
+from ridethrough.testbed.cluster import ClusterOptions
+from ridethrough.testbed.hosting.topology import NodeKind, build_topology
+from ridethrough.testbed.ingest import list_gateway_pmus
+from ridethrough.testbed.load.model import LoadModel, PipelineIndex
+from ridethrough.testbed.load.profile import LoadProfile
+from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
+from tests.faults.workload import make_workload
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (ScenarioOptions(ingest="http"), "at least one --gateway"),
+        (
+            ScenarioOptions(ingest="c37118", producer_copies=2, cluster=ClusterOptions(gateway_clusters=(None,))),
+            "--producer-copies is 2",
+        ),
+    ],
+)
+def test_inconsistent_options_are_refused_before_any_process_starts(options, message):
+    with pytest.raises(InvalidInputError, match=message):
+        ScenarioRun(*make_workload(), options)
+
+
+def test_each_concentrator_has_two_gateways_in_different_power_domains():
+    pipeline, inventory = make_workload()
+    model = LoadModel(PipelineIndex(pipeline), LoadProfile(has_frame_rates=True))
+    clusters = inventory.clusters[:4]  # two in each power domain
+    ports = iter(range(1000))
+    topology = build_topology(
+        *(inventory, ["host"], lambda _: next(ports)),
+        placer_count=1,
+        producer_clusters=(None, None),
+        gateway_clusters=[cluster.name for cluster in clusters],
+    )
+    readers = Counter(
+        (entry["address"], entry["id_code"], cluster.domains[0])
+        for cluster, node in zip(clusters, topology.list_nodes(NodeKind.GATEWAY), strict=True)
+        for entry in list_gateway_pmus(model, topology, node)
+    )
+    assert set(readers.values()) == {1}
+    assert set(Counter(key[:2] for key in readers).values()) == {2}
+    assert all((model.compute_counts(window) == model.mean_counts).all() for window in range(11))
+    assert (model.mean_counts >= model.index.required_counts).all()
+    assert model.mean_counts.sum() == pytest.approx(model.index.rates.sum(), rel=0.05)
