@@ -1,9 +1,11 @@
-"""Times the placers' reaction to the loss of the root's power domain, at sizes whose data plane exceeds one machine.
+"""Measures the placers' time and CPU use at sizes whose data plane exceeds one machine.
 
-    python -m benchmarks.control_plane.reaction [--scale 10] [--seeds 1 2 3] [--generator SCRIPT]
+    python -m benchmarks.control_plane.reaction [--scale 10] [--seeds 1 2 3] [--generator SCRIPT] [--profile DIRECTORY]
 
-The five placers and etcd are real, and every worker has a TLS link to each. The workers are emulated: they register,
-answer probes and send relay reports, but run no operator. Times are in seconds from the fault.
+The five placers and etcd are real, and the workers are emulated, with TLS links, stalls and reconnections. It prints
+one JSON line for each phase: the start, the deployment, rest, and the crash and the pause of the root's power domain,
+each with its return. `seconds` runs until a client has the phase's last needed epoch. The CPU figures include the
+SETTLE_SECONDS after the phase's very last epoch. `--profile` needs py-spy, and writes collapsed stacks.
 """
 
 import argparse
@@ -14,121 +16,42 @@ import math
 import multiprocessing
 import os
 import signal
+import subprocess
 import tempfile
 import time
-from functools import partial
+from collections import Counter
 from pathlib import Path
 
+import psutil
+
 import ridethrough
+from benchmarks.control_plane.emulated_workers import Disturbances, run_workers
 from benchmarks.main_job import trials
 from ridethrough.deployment.credentials import ensure_credentials
-from ridethrough.process.children import exit_with_parent
-from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.hosting.configuration import FleetOptions
 from ridethrough.testbed.hosting.nodes import NodeRunner
-from ridethrough.transport import messages
-from ridethrough.transport.feed import EpochFeed
-from ridethrough.transport.keychain import Keychain
-from ridethrough.transport.pool import LinkPool
-from ridethrough.transport.tcp import TcpNetwork
-from ridethrough.worker.relay import Relay
 
-CLUSTERS_PER_PROCESS = 40
-CALM_SECONDS = 8  # for the probe timeout to fall again after thousands of handshakes
-SETTLE_SECONDS = 4.0  # after the last epoch; repairs are prepared by then
+CLUSTERS_PER_PROCESS = 15  # with 60, their own handshakes made the workers of a returning domain late
+REST_SECONDS = 20
+SETTLE_SECONDS = 4.0  # repairs are prepared by then
+MAX_SETTLE_SECONDS = 30.0  # false failures may never cease
+PHASE_TIMEOUT = 180.0
+SAMPLE_INTERVAL = 0.5
 
 
-class WorkerNetwork:
-    """Opens links of a shared network under one emulated worker's key."""
-
-    def __init__(self, network):
-        self.network, self.keychain = network, Keychain(network.config)
-
-    def connect(self, address):
-        self.network.keychain = self.keychain
-        return self.network.connect(address)
-
-
-class EmulatedWorkers:
-    """A node that plays every worker of `clusters` toward the placers. They share one epoch feed."""
-
-    def __init__(self, clusters, placer_addresses, network):
-        self.feed, self.placer_addresses = EpochFeed(), placer_addresses
-        self.pools = {}
-        for cluster, addresses in clusters:
-            for index, address in enumerate(addresses):
-                own_network = WorkerNetwork(network)
-                identity = messages.Register(cluster.name, index, own_network.keychain.incarnation, address)
-                self.pools[identity] = LinkPool(own_network, partial(self.register_worker, identity))
-        self.identities, self.relays, self.unconnected = {}, {}, list(self.pools.values())
-        self.next_report_time = math.inf
-
-    def register_worker(self, identity, address, link):
-        self.identities[link] = identity
-        link.send(identity)
-
-    def handle_message(self, link, message, now):
-        identity = self.identities[link]
-        if isinstance(message, messages.Probe):
-            link.send(messages.ProbeReply(message.sequence, self.feed.number, now.wall))
-        elif isinstance(message, messages.ReportAcknowledgement) and identity in self.relays:
-            self.relays[identity].record_acknowledgement(link)
-        elif isinstance(message, messages.EpochUpdate) and (record := self.feed.receive_update(link, message)):
-            incarnations = set(record.epoch.incarnations[record.epoch.relay_slots].tolist())
-            selected = [identity for identity in self.pools if identity.incarnation in incarnations]
-            self.relays = {item: self.relays.get(item) or self.create_relay(item, now) for item in selected}
-            for relay in self.relays.values():
-                relay.set_report_interval(record.epoch.report_interval, now.monotonic)
-            self.next_report_time = now.monotonic
-
-    def create_relay(self, identity, now):
-        relay = Relay(identity.incarnation)
-        for member in self.pools:
-            if member.cluster == identity.cluster and member != identity:
-                relay.record_heartbeat(member, messages.Heartbeat(member.incarnation, now.wall, math.inf), now)
-        return relay
-
-    def handle_close(self, link, now):
-        pool = self.pools[self.identities.pop(link)]
-        pool.handle_close(link, now.monotonic)
-        pool.remove_disconnected()
-        self.unconnected.append(pool)
-
-    def advance(self, now):
-        if self.unconnected:
-            self.unconnected.pop().set_addresses(self.placer_addresses, now.monotonic)
-        if now.monotonic >= self.next_report_time:
-            for identity, relay in self.relays.items():
-                if now.monotonic >= relay.next_report_time:
-                    relay.send_report(self.pools[identity].list_links(), self.feed.number, now)
-            self.next_report_time = min((relay.next_report_time for relay in self.relays.values()), default=math.inf)
-        return now.monotonic if self.unconnected else self.next_report_time
-
-
-def run_workers(config, clusters):
-    async def serve(shutdown):
-        network = TcpNetwork(config)
-        network.start(EmulatedWorkers(clusters, [placer.address for placer in config.placers], network))
-        await wait_for_shutdown(shutdown, network.failure)
-
-    exit_with_parent(os.getppid())
-    run_process("emulated", serve)
-
-
-def start_domain(cluster, domain):
+def start_domain(cluster, domain, disturbances, seed):
     """Start and return the processes that emulate the workers of `domain`."""
-    addresses = {item: [] for item in cluster.inventory.clusters if domain in item.domains}
-    by_name = {item.name: item for item in addresses}
+    addresses = {item.name: [] for item in cluster.inventory.clusters if domain in item.domains}
     for node in cluster.topology.nodes:
-        if node.kind == "worker" and node.cluster in by_name:
-            addresses[by_name[node.cluster]].append(cluster.topology.get_address(node, "frames"))
+        if node.kind == "worker" and node.cluster in addresses:
+            addresses[node.cluster].append(cluster.topology.get_address(node, "frames"))
     config, clusters = NodeRunner(cluster.directory).config.worker_template, list(addresses.items())
-    shares = [clusters[start : start + CLUSTERS_PER_PROCESS] for start in range(0, len(clusters), CLUSTERS_PER_PROCESS)]
-    context = multiprocessing.get_context("spawn")
-    processes = [context.Process(target=run_workers, args=(config, share)) for share in shares]
-    for process in processes:
-        process.start()
+    context, processes = multiprocessing.get_context("spawn"), []
+    for start in range(0, len(clusters), CLUSTERS_PER_PROCESS):
+        arguments = config, dict(clusters[start : start + CLUSTERS_PER_PROCESS]), disturbances, f"{seed}{domain}{start}"
+        processes.append(context.Process(target=run_workers, args=arguments))
+        processes[-1].start()
     return processes
 
 
@@ -138,36 +61,113 @@ def stop_processes(processes):
         process.join()
 
 
-async def record_epochs(client, epochs):
-    async for record in client.watch_epochs():
-        epochs.append((time.time(), record))
+def read_cpu_seconds(placer):
+    """Return the CPU time of the placer's event loop, of its other threads, and of its sidecars and etcd."""
+    loop = next(thread.user_time + thread.system_time for thread in placer.threads() if thread.id == placer.pid)
+    children = 0.0
+    for child in placer.children(recursive=True):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            children += sum(child.cpu_times()[:4])
+    return loop, sum(placer.cpu_times()[:2]) - loop, children + sum(placer.cpu_times()[2:4])
 
 
-async def wait_until_settled(epochs, is_expected):
-    async with asyncio.timeout(60):
-        while not (epochs and is_expected(epochs[-1][1].epoch) and time.time() > epochs[-1][0] + SETTLE_SECONDS):
-            await asyncio.sleep(0.05)
+class PhaseMeter:
+    def __init__(self, placers, seed, profile_directory):
+        self.epochs = []  # the arrival time and the record of each
+        self._placers, self._seed, self._profile_directory = placers, seed, profile_directory
+
+    async def record_epochs(self, client):
+        async for record in client.watch_epochs():
+            self.epochs.append((time.time(), record))
+
+    async def measure_phase(self, name, action, is_expected):
+        """Await `action()`, then an epoch that satisfies `is_expected`, and print the phase's line."""
+        with self._profile_placers(name):
+            samples, first_index, start_time = [self._sample_placers()], len(self.epochs), time.time()
+            task, end_time = asyncio.ensure_future(action()), None
+            async with asyncio.timeout(PHASE_TIMEOUT):
+                while end_time is None or time.time() < min(
+                    self.epochs[-1][0] + SETTLE_SECONDS, end_time + MAX_SETTLE_SECONDS
+                ):
+                    await asyncio.sleep(SAMPLE_INTERVAL)
+                    samples.append(self._sample_placers())
+                    if task.done() and is_expected is None:
+                        end_time = time.time()
+                        break
+                    if task.done():
+                        task.result()  # raises its exception
+                        matches = (at for at, record in self.epochs[first_index:] if is_expected(record.epoch))
+                        end_time = next(matches, None)
+        epochs = [record.epoch for _, record in self.epochs[first_index:]]
+        line = {"seed": self._seed, "phase": name, "seconds": round(end_time - start_time, 3)}
+        if epochs and epochs[0].detected_ms:
+            line["detected"] = round(epochs[0].detected_ms / 1000 - start_time, 3)
+        line["epochs"] = Counter(epoch.cause_kind.value for epoch in epochs)
+        print(json.dumps(line | summarize_samples(samples)), flush=True)
+
+    def _sample_placers(self):
+        return time.monotonic(), [read_cpu_seconds(placer) for placer in self._placers]
+
+    @contextlib.contextmanager
+    def _profile_placers(self, name):
+        profilers = []
+        for index, placer in enumerate(self._placers if self._profile_directory else ()):
+            path = self._profile_directory / f"{self._seed}-{name}-{index}.txt"
+            options = ["--nonblocking", "--threads", "--function", "--format=raw", f"--output={path}"]
+            profilers.append(
+                subprocess.Popen(["py-spy", "record", *options, f"--pid={placer.pid}"], stdout=subprocess.DEVNULL)
+            )
+        try:
+            yield
+        finally:
+            for profiler in profilers:
+                profiler.send_signal(signal.SIGINT)
+                profiler.wait()
 
 
-async def measure_fault(cluster, domains, epochs, signal_number):
-    await wait_until_settled(epochs, lambda epoch: epoch.incarnations.all() and epoch.deployments)
-    await asyncio.sleep((0.95 - time.time()) % 1)
-    epoch, (graph,) = epochs[-1][1].epoch, epochs[-1][1].graphs.values()
+def summarize_samples(samples):
+    """Return the busiest placer's CPU seconds by part, its mean use in cores, and its event loop's highest use."""
+    times, usages = zip(*samples, strict=True)
+    series = max(zip(*usages, strict=True), key=lambda item: sum(item[-1]) - sum(item[0]))
+    totals = [last - first for first, last in zip(series[0], series[-1], strict=True)]
+    peak = max((series[i][0] - series[i - 1][0]) / (times[i] - times[i - 1]) for i in range(1, len(times)))
+    return {
+        "cpu_seconds": {
+            name: round(total, 2) for name, total in zip(("loop", "threads", "children"), totals, strict=True)
+        },
+        "cores": round(sum(totals) / (times[-1] - times[0]), 2),
+        "peak_loop_cores": round(peak, 2),
+    }
+
+
+def is_complete(epoch):
+    return epoch.incarnations.all()
+
+
+async def measure_fault(cluster, meter, domains, restart_domain, signal_number):
+    epoch, (graph,) = meter.epochs[-1][1].epoch, meter.epochs[-1][1].graphs.values()
     root_cluster = epoch.find_cluster(epoch.operator_slots[next(iter(graph.outputs.values()))])
     (domain,) = domains.keys() & cluster.inventory.clusters[root_cluster].domains
-    lost_clusters, fault_time, epoch_count = cluster.inventory.find_clusters(domain), time.time(), len(epochs)
-    for process in domains[domain]:
-        os.kill(process.pid, signal_number)
-    await wait_until_settled(epochs, lambda epoch: not epoch.capacities[lost_clusters].any())
-    repairs = epochs[epoch_count:]
-    stop_processes(domains[domain])
-    domains[domain] = start_domain(cluster, domain)
-    return {
-        "fault": signal_number.name,
-        "detected": round(repairs[0][1].epoch.detected_ms / 1000 - fault_time, 3),
-        "client_has_epoch": round(repairs[-1][0] - fault_time, 3),
-        "epoch_count": len(repairs),
-    }
+    lost_clusters, name = (
+        cluster.inventory.find_clusters(domain),
+        "crash" if signal_number == signal.SIGKILL else "pause",
+    )
+
+    async def inject_fault():
+        for process in domains[domain]:
+            os.kill(process.pid, signal_number)
+
+    async def reverse_fault():
+        if signal_number == signal.SIGKILL:
+            stop_processes(domains[domain])
+            restart_domain(domain)
+        else:
+            for process in domains[domain]:
+                os.kill(process.pid, signal.SIGCONT)
+
+    await meter.measure_phase(name, inject_fault, lambda epoch: not epoch.capacities[lost_clusters].any())
+    await meter.measure_phase(f"{name}-return", reverse_fault, is_complete)
+    await meter.measure_phase(f"{name}-rebalance", lambda: asyncio.sleep(REST_SECONDS), None)
 
 
 async def run_benchmark(directory, seed, arguments):
@@ -180,6 +180,16 @@ async def run_benchmark(directory, seed, arguments):
         placer_host_count=1,
     )
     cluster = LocalCluster(inventory, ClusterOptions(placer_count=5, tls=True, fleet=fleet), directory / "data")
+    disturbances = Disturbances(arguments.stall_rate, arguments.stall_ms / 1000, arguments.reset_rate)
+    domains = {domain.name: [] for domain in inventory.failure_domains if domain.kind == "power"}
+
+    def restart_domain(name):
+        domains[name] = start_domain(cluster, name, disturbances, seed)
+
+    async def start_workers():
+        for name in domains:
+            restart_domain(name)
+
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(cluster.stop)
         await cluster.start()
@@ -187,23 +197,28 @@ async def run_benchmark(directory, seed, arguments):
         while not all(health and health.is_ready for health in await client.admin.get_health()):
             await cluster.check_processes()
             await asyncio.sleep(0.5)
-        epochs = []
-        stack.callback(asyncio.create_task(record_epochs(client, epochs)).cancel)
-        names = [domain.name for domain in inventory.failure_domains if domain.kind == "power"]
-        domains = {name: start_domain(cluster, name) for name in names}
+        process_ids = (await cluster.get_process_status()).process_ids
+        meter = PhaseMeter(
+            [psutil.Process(process_ids[f"placer:{index}"]) for index in range(5)], seed, arguments.profile
+        )
+        stack.callback(asyncio.create_task(meter.record_epochs(client)).cancel)
         stack.callback(lambda: stop_processes([process for group in domains.values() for process in group]))
-        await wait_until_settled(epochs, lambda epoch: epoch.incarnations.all())
-        await client.admin.deploy(pipeline)
+        await meter.measure_phase("start", start_workers, is_complete)
+        await meter.measure_phase("deploy", lambda: client.admin.deploy(pipeline), lambda epoch: epoch.deployments)
+        await asyncio.sleep(REST_SECONDS)  # for the rebalance, and for the probe timeout to fall after the handshakes
+        await meter.measure_phase("rest", lambda: asyncio.sleep(REST_SECONDS), None)
         for signal_number in (signal.SIGKILL, signal.SIGSTOP):
-            await asyncio.sleep(CALM_SECONDS)
-            print(json.dumps({"seed": seed} | await measure_fault(cluster, domains, epochs, signal_number)), flush=True)
-        await cluster.stop()
+            await measure_fault(cluster, meter, domains, restart_domain, signal_number)
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     trials.add_workload_options(parser)
     parser.add_argument("--scale", type=int, default=10)
+    parser.add_argument("--stall-rate", type=float, default=0.05, help="stalls per second of each host of 60 workers")
+    parser.add_argument("--stall-ms", type=float, default=30, help="their mean duration")
+    parser.add_argument("--reset-rate", type=float, default=1e-4, help="resets per second of each link to a placer")
+    parser.add_argument("--profile", type=Path, metavar="DIRECTORY")
     arguments = parser.parse_args()
     for seed in arguments.seeds:
         with tempfile.TemporaryDirectory() as directory:

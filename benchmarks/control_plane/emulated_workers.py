@@ -1,0 +1,131 @@
+"""Workers as the placers see them, without operators and without links to each other.
+
+Each has its own key, clock and TLS links, and reconnects as a real worker does. Those of one process share an epoch
+feed, so they decode each epoch once. A *host* is a few clusters whose workers stall together.
+"""
+
+import asyncio
+import math
+import os
+import random
+from dataclasses import dataclass
+from unittest import mock
+
+from ridethrough.process.children import exit_with_parent
+from ridethrough.process.setup import run_process, wait_for_shutdown
+from ridethrough.transport import messages, tcp
+from ridethrough.transport.feed import EpochFeed
+from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
+from ridethrough.worker.core import PLACER_BACKOFF_PER_WORKER
+from ridethrough.worker.relay import Relay
+
+CLUSTERS_PER_HOST = 3
+HANDSHAKE_BATCH_SIZE = 4  # workers that start in one iteration of the event loop
+
+
+@dataclass(frozen=True)
+class Disturbances:
+    stalls_per_second: float  # of each host
+    mean_stall_seconds: float  # exponentially distributed
+    resets_per_second: float  # of each link to a placer
+
+
+class EmulatedWorker:
+    def __init__(self, cluster, index, address, network, fleet):
+        self.identity = messages.Register(cluster, index, network.keychain.incarnation, address)
+        self.network, self.relay, self.stall_end_time = network, Relay(self.identity.incarnation), -math.inf
+        self.links = LinkPool(network, lambda _, link: link.send(self.identity))
+        self._fleet, self._unread, self._is_started = fleet, [], False
+
+    def handle_message(self, link, message, now):
+        if now.monotonic < self.stall_end_time:
+            self._unread.append((link, message))
+        elif isinstance(message, messages.Probe):
+            link.send(messages.ProbeReply(message.sequence, self._fleet.feed.number))
+        elif isinstance(message, messages.ReportAcknowledgement):
+            self.relay.record_acknowledgement(link)
+        elif isinstance(message, messages.PathProbeRequest):
+            link.send(messages.PathProbeResult(message.target, has_passed=True))
+        elif isinstance(message, messages.EpochUpdate) and (record := self._fleet.feed.receive_update(link, message)):
+            self._fleet.adopt_epoch(record.epoch, now)
+
+    def handle_close(self, link, now):
+        for component in (self.links, self.relay):
+            component.handle_close(link, now.monotonic)
+        self._fleet.feed.handle_close(link)
+
+    def advance(self, now):
+        if now.monotonic < self.stall_end_time:
+            return self.stall_end_time
+        if not self._is_started:
+            self._is_started = True
+            self.links.set_addresses([placer.address for placer in self.network.config.placers], now.monotonic)
+        unread, self._unread = self._unread, []
+        for link, message in unread:
+            self.handle_message(link, message, now)
+        if now.monotonic >= self.relay.next_report_time:
+            self.relay.send_report(self.links.list_links(), self._fleet.feed.number, now)
+        return min(self.relay.next_report_time, self.links.advance(now.monotonic))
+
+
+class EmulatedFleet:
+    """`clusters` maps each cluster's name to the addresses of its workers."""
+
+    def __init__(self, config, clusters):
+        self.feed = EpochFeed()
+        context = tcp.create_client_context(config)
+        with mock.patch.object(tcp, "create_client_context", return_value=context):  # each one takes a megabyte
+            self._clusters = [
+                [EmulatedWorker(name, *entry, tcp.TcpNetwork(config), self) for entry in enumerate(addresses)]
+                for name, addresses in clusters.items()
+            ]
+        self.workers = [worker for cluster in self._clusters for worker in cluster]
+
+    async def start_workers(self):
+        for index, worker in enumerate(self.workers):
+            worker.network.start(worker)
+            if index % HANDSHAKE_BATCH_SIZE == 0:
+                await asyncio.sleep(0.001)
+
+    def adopt_epoch(self, epoch, now):
+        relays = set(epoch.incarnations[epoch.relay_slots].tolist())
+        backoff = min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
+        for cluster in self._clusters:
+            for worker in cluster:
+                worker.links.min_backoff = (1 - worker.identity.incarnation % 256 / 1024) * backoff
+                is_relay = worker.identity.incarnation in relays
+                if is_relay and worker.relay.next_report_time == math.inf:
+                    for member in set(cluster) - {worker}:
+                        heartbeat = messages.Heartbeat(member.identity.incarnation, math.inf)
+                        worker.relay.record_heartbeat(member, heartbeat, now)
+                worker.relay.set_report_interval(epoch.report_interval if is_relay else math.inf, now.monotonic)
+                if is_relay:
+                    worker.network.schedule_advance()
+
+    async def inject_disturbances(self, disturbances, generator):
+        """Stall hosts and reset links, as a Poisson process, until cancelled."""
+        starts = range(0, len(self._clusters), CLUSTERS_PER_HOST)
+        stall_rate = disturbances.stalls_per_second * len(starts)
+        reset_rate = disturbances.resets_per_second * len(self.workers) * len(self.workers[0].network.config.placers)
+        while stall_rate + reset_rate:
+            await asyncio.sleep(generator.expovariate(stall_rate + reset_rate))
+            if generator.random() * (stall_rate + reset_rate) < stall_rate:
+                start = generator.choice(starts)
+                end_time = tcp.read_clock().monotonic + generator.expovariate(1 / disturbances.mean_stall_seconds)
+                for cluster in self._clusters[start : start + CLUSTERS_PER_HOST]:
+                    for worker in cluster:
+                        worker.stall_end_time = end_time
+            elif links := [link for link in generator.choice(self.workers).links.list_links() if link.transport]:
+                generator.choice(links).transport.abort()
+
+
+def run_workers(config, clusters, disturbances, seed):
+    async def serve(shutdown):
+        fleet = EmulatedFleet(config, clusters)
+        await fleet.start_workers()
+        injector = asyncio.create_task(fleet.inject_disturbances(disturbances, random.Random(seed)))
+        await wait_for_shutdown(shutdown, *(worker.network.failure for worker in fleet.workers))
+        injector.cancel()
+
+    exit_with_parent(os.getppid())
+    run_process("emulated", serve)
