@@ -162,7 +162,8 @@ class FailureDetector:
         self._loading.record_epoch(record, self.members, now.monotonic)
 
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
-        previous, self.members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
+        previous, members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
+        self.members = previous if members == previous else members  # caches compare an identical set in constant time
         self._epoch, self._relay_addresses, self._cluster_members, self._groups = epoch, {}, {}, []
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
