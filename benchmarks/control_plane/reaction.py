@@ -28,6 +28,7 @@ import ridethrough
 from benchmarks.control_plane.emulated_workers import Disturbances, run_workers
 from benchmarks.main_job import trials
 from ridethrough.deployment.credentials import ensure_credentials
+from ridethrough.model.epoch import CauseKind
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.hosting.configuration import FleetOptions
 from ridethrough.testbed.hosting.nodes import NodeRunner
@@ -103,6 +104,8 @@ class PhaseMeter:
         if epochs and epochs[0].detected_ms:
             line["detected"] = round(epochs[0].detected_ms / 1000 - start_time, 3)
         line["epochs"] = Counter(epoch.cause_kind.value for epoch in epochs)
+        if evictions := [epoch.cause for epoch in epochs if epoch.cause_kind is CauseKind.EVACUATION]:
+            line["evictions"] = evictions
         print(json.dumps(line | summarize_samples(samples)), flush=True)
 
     def _sample_placers(self):
