@@ -26,6 +26,7 @@ from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.fleet_time import TimeServer
 from ridethrough.placer.members import PlacerMembers
+from ridethrough.placer.ownership.coordinator import ClaimCoordinator
 from ridethrough.placer.reconciler import Reconciler
 from ridethrough.placer.runtime import Runtime
 from ridethrough.placer.tasks import TASK_RETRY_DELAY, TaskRunner
@@ -79,6 +80,7 @@ class PlacerCore:
         self._tasks = TaskRunner(runtime, self._clock)
         self._leadership = Leadership(self.election)
         self.reconciler = Reconciler(self.controller, self.detector, self._leadership, self._tasks)
+        self._claims = ClaimCoordinator(self.controller, self._tasks)
         self._heartbeats = HeartbeatSender(network, self.feed, self.election, self.detector)
         self._startup = StartupGuard()
         self._updates = UpdateQueue(self.feed, self.detector.get_link)
@@ -180,6 +182,9 @@ class PlacerCore:
             case messages.OperatorReports() if message.incarnation in self.detector.get_cluster_members(link):
                 self.controller.reports.record_reports(message, self.controller.state, now.monotonic)
                 self.operator_reports[message.incarnation] = message
+            case messages.Claim() | messages.Release() | messages.FenceReply():
+                self._claims.handle_message(link, message, now)
+                self._request_tick()
             case messages.Diagnosis():
                 self._peer_diagnoses[link] = message
             case messages.TimeRequest():
@@ -255,6 +260,7 @@ class PlacerCore:
 
     def _remove_link(self, link: Link, now: Instant) -> None:
         self.detector.handle_close(link, now)
+        self._claims.handle_close(link, now)
         self.time_server.handle_close(link)
         self.feed.handle_close(link)
         self._startup.claims.pop(link, None)
@@ -289,15 +295,18 @@ class PlacerCore:
         self.members.record_heartbeat(heartbeat, now.monotonic)
         self._heartbeats.send_heartbeat(heartbeat, now.monotonic)
 
+        self._claims.is_leader = self.election.is_leader
         if self.config.index not in self.election.member_indices:
             return
         if record is not None and 0 < number < record.epoch.number:  # the store comes first: it may hold a restore
             self._tasks.start_task("load", partial(self.controller.load_record, record), now)
         agreed = self.election.count_votes(self.detector.get_votes())
-        self.reconciler.repair_failures(agreed, self._find_obstacle(self._startup.permits_repairs), now)
+        obstacle = self._find_obstacle(self._startup.permits_repairs)
+        self.reconciler.repair_failures(agreed, obstacle, now)
         if now.monotonic >= self._next_slow_tick_time:
             self._next_slow_tick_time = now.monotonic + SLOW_TICK_INTERVAL
             self._run_slow_tick(agreed, now)
+        self._claims.advance(obstacle is None and agreed.failed.isdisjoint(self.detector.members), now)
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
         if self.election.is_leader and now.monotonic >= self._next_diagnosis_time:

@@ -6,9 +6,12 @@ gets all of its readings. Sources are indices into the catalog of the pipeline's
 """
 
 from enum import StrEnum
+from typing import Annotated
 
 import msgspec
 from pyroaring import BitMap
+
+from ridethrough.model.encoding import compute_digest
 
 
 class InputKind(StrEnum):
@@ -23,7 +26,7 @@ class InputKey(msgspec.Struct, frozen=True):
 
     kind: InputKind
     is_redundant: bool = False
-    name: str = ""  # distinguishes inputs of one kind, such as Kafka topics; never an address or a credential
+    name: Annotated[str, msgspec.Meta(max_length=1024)] = ""  # such as a Kafka topic; never an address or a secret
 
     @property
     def is_shared(self) -> bool:
@@ -34,6 +37,11 @@ class InputKey(msgspec.Struct, frozen=True):
 SHARDED_HTTP = InputKey(InputKind.HTTP, name="shards")  # of the member gateways, which forward to `Shard.owners`
 EXCLUSIVE_HTTP = InputKey(InputKind.HTTP)  # of one gateway that is no member
 REDUNDANT_HTTP = InputKey(InputKind.HTTP, is_redundant=True)
+
+
+def derive_owner(name: str) -> int:
+    """Return the same owner for every process that has this `name`."""
+    return int.from_bytes(compute_digest(name.encode())[:8]) >> 1 or 1
 
 
 def may_supersede(claimed: InputKey, held: InputKey) -> bool:

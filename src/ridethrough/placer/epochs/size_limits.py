@@ -10,6 +10,7 @@ from ridethrough.placer.epochs.specification import PipelineVersion, Specificati
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 
 MAX_CONTENT_BYTES = MAX_FRAME_BYTES - (4 << 20)  # the rest is for an epoch's tables, or a partial's bitmaps
+MAX_OWNERSHIP_BYTES = 1 << 20  # of those tables
 
 
 def check_message_sizes(version: PipelineVersion, others: Iterable[PipelineVersion], base: Specification) -> None:

@@ -1,0 +1,122 @@
+"""One batch of a pipeline's claims, and the other owners' answers to it. Performs no I/O and reads no clock."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from ridethrough.model.epoch import Epoch
+from ridethrough.model.epoch.owners import InputKey, Ownership, may_supersede
+from ridethrough.placer.ownership.grants import OwnershipDraft, is_compatible, list_group_owners
+from ridethrough.placer.ownership.registry import OwnerRegistry, Registration
+from ridethrough.transport.messages import Claim, ClaimRefusal, FenceReply, FenceRequest
+
+FENCE_TIMEOUT = 0.2  # seconds after which an owner counts as silent
+RETENTION_TIMEOUT = 1.0  # instead, for one whose answer could refuse the claim
+
+
+def get_version(epoch: Epoch, pipeline: str) -> tuple[bytes, int] | None:
+    """Return what the messages about `pipeline` must agree on: its catalog and its generation."""
+    deployment = epoch.find_deployment(pipeline)
+    return (deployment.catalog_digest, epoch.find_ownership(pipeline).generation) if deployment else None
+
+
+class _Entry(NamedTuple):
+    claimant: Registration
+    claim: Claim
+    unowned: BitMap
+    contested: BitMap  # of other owners or inputs
+
+
+class FenceRound:
+    def __init__(self, ownership: Ownership, catalog_digest: bytes, sequences: Iterator[int]) -> None:
+        self.pipeline = ownership.pipeline
+        self.version = catalog_digest, ownership.generation
+        self.entries: list[_Entry] = []
+        self._ownership = ownership
+        self._sequences = sequences
+        self._unanswered: dict[int, tuple[Registration, FenceRequest]] = {}
+        self._replies: list[tuple[FenceRequest, FenceReply]] = []
+        self._asked: set[Registration] = set()
+        self._timeouts: dict[int, float] = {}  # of the contested sources' owners
+
+    def add_claim(self, claimant: Registration, claim: Claim) -> None:
+        """Take the part of `claim` that no earlier entry conflicts with. The claimant repeats the rest."""
+        is_current, sources = claim.generation == self._ownership.generation, claim.sources
+        for entry in self.entries:
+            if not (claim.input.is_shared and claim.input == entry.claim.input):
+                sources = sources - entry.claim.sources
+        unowned, contested = sources, BitMap()
+        for group in self._ownership.groups:
+            unowned = unowned - group.sources
+            if not is_compatible(group, claim):
+                contested |= sources & group.sources
+            elif not is_current and (claim.owner in group.owners or not group.owners):  # it has not seen the grant
+                sources = sources - group.sources
+        if not is_current:  # the claimant may be the one that was superseded
+            sources, contested = sources - contested, BitMap()
+        for group in self._ownership.groups if contested else ():
+            timeout = FENCE_TIMEOUT if may_supersede(claim.input, group.input) else RETENTION_TIMEOUT
+            for owner in list_group_owners(self._ownership, group, contested):
+                self._timeouts[owner] = max(self._timeouts.get(owner, 0.0), timeout)
+        if sources:
+            self.entries.append(_Entry(claimant, replace(claim, sources=sources), unowned, contested))
+
+    def send_requests(self, receiver: Registration, now: float) -> None:
+        """Any owner may have accepted readings of an unowned source, so each is asked."""
+        if receiver in self._asked:
+            return
+        self._asked.add(receiver)
+        requested: dict[InputKey, BitMap] = {}
+        for claimant, claim, unowned, contested in self.entries:
+            if claimant is not receiver:
+                requested.setdefault(claim.input, BitMap()).update(unowned, contested)
+            elif receiver.owner in self._timeouts:  # it may have them through another input
+                requested.setdefault(claim.input, BitMap()).update(
+                    contested & self._ownership.find_sources(receiver.owner)
+                )
+        for key, sources in requested.items():
+            if sources:
+                request = FenceRequest(next(self._sequences), *self.version, key, sources)
+                self._unanswered[request.sequence] = receiver, request
+                receiver.silence_time = min(receiver.silence_time, now)
+                receiver.link.send(request)
+
+    def record_reply(self, sender: Registration, reply: FenceReply) -> None:
+        if reply.sequence in self._unanswered and self._unanswered[reply.sequence][0] is sender:
+            self._replies.append((self._unanswered.pop(reply.sequence)[1], reply))
+
+    def is_complete(self, registry: OwnerRegistry, start_time: float, now: float) -> bool:
+        """Whether every owner has answered or is silent. An owner that has missed an earlier round delays no other."""
+        live = {item.owner for item in registry.list_registrations(self.pipeline)}
+        silence_times = {key: registry.get_close_time(self.pipeline, key) for key in self._timeouts.keys() - live}
+        for receiver, _ in self._unanswered.values():
+            if receiver.link in registry.registrations:
+                silence_times[receiver.owner] = min(receiver.silence_time, start_time)
+        return all(now >= time + self._timeouts.get(key, FENCE_TIMEOUT) for key, time in silence_times.items())
+
+    def decide_claims(self, draft: OwnershipDraft, released: set[int]) -> bool:
+        """Grant what no owner retains, and refuse the rest. Return whether anything was granted."""
+        answered = {item.owner for item in self._asked} - {item.owner for item, _ in self._unanswered.values()}
+        silent = self._timeouts.keys() - answered - released
+        retained = BitMap().union(*(request.sources & reply.retained for request, reply in self._replies))
+        granted = BitMap()
+        for claimant, claim, _, contested in self.entries:
+            if claim.owner in released:
+                continue
+            if refused := contested & retained:
+                self._refuse_sources(claimant, claim, refused, "another input has readings of them in an open window")
+            if sources := claim.sources - refused:
+                draft.grant_claim(replace(claim, sources=sources), silent)
+                granted |= sources
+        for request, reply in self._replies:
+            draft.add_fences(reply.fences, request.sources & granted)
+        return bool(granted)
+
+    def refuse_claims(self, reason: str) -> None:
+        for claimant, claim, *_ in self.entries:
+            self._refuse_sources(claimant, claim, claim.sources, reason)
+
+    def _refuse_sources(self, claimant: Registration, claim: Claim, sources: BitMap, reason: str) -> None:
+        claimant.link.send(ClaimRefusal(claim.catalog_digest, claim.input, sources, reason))

@@ -1,0 +1,51 @@
+"""The owners that are connected to this placer. Performs no I/O and reads no clock."""
+
+import math
+from dataclasses import dataclass, field
+
+from ridethrough.model.epoch.owners import InputKey
+from ridethrough.transport.messages import Claim
+from ridethrough.transport.node import Link, ProtocolError
+
+MAX_INPUT_COUNT = 256  # with undecided claims of one owner
+DEAD_OWNER_TIMEOUT = 10.0  # seconds without a connection, after which a replica is pruned
+
+
+@dataclass(eq=False)
+class Registration:
+    link: Link
+    owner: int
+    pipeline: str
+    claims: dict[InputKey, Claim] = field(default_factory=dict)  # undecided; only the leader keeps them
+    silence_time: float = math.inf  # of the first fence request since its last message
+
+
+class OwnerRegistry:
+    """Times are on the observer clock, which starts at 0."""
+
+    def __init__(self) -> None:
+        self.registrations: dict[Link, Registration] = {}
+        self._close_times: dict[tuple[str, int], float] = {}  # by pipeline and owner, for DEAD_OWNER_TIMEOUT
+
+    def register_owner(self, link: Link, owner: int, pipeline: str) -> Registration:
+        registration = self.registrations.setdefault(link, Registration(link, owner, pipeline))
+        if (registration.owner, registration.pipeline) != (owner, pipeline):
+            raise ProtocolError(
+                f"this connection belongs to owner {registration.owner} of pipeline {registration.pipeline!r:.100}"
+            )
+        registration.silence_time = math.inf
+        return registration
+
+    def remove_link(self, link: Link, now: float) -> None:
+        if registration := self.registrations.pop(link, None):
+            self._close_times = {
+                key: time for key, time in self._close_times.items() if time > now - DEAD_OWNER_TIMEOUT
+            }
+            self._close_times[registration.pipeline, registration.owner] = now
+
+    def list_registrations(self, pipeline: str) -> list[Registration]:
+        return [item for item in self.registrations.values() if item.pipeline == pipeline]
+
+    def get_close_time(self, pipeline: str, owner: int) -> float:
+        """Return since when an owner without a registration has had none, or an earlier time if that was long ago."""
+        return self._close_times.get((pipeline, owner), 0.0)
