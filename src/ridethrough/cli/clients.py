@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 
 ResultT = TypeVar("ResultT")
 
+DRAIN_TIMEOUT = 30.0  # for the gateways' shards, which take up to two steps
+
 
 app = typer.Typer()
 inventory_app = typer.Typer(help="Show or change the running cluster's inventory.", no_args_is_help=True)
@@ -90,8 +92,14 @@ def undeploy_pipeline(
 def drain_target(
     target: TargetArgument, dry_run: DryRunOption = False, as_json: JsonOption = False, config: ConfigOption = None
 ) -> None:
-    """Move every operator off a target for maintenance. It is refused if operators would be shed."""
+    """Move every operator and gateway shard off a target for maintenance. It is refused if operators would be shed."""
+    from ridethrough.cli.views.terminal import error_console
+    from ridethrough.deployment.readiness import wait_for_gateway_drains
+
     _apply_change(config, as_json, dry_run, lambda admin: admin.drain(target, dry_run))
+    if not dry_run and (names := call_admin(config, lambda admin: wait_for_gateway_drains(admin, DRAIN_TIMEOUT))):
+        message = f"Shards are still moving off {', '.join(names)}; `ridethrough wait` returns once they have."
+        error_console.print(message, markup=False)
 
 
 @app.command("undrain", rich_help_panel=CLUSTER_PANEL)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from ridethrough.client.admin import AdminClient
 from ridethrough.model.errors import RidethroughError
+from ridethrough.model.reports.status import Status
 
 _POLL_INTERVAL = 0.2
 _REPORT_INTERVAL = 5.0
@@ -40,6 +41,21 @@ async def wait_for_windows(admin: AdminClient, window_count: int) -> None:
     await asyncio.sleep(max(durations_ms, default=0) / 1000)
 
 
+def _list_undrained_gateways(status: Status) -> list[str]:
+    """Return the draining gateways that still own shards which another gateway could take."""
+    gateways = status.gateways if any(item.state == "up" for item in status.gateways.values()) else {}
+    draining = ((name, item) for name, item in gateways.items() if item.state == "draining")
+    return [name for name, item in draining if item.first_source_count or item.second_source_count]
+
+
+async def wait_for_gateway_drains(admin: AdminClient, timeout: float) -> list[str]:
+    """Return the gateways whose shards have not moved within `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while (names := _list_undrained_gateways(await admin.get_status())) and time.monotonic() < deadline:
+        await asyncio.sleep(_POLL_INTERVAL)
+    return names
+
+
 async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_down_workers: int) -> str | None:
     try:
         status = await admin.get_status(checks_changes=True)
@@ -61,6 +77,8 @@ async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_
         return ", ".join(placer_states)
     if status.is_stale:
         return "the placers cannot confirm the current epoch"
+    if names := _list_undrained_gateways(status):
+        return f"shards are moving off the gateways {', '.join(names)}"
     down_counts = {
         name: cluster.worker_count - cluster.workers_up + cluster.unheard_worker_count
         for name, cluster in status.clusters.items()

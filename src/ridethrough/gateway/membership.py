@@ -9,6 +9,8 @@ import logging
 import math
 from collections.abc import Callable, Collection
 
+from msgspec.structs import replace
+
 from ridethrough.client.reachability import ReachabilityProbe
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.model.epoch import EpochRecord
@@ -28,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 LEASE = LEASE_MS / 1000
 RENEWAL_INTERVAL = LEASE / 5
+UNREACHABLE_PERIOD = 30.0  # after which two gateways try again to share a shard, which delays its answers once
 
 
 def _find_majority_time(times: dict[str, float], addresses: Collection[str]) -> float:
@@ -52,7 +55,7 @@ class Membership:
         self._follower = self.probe.follower
         self._identity: GatewayMember | None = None
         self._addresses: dict[int, str] = {}  # of the gateways that are up, by incarnation
-        self._is_leaving = False
+        self._unreachable: dict[int, float] = {}  # by incarnation: when the report expires
         self._next_heartbeat_time, self._next_ping_time = math.inf, -math.inf
         self._answer_times: dict[str, float] = {}  # by address: when the latest answered ping was sent
         self._ping_times: dict[Link, float] = {}  # of the one unanswered ping on each link
@@ -88,7 +91,11 @@ class Membership:
     def leave_cluster(self) -> None:
         """Ask the placers to move this gateway's shards. `is_member` becomes False once they have."""
         if self._identity is not None:
-            self._is_leaving, self._next_heartbeat_time = True, -math.inf
+            self._identity, self._next_heartbeat_time = replace(self._identity, is_leaving=True), -math.inf
+
+    def report_unreachable(self, owner: int, now: float) -> None:
+        """Ask the placers not to pair this gateway with `owner` for a while. They may both hear it."""
+        self._unreachable[owner] = now + UNREACHABLE_PERIOD
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
@@ -119,7 +126,9 @@ class Membership:
         next_time = self.probe.advance(now)
         if self._identity is not None and now.monotonic >= self._next_heartbeat_time:
             self._next_heartbeat_time = now.find_next_multiple(GATEWAY_HEARTBEAT_INTERVAL)
-            self._follower.placer_links.broadcast(GatewayHeartbeat(self._identity, self._is_leaving))
+            self._unreachable = {key: time for key, time in self._unreachable.items() if time > now.monotonic}
+            member = replace(self._identity, unreachable=tuple(sorted(self._unreachable.keys() & self._addresses)))
+            self._follower.placer_links.broadcast(GatewayHeartbeat(member))
         if now.monotonic >= self._next_ping_time:
             self._next_ping_time = now.find_next_multiple(RENEWAL_INTERVAL)
             self._send_pings(now.monotonic)
@@ -142,8 +151,8 @@ class Membership:
     def _adopt_record(self, record: EpochRecord) -> None:
         was_member, self.record = self.is_member, record
         self._addresses = {item.incarnation: item.address for item in record.epoch.gateways if item.incarnation}
-        if self.is_member != was_member:
-            self.refusal = None
+        if self.is_member != was_member and self._identity is not None:
+            self.refusal, self._identity = None, replace(self._identity, last_incarnation=self.owner)
             logger.info("joined" if self.is_member else "left", extra={"epoch": record.epoch.number})
         for listener in self.on_epoch:
             listener(record)

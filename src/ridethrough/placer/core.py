@@ -25,6 +25,7 @@ from ridethrough.placer.epochs.distribution import EAGER_UPDATE_BYTES, UpdateQue
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.fleet_time import TimeServer
+from ridethrough.placer.gateways.detector import GatewayDetector
 from ridethrough.placer.members import PlacerMembers
 from ridethrough.placer.ownership.coordinator import ClaimCoordinator
 from ridethrough.placer.reconciler import Reconciler
@@ -69,6 +70,7 @@ class PlacerCore:
             store, runtime, config.settings, self._handle_state, self.evidence, self.members.configured
         )
         self.detector = FailureDetector(config.settings)
+        self.gateway_detector = GatewayDetector()
         self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation)
         self.feed = EpochFeed(defers_updates=True)
         self.is_store_leader = False  # set by the driver, as is `evidence.report`
@@ -79,7 +81,9 @@ class PlacerCore:
         self._clock = ObserverClock()
         self._tasks = TaskRunner(runtime, self._clock)
         self._leadership = Leadership(self.election)
-        self.reconciler = Reconciler(self.controller, self.detector, self._leadership, self._tasks)
+        self.reconciler = Reconciler(
+            self.controller, self.detector, self.gateway_detector, self._leadership, self._tasks
+        )
         self._claims = ClaimCoordinator(self.controller, self._tasks)
         self._heartbeats = HeartbeatSender(network, self.feed, self.election, self.detector)
         self._startup = StartupGuard()
@@ -189,6 +193,8 @@ class PlacerCore:
                 self._peer_diagnoses[link] = message
             case messages.TimeRequest():
                 self.time_server.handle_request(link, message, arrival_time)
+            case messages.GatewayHeartbeat():
+                self.gateway_detector.record_heartbeat(link, message, now.monotonic)
             case messages.Ping():  # renews a gateway's lease
                 if link in self.feed.watchers:
                     self.feed.send_update(link)
@@ -261,6 +267,7 @@ class PlacerCore:
     def _remove_link(self, link: Link, now: Instant) -> None:
         self.detector.handle_close(link, now)
         self._claims.handle_close(link, now)
+        self.gateway_detector.handle_close(link)
         self.time_server.handle_close(link)
         self.feed.handle_close(link)
         self._startup.claims.pop(link, None)
@@ -293,14 +300,15 @@ class PlacerCore:
             configured_placers=self.members.configured.indices,
         )
         self.members.record_heartbeat(heartbeat, now.monotonic)
-        self._heartbeats.send_heartbeat(heartbeat, now.monotonic)
+        votes = self.gateway_detector.add_votes(self.detector.get_votes(), now.monotonic)
+        self._heartbeats.send_heartbeat(heartbeat, votes, now.monotonic)
 
         self._claims.is_leader = self.election.is_leader
         if self.config.index not in self.election.member_indices:
             return
         if record is not None and 0 < number < record.epoch.number:  # the store comes first: it may hold a restore
             self._tasks.start_task("load", partial(self.controller.load_record, record), now)
-        agreed = self.election.count_votes(self.detector.get_votes())
+        agreed = self.election.count_votes(votes)
         obstacle = self._find_obstacle(self._startup.permits_repairs)
         self.reconciler.repair_failures(agreed, obstacle, now)
         if now.monotonic >= self._next_slow_tick_time:
@@ -410,6 +418,7 @@ class PlacerCore:
         self._updates.enqueue_epoch(record.epoch, self.election)
         self.detector.record_graphs(record, now)
         self.reconciler.record_epoch(record.epoch, now)
+        self.gateway_detector.record_epoch(record.epoch, now.monotonic)
         placers = record.epoch.placers.merge_configured(self.members.configured)
         if placers != self.members.current and not self.evidence.report.is_restoring:
             logger.info("the placers changed", extra={"members": placers.indices, "removed": placers.removed_indices})

@@ -25,6 +25,9 @@ from ridethrough.placer.election.leadership import Leadership
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.planned import PREPARATION_TIMEOUT
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.detector import GatewayDetector
+from ridethrough.placer.gateways.members import GatewayChange
+from ridethrough.placer.gateways.policy import GatewayPolicy
 from ridethrough.placer.tasks import TaskRunner
 from ridethrough.transport.messages import Diagnosis, Votes
 from ridethrough.transport.node import Instant
@@ -73,9 +76,15 @@ class Withholding:
 
 class Reconciler:
     def __init__(
-        self, controller: Controller, detector: FailureDetector, leadership: Leadership, tasks: TaskRunner
+        self,
+        controller: Controller,
+        detector: FailureDetector,
+        gateway_detector: GatewayDetector,
+        leadership: Leadership,
+        tasks: TaskRunner,
     ) -> None:
         self.membership = MembershipPolicy()
+        self.gateways = GatewayPolicy(gateway_detector)
         self.verifier = PathVerifier(detector)
         self.late_links = LateLinks()
         self.admission = Admission(detector, self.verifier, self.membership.was_removed)
@@ -135,9 +144,13 @@ class Reconciler:
     def repair_failures(self, agreed: Votes, obstacle: str | None, now: Instant) -> None:
         """Call this on every tick. `obstacle` is why this placer may commit no repair."""
         self.membership.update_failures(self._select_removable(agreed, now.monotonic), now, self._detector.members)
-        reason = None
-        if agreed.failed or self._detector.get_votes().failed:
+        self.gateways.update_failures(agreed, now)
+        reason, has_failures = None, bool(agreed.failed or self._detector.get_votes().failed)
+        if has_failures:
             reason = self._start_commit(obstacle or self._select_repair(agreed, now), now)
+        if change := self.gateways.select_repair(has_failures or bool(self._detector.suspects), now):
+            gateway_reason = self._start_commit(obstacle or change, now)
+            reason = reason or gateway_reason
         self._withheld_repair.set_reason(reason, now.monotonic)
 
     def improve_fleet(self, state: State, agreed: Votes, obstacle: str | None, now: Instant) -> None:
@@ -158,6 +171,8 @@ class Reconciler:
         candidates = [item for item in self.membership.list_candidates() if item.incarnation not in members]
         self.verifier.lacks_coverage = state.shed_count > 0 or self.late_links.has_isolated_client
         self.admission.review_candidates(candidates, state, self._controller.settings.workers_per_cluster, agreed, now)
+        if self._tasks.is_ready("commit", now) and (change := self.gateways.select_change(state, agreed, now)):
+            self._start_commit(change, now)
         is_busy = not self._tasks.is_ready("commit", now) or self.membership.is_rate_limited(now.monotonic)
         if is_busy or self._evacuate_slow_members(state, agreed, now) or not agreed.failed.isdisjoint(members):
             return
@@ -258,6 +273,8 @@ class Reconciler:
         """Commit `change` unless it is a reason to withhold one. Return why it has not taken effect yet."""
         if isinstance(change, str):
             return change
+        if self.gateways.failed:  # they leave in the same epoch as the workers of their domain
+            change = replace(change, gateways=GatewayChange(self.gateways.failed))
 
         async def commit_change() -> None:
             if not change.evacuations:

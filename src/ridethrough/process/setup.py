@@ -6,6 +6,7 @@ import ctypes
 import fcntl
 import gc
 import itertools
+import logging
 import os
 import platform
 import resource
@@ -17,6 +18,8 @@ from typing import Any
 import uvloop
 
 from ridethrough.process.logs import configure_logging, flush_logs
+
+logger = logging.getLogger(__name__)
 
 TRIM_POLL_INTERVAL = 2.0
 TRIM_GROWTH_BYTES = 1 << 20
@@ -71,7 +74,7 @@ def reserve_descriptors() -> None:
 
 
 def run_process(node_name: str, serve: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
-    """Run `serve(shutdown)` with logs on standard error. SIGTERM and SIGINT set `shutdown`."""
+    """Run `serve(shutdown)` with logs on standard error. SIGTERM, SIGINT and SIGHUP set `shutdown`."""
     configure_logging(node_name)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if hard_limit != resource.RLIM_INFINITY:
@@ -82,8 +85,14 @@ def run_process(node_name: str, serve: Callable[[asyncio.Event], Coroutine[Any, 
 
     async def serve_until_signal() -> None:
         shutdown = asyncio.Event()
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, shutdown.set)
+
+        def handle_signal(signal_number: signal.Signals) -> None:
+            logger.info("stopping", extra={"signal": signal_number.name})
+            shutdown.set()
+
+        is_hangup_ignored = signal.getsignal(signal.SIGHUP) is signal.SIG_IGN  # as under `nohup`
+        for signal_number in (signal.SIGTERM, signal.SIGINT, *(() if is_hangup_ignored else (signal.SIGHUP,))):
+            asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal, signal_number)
         await serve(shutdown)
 
     try:

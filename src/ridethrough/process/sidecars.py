@@ -108,7 +108,7 @@ def fork_sidecars(
 
 def _supervise_sidecars(sidecars: dict[Sidecar, ApplicationFactory], read_end: int, write_end: int) -> None:
     os.close(write_end)
-    for signal_number in (signal.SIGINT, signal.SIGTERM):  # for the whole group; the sidecars must not be killed by it
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # for the whole group; the parent stops them
         signal.signal(signal_number, signal.SIG_IGN)
     processes: dict[Sidecar, BaseProcess] = {}
     exit_statuses: dict[Sidecar, int | None] = {}

@@ -207,4 +207,9 @@ class LocalCluster:
                     (await asyncio.open_connection(*split_address(self.topology.get_address(node, "http"))))[1].close()
             except OSError:
                 return f"{node.name} is starting"
+            address = self.topology.get_address(node, "frames")
+            if node.name in process_ids and not any(
+                item.incarnation and item.address == address for item in epoch.gateways
+            ):
+                return f"{node.name} has not joined"
         return None

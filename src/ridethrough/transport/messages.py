@@ -352,7 +352,6 @@ class GatewayHeartbeat(Message, frozen=True):
     """From a gateway to every placer. The first one registers it."""
 
     member: GatewayMember
-    is_leaving: bool = False
 
 
 class GatewayRefusal(Message, frozen=True):

@@ -14,7 +14,7 @@ from ridethrough.cli.views.formatting import format_coverage, format_shortfall, 
 from ridethrough.cli.views.terminal import console, create_table, error_console
 from ridethrough.client.admin import AdminClient
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.reports.status import ChangeReport, LivenessStatus, MeasuredDemand, Status
+from ridethrough.model.reports.status import ChangeReport, GatewayStatus, LivenessStatus, MeasuredDemand, Status
 from ridethrough.model.resources import CPU
 
 if TYPE_CHECKING:
@@ -26,7 +26,14 @@ HEAVY_OPERATOR_CPU = 0.1
 MAX_LISTED_OPERATORS = 15
 MAX_LISTED_HOSTS = 5
 SHORTFALL_TIMEOUT = 5.0
-STATE_STYLES = {"down": "red", "probation": "yellow", "degraded": "yellow", "drained": "blue", "up": "green"}
+STATE_STYLES = {
+    "down": "red",
+    "probation": "yellow",
+    "degraded": "yellow",
+    "drained": "blue",
+    "draining": "blue",
+    "up": "green",
+}
 
 
 def _describe_liveness(liveness: LivenessStatus) -> list[str]:
@@ -61,6 +68,14 @@ def _format_measured_demands(demands: list[MeasuredDemand]) -> list[str]:
     if len(lines) > MAX_LISTED_OPERATORS:
         lines[MAX_LISTED_OPERATORS:] = ["Further operators exceed their demands; see --json"]
     return lines
+
+
+def _render_gateways(gateways: dict[str, GatewayStatus]) -> RenderableType:
+    table = create_table("Gateway", "State", "Cluster", "First owner of", "Second owner of", numeric=slice(3, 5))
+    for name, item in gateways.items():
+        counts = f"{item.first_source_count:,}", f"{item.second_source_count:,}"
+        table.add_row(Text(name), Text(item.state, STATE_STYLES[item.state]), item.cluster or "", *counts)
+    return table
 
 
 def render_status(status: Status) -> RenderableType:
@@ -113,6 +128,7 @@ def render_status(status: Status) -> RenderableType:
         pipelines if status.pipelines else "No pipeline is deployed; run `ridethrough deploy`.",
         "",
         clusters,
+        *(("", _render_gateways(status.gateways)) if status.gateways else ()),
     )
 
 

@@ -1,6 +1,7 @@
 """Why an epoch was committed, which gateways it includes, and which running workers it excludes."""
 
 from enum import StrEnum
+from typing import Annotated
 
 import msgspec
 
@@ -43,11 +44,13 @@ class Evacuation(msgspec.Struct, frozen=True):
 class GatewayMember(msgspec.Struct, frozen=True):
     name: str
     cluster: str  # empty if it is outside every failure domain
-    capacity: int  # readings/s
+    capacity: Annotated[int, msgspec.Meta(ge=1)]  # readings/s
     incarnation: int  # its identifier as an owner; 0 if it is down
     address: str  # HOST:PORT, for other gateways
     max_lead_ms: int  # by which a reading that it has accepted can be ahead of fleet time
     http_address: str = ""  # a process with the same one is its successor, and has its record of early readings
+    is_leaving: bool = False  # it has been asked to stop
+    unreachable: tuple[int, ...] = ()  # gateways that have recently not answered it, so they share no shard with it
     is_draining: bool = False  # it is leaving, or its cluster is drained
-    last_incarnation: int = 0  # while it is down
+    last_incarnation: int = 0  # while it is down; in a heartbeat, its incarnation once it has been a member
     down_ms: int = 0  # since when

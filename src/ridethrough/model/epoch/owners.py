@@ -64,6 +64,8 @@ class Shard(msgspec.Struct, frozen=True):
     generation: int  # the epoch in which `owners` last changed
     start_ns: int = 0  # since no earlier owner remained: no window that starts before this time counts
     changed_ms: int = 0  # when `owners` last changed
+    # Of each owner: the epoch since which it has had that role or been the second owner. 0 if it had no predecessor.
+    join_epochs: tuple[int, ...] = ()
 
 
 class Fence(msgspec.Struct, frozen=True):

@@ -78,6 +78,15 @@ class PlacerStatus(msgspec.Struct, frozen=True):
     is_store_leader: bool
 
 
+class GatewayStatus(msgspec.Struct, frozen=True):
+    cluster: str | None
+    state: Literal["up", "draining", "down"]
+    address: str  # of its HTTP port
+    capacity: int  # readings/s
+    first_source_count: int  # in the HTTP shards of all pipelines, as their first owner
+    second_source_count: int
+
+
 class CertificateExpiry(msgspec.Struct, frozen=True, order=True):
     time: datetime
     host: str
@@ -132,6 +141,7 @@ class Status(msgspec.Struct, frozen=True):
     unreplicated_operators: list[str] = []  # with a replica that is loading or lacks the state; at most 200
     removed_placers: tuple[int, ...] = ()  # indices that never become members again
     change_refusal: str | None = None  # only with `check_changes=true`: why the placer would refuse an admin change
+    gateways: dict[str, GatewayStatus] = {}  # the members, by name
 
 
 class AdminChange(msgspec.Struct, frozen=True):

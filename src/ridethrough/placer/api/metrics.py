@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 from prometheus_client import Metric
 
 from ridethrough.model.reports.status import ClusterStatus
+from ridethrough.placer.api.gateways import collect_gateway_metrics
 from ridethrough.placer.api.liveness import collect_liveness_metrics
 from ridethrough.placer.api.operator_health import list_unready_operators
 from ridethrough.placer.api.overview import Overview, PipelineOverview
@@ -20,9 +21,8 @@ def collect_placer_metrics(core: PlacerCore, member: MemberStatus | None, now: f
     """Reads `core`, so call it on the event loop. `member` is the local etcd voter's status."""
     health = build_health(core, now)
     store = core.evidence.report
-    unready = list_unready_operators(
-        core.operator_reports, core.controller.state.epoch if core.controller.state else None
-    )
+    epoch = core.controller.state.epoch if core.controller.state else None
+    unready = list_unready_operators(core.operator_reports, epoch)
     return [
         create_family(
             "operator_failing",
@@ -43,6 +43,7 @@ def collect_placer_metrics(core: PlacerCore, member: MemberStatus | None, now: f
             core.controller.last_commit_seconds,
         ),
         *collect_liveness_metrics(core, now),
+        *collect_gateway_metrics(epoch),
         create_gauge("probe_timeout_seconds", "Current timeout of a probe to a worker", core.detector.probe_timeout),
         create_family("store_state", "1 for the store member's state", ["state"], {(store.state,): 1}),
         create_gauge(

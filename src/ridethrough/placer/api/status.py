@@ -6,6 +6,7 @@ from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.documents.placement import RepairState
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.reports.status import ClusterState, ClusterStatus, Health, PipelineStatus, PlacerStatus, Status
+from ridethrough.placer.api.gateways import build_gateway_statuses
 from ridethrough.placer.api.liveness import build_liveness_status
 from ridethrough.placer.api.operator_health import list_unready_operators, list_unreplicated_operators
 from ridethrough.placer.api.reports import list_assignments
@@ -134,6 +135,7 @@ def build_status(core: PlacerCore, state: State, pipelines: dict[str, PipelineSt
         liveness=build_liveness_status(core, now),
         clusters=build_cluster_statuses(core, state),
         drained=epoch.drained_targets,
+        gateways=build_gateway_statuses(epoch),
         removed_placers=epoch.placers.removed_indices,
         measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
         unreplicated_operators=list_unreplicated_operators(core.controller.reports, state),

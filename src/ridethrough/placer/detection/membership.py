@@ -9,6 +9,7 @@ from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import CauseKind, Evacuation, RunningReplicas
 from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.detection.startup import RECONNECTION_PERIOD
+from ridethrough.placer.gateways.members import NO_GATEWAY_CHANGE, GatewayChange
 from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
 
@@ -44,6 +45,7 @@ class MembershipChange:
     is_prepared: bool = False  # `failed` is one of `State.prepared_failures`
     evacuations: Collection[Evacuation] = ()  # whose members are `failed`
     placers: PlacerSet | None = None  # if they change
+    gateways: GatewayChange = NO_GATEWAY_CHANGE
 
 
 @dataclass(slots=True)

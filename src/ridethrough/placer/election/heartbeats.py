@@ -29,9 +29,8 @@ class HeartbeatSender:
         self.links.remove_disconnected()
         self.links.set_addresses(addresses, now)
 
-    def send_heartbeat(self, heartbeat: PlacerHeartbeat, now: float) -> None:
+    def send_heartbeat(self, heartbeat: PlacerHeartbeat, votes: Votes, now: float) -> None:
         """Send `heartbeat` if it is due, or if it or the votes have changed."""
-        votes = self._detector.get_votes()
         has_new_votes = votes is not self._sent_votes or now >= self._vote_time + VOTE_REFRESH_INTERVAL
         if has_new_votes or heartbeat != self._sent_heartbeat or now >= self._next_heartbeat_time:
             self._sent_heartbeat, self._next_heartbeat_time = heartbeat, now + HEARTBEAT_INTERVAL - TICK_INTERVAL / 2

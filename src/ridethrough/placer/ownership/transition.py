@@ -11,11 +11,13 @@ from pyroaring import BitMap
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.encoding import decode_blob
+from ridethrough.model.epoch import CauseKind
 from ridethrough.model.epoch.owners import Fence, Ownership
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.planning import plan_gateways
 
 
 class _CatalogNames(msgspec.Struct):
@@ -78,6 +80,8 @@ def build_ownership_fields(
     if previous is None:
         return {}
     mapper, ownerships = SourceMapper(previous.specification, specification), {}
+    now_ms, is_restore = int(wall_time * 1000), change.cause is CauseKind.RESTORE
+    plan = plan_gateways(previous.epoch, specification, change.gateways, number, now_ms, mapper.map_sources, is_restore)
     for name, version in specification.pipelines.items():
         ownership = previous.epoch.find_ownership(name)
         if name in updated:
@@ -85,10 +89,11 @@ def build_ownership_fields(
         elif ownership.generation:
             ownership = _remap_ownership(ownership, mapper, number)
         ownerships[name] = replace(
-            ownership, fences=_remove_expired(ownership.fences, version.graph.pipeline, wall_time)
+            ownership,
+            fences=_remove_expired(ownership.fences, version.graph.pipeline, wall_time),
+            shards=plan.shards[name],
         )
-    gateways = previous.epoch.gateways
     return {
-        "gateways": gateways,
+        "gateways": plan.gateways,
         "ownerships": tuple(item for item in ownerships.values() if item.generation or item.shards),
     }

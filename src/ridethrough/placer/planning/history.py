@@ -14,6 +14,7 @@ from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
 from ridethrough.placer.epochs.recent_history import append_entry
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.epochs.verification import verify_epoch
+from ridethrough.placer.gateways.members import append_changes
 from ridethrough.placer.planning.fleet import Fleet, find_target_slots, list_machine_indices
 
 MAX_NAMES_IN_CAUSE = 12
@@ -92,8 +93,11 @@ def finish_state(
     base: State | None, draft: State, changes: tuple[AdminChange, ...] = ()
 ) -> tuple[State, StoredHistoryEntry]:
     """Encode and verify the epoch of `draft`, which follows `base`. Its history entry lists `changes`."""
-    entry = replace(build_history_entry(base, draft), changes=changes)
-    epoch = replace(draft.epoch, recent_history=append_entry(base.epoch.recent_history if base else (), entry))
+    cause = append_changes(draft.epoch, base.epoch) if base else draft.epoch.cause
+    entry = replace(build_history_entry(base, draft), cause=cause, changes=changes)
+    epoch = replace(
+        draft.epoch, cause=cause, recent_history=append_entry(base.epoch.recent_history if base else (), entry)
+    )
     record = decode_record(RUN_LENGTH_ENCODER.encode(epoch), {}, draft.record)
     verify_epoch(record, draft.specification)
     return State(record, draft.specification), replace(entry, digest=record.digest.hex())

@@ -90,7 +90,7 @@ def fork_isolated_process(name: str, connection: socket.socket, main: Callable[[
         gc.freeze()  # collecting the parent's objects would copy their pages and close reused descriptors
         exit_with_parent(parent_id)
         signal.set_wakeup_fd(-1)
-        for signal_number in (signal.SIGTERM, signal.SIGINT):  # a stopping worker needs its operators for the handover
+        for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):  # a stopping worker needs its operators
             signal.signal(signal_number, signal.SIG_IGN)
         os.closerange(3, connection.fileno())
         os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))

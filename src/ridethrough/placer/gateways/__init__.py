@@ -1,0 +1,1 @@
+"""Detects gateway failures, admits gateways, and assigns their shards."""

@@ -1,0 +1,138 @@
+"""One placer's votes on which gateways have failed and which may join. Performs no I/O and reads no clock.
+
+A member has failed if its link has closed, if it has been silent for its timeout, or if it has missed two heartbeats
+while every worker of its cluster has failed. Times are on the observer clock.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from ridethrough.model.decay import DecayingValue
+from ridethrough.model.epoch import Epoch
+from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, GatewayMember
+from ridethrough.transport.messages import GatewayHeartbeat, GatewayRefusal, Votes
+from ridethrough.transport.node import Link
+
+SUSPICION_TIMEOUT = 2 * GATEWAY_HEARTBEAT_INTERVAL
+# A heartbeat waits for the gateway's event loop, so the timeout follows the longest recent gap.
+MIN_TIMEOUT, MAX_TIMEOUT = 0.3, 1.0
+GAP_FACTOR, GAP_HALF_LIFE = 2.0, 5.0
+INITIAL_GAP = 0.3  # a new gateway loads its pipelines' catalogs
+CONNECTION_TIMEOUT = 2.0  # for a member that has not yet connected to this placer; above its reconnection backoff
+# The readmission backoff doubles with each recent failure, which bounds the epochs of a flapping gateway.
+BASE_BACKOFF, MAX_BACKOFF, FAILURE_HALF_LIFE = 0.25, 30.0, 60.0
+MAX_URGENT_BACKOFF = 1.0  # while no gateway is up
+REFUSAL_INTERVAL = 1.0
+
+
+@dataclass(slots=True)
+class _Process:
+    heard_time: float
+    link: Link | None = None
+    member: GatewayMember | None = None  # from its latest heartbeat
+    responsive_time: float = math.inf  # since which it has not timed out
+    refusal_time: float = -math.inf
+    peak_gap: DecayingValue = field(default_factory=lambda: DecayingValue(GAP_HALF_LIFE))
+
+    def has_timed_out(self, now: float) -> bool:
+        timeout = min(max(GAP_FACTOR * self.peak_gap.get_value(self.heard_time), MIN_TIMEOUT), MAX_TIMEOUT)
+        return now >= self.heard_time + timeout
+
+
+class GatewayDetector:
+    def __init__(self) -> None:
+        self.members: dict[int, GatewayMember] = {}  # that are up in the latest epoch, by incarnation
+        self.suspects: frozenset[int] = frozenset()  # members that have missed heartbeats, or have failed
+        self._processes: dict[int, _Process] = {}
+        self._incarnations: dict[Link, int] = {}
+        self._cluster_workers: dict[str, frozenset[int]] = {}  # of the members' clusters
+        self._cluster_names: frozenset[str] | None = None
+        self._failure_counts: dict[str, DecayingValue] = {}  # by name
+        self._failed = self._joined = frozenset[int]()
+        self._merged_votes = (Votes(), Votes())  # the workers' votes, and those with the gateways'
+
+    def get_report(self, incarnation: int) -> GatewayMember | None:
+        """Return the content of the gateway's latest heartbeat."""
+        return self._processes[incarnation].member if incarnation in self._processes else None
+
+    def record_epoch(self, epoch: Epoch, now: float) -> None:
+        previous, self.members = self.members, {item.incarnation: item for item in epoch.gateways if item.incarnation}
+        names = {item.name for item in epoch.gateways}
+        self._failure_counts = {name: count for name, count in self._failure_counts.items() if name in names}
+        for incarnation, member in previous.items():
+            report = self.get_report(incarnation) or member
+            if incarnation not in self.members and not report.is_leaving:
+                self._failure_counts.setdefault(member.name, DecayingValue(FAILURE_HALF_LIFE)).add_amount(1, now)
+        self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
+        for incarnation in self.members:
+            self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
+        self._cluster_names = frozenset(epoch.cluster_names)
+        self._cluster_workers = {
+            name: frozenset(epoch.incarnations[epoch.get_cluster_slots(epoch.cluster_names.index(name))].tolist()) - {0}
+            for name in self._cluster_names.intersection(item.cluster for item in self.members.values())
+        }
+
+    def record_heartbeat(self, link: Link, heartbeat: GatewayHeartbeat, now: float) -> None:
+        member = heartbeat.member
+        process = self._processes.setdefault(member.incarnation, _Process(now))
+        if process.link is None or process.has_timed_out(now):
+            process.responsive_time = now
+        if (gap := INITIAL_GAP if process.member is None else now - process.heard_time) <= MAX_TIMEOUT:
+            process.peak_gap.record_peak(gap, now)
+        process.heard_time, process.link, process.member = now, link, member
+        self._incarnations[link] = member.incarnation
+        if now >= process.refusal_time + REFUSAL_INTERVAL and (reason := self._find_refusal(member)):
+            process.refusal_time = now
+            link.send(GatewayRefusal(reason))
+
+    def handle_close(self, link: Link) -> None:
+        incarnation = self._incarnations.pop(link, 0)
+        if (process := self._processes.get(incarnation)) is not None and process.link is link:
+            process.link, process.heard_time = None, -math.inf
+            if incarnation not in self.members:
+                del self._processes[incarnation]
+
+    def add_votes(self, worker_votes: Votes, now: float) -> Votes:
+        """Return `worker_votes` with the votes on gateways, as the same object until either changes."""
+        failed, suspects = set(), set()
+        for incarnation, member in self.members.items():
+            if now >= (process := self._processes[incarnation]).heard_time + SUSPICION_TIMEOUT:
+                suspects.add(incarnation)
+                workers = self._cluster_workers.get(member.cluster)
+                if (
+                    process.heard_time == -math.inf
+                    or process.has_timed_out(now)
+                    or (workers and workers <= worker_votes.failed)
+                ):
+                    failed.add(incarnation)
+        self.suspects = frozenset(suspects)
+        joined = {key for key, item in self._processes.items() if key not in self.members and self._may_join(item, now)}
+        if worker_votes is not self._merged_votes[0] or failed != self._failed or joined != self._joined:
+            self._failed, self._joined = frozenset(failed), frozenset(joined)
+            votes = replace(worker_votes, failed_gateways=self._failed, joined_gateways=self._joined)
+            self._merged_votes = (worker_votes, votes)
+        return self._merged_votes[1]
+
+    def _may_join(self, process: _Process, now: float) -> bool:
+        member = process.member
+        if member is None or member.is_leaving or process.has_timed_out(now) or self._cluster_names is None:
+            return False
+        count = self._failure_counts[member.name].get_value(now) if member.name in self._failure_counts else 0.0
+        backoff = min(BASE_BACKOFF * (2**count - 1), MAX_BACKOFF if self.members else MAX_URGENT_BACKOFF)
+        return now >= process.responsive_time + backoff and self._find_refusal(member) is None
+
+    def _find_refusal(self, member: GatewayMember) -> str | None:
+        if member.incarnation in self.members or self._cluster_names is None:
+            return None
+        if member.cluster and member.cluster not in self._cluster_names:
+            return f"the inventory has no cluster {member.cluster!r}; correct `cluster` in the gateway's file"
+        for incarnation, other in self.members.items():
+            if (
+                other.name == member.name
+                and incarnation not in self.suspects
+                and other.http_address != member.http_address
+            ):
+                return f"the gateway at {other.http_address} has the name {member.name!r}; give each its own `name`"
+        return None

@@ -1,0 +1,119 @@
+"""Computes an epoch's gateways and HTTP shards from the previous epoch's. Performs no I/O and reads no clock."""
+
+import math
+import zlib
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from pyroaring import BitMap
+
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.encoding import decode_blob
+from ridethrough.model.epoch import Epoch
+from ridethrough.model.epoch.membership import GatewayMember
+from ridethrough.model.epoch.owners import Shard
+from ridethrough.placer.epochs.specification import PipelineVersion, Specification
+from ridethrough.placer.gateways.members import RETENTION_MS, GatewayChange, mark_down, remove_expired, update_members
+from ridethrough.placer.gateways.preferences import GatewayPool, Range
+from ridethrough.placer.gateways.shards import ShardPlanner
+
+
+class GatewayPlan(NamedTuple):
+    gateways: tuple[GatewayMember, ...]
+    shards: dict[str, tuple[Shard, ...]]  # by pipeline
+
+
+class _CatalogCounts(msgspec.Struct):
+    declared_counts: IntArray
+    has_metrics: BoolArray | None = None
+
+
+_midpoints: WeakKeyDictionary[PipelineVersion, FloatArray] = WeakKeyDictionary()
+
+
+def _compute_midpoints(version: PipelineVersion) -> FloatArray:
+    """Return the share of all readings that precedes each source's middle. One without a rate counts as the mean."""
+    if version not in _midpoints:
+        catalog = decode_blob(version.catalog_blob.data, _CatalogCounts)
+        counts = catalog.declared_counts
+        weights = np.where(counts > 0, counts, counts[counts > 0].mean() if counts.any() else 1.0)
+        if catalog.has_metrics is not None:
+            weights *= np.maximum(catalog.has_metrics.reshape(len(counts), -1).sum(axis=1), 1)
+        _midpoints[version] = (weights.cumsum() - weights / 2) / weights.sum()
+    return _midpoints[version]
+
+
+def _divide_sources(pool: GatewayPool, version: PipelineVersion) -> list[Range]:
+    """The name rotates the gateways, or every pipeline with few sources would prefer the same ones."""
+    return pool.divide_items(_compute_midpoints(version), zlib.crc32(version.name.encode()))
+
+
+def _get_open_ms(version: PipelineVersion) -> int:
+    return version.graph.pipeline.window_ms + version.graph.pipeline.deadline_ms
+
+
+def _list_owners(shards: dict[str, tuple[Shard, ...]]) -> set[int]:
+    return {owner for items in shards.values() for shard in items for owner in shard.owners}
+
+
+def _index_members(members: Sequence[GatewayMember]) -> dict[int, GatewayMember]:
+    return {item.incarnation or item.last_incarnation: item for item in members}
+
+
+def plan_gateways(
+    previous: Epoch,
+    specification: Specification,
+    change: GatewayChange,
+    number: int,
+    now_ms: int,
+    map_sources: Callable[[str, BitMap], BitMap] = lambda _, sources: sources,
+    is_restore: bool = False,
+) -> GatewayPlan:
+    """`map_sources(pipeline, sources)` converts indices from the catalogs of `previous` to those of `specification`."""
+    inventory, pipelines = specification.inventory, specification.pipelines
+    if not (previous.gateways or change.reported):
+        return GatewayPlan((), dict.fromkeys(pipelines, ()))
+    shards = {
+        name: tuple(
+            replace(shard, sources=map_sources(name, shard.sources)) for shard in previous.find_ownership(name).shards
+        )
+        for name in pipelines
+    }
+    drained = {
+        inventory.clusters[index].name for name in specification.drained for index in inventory.find_clusters(name)
+    }
+    members = update_members(previous.gateways, change, drained, now_ms)
+    if change.may_move:
+        members = remove_expired(members, _list_owners(shards), now_ms)
+    pool, former = GatewayPool(members, inventory), _index_members(previous.gateways)
+    # A gateway reports its `last_incarnation` once it has been a member.
+    has_unknown_owners = is_restore or any(item.last_incarnation not in (0, *former) for item in change.reported)
+    for name, version in pipelines.items():
+        if pool.live or shards[name]:
+            planner = ShardPlanner(
+                pool, former, number, now_ms, _get_open_ms(version), change.may_move, has_unknown_owners
+            )
+            shards[name] = planner.plan_shards(shards[name], _divide_sources(pool, version))
+    owners = _list_owners(shards) | {0}
+    members = [
+        mark_down(item, now_ms) if item.is_leaving and item.incarnation not in owners else item for item in members
+    ]
+    return GatewayPlan(tuple(members), shards)
+
+
+def find_step_time(epoch: Epoch, specification: Specification) -> float:
+    """Return the Unix milliseconds from which a change with `may_move` would move a shard or forget a gateway."""
+    shards = {name: epoch.find_ownership(name).shards for name in specification.pipelines}
+    owners = _list_owners(shards)
+    down = (item for item in epoch.gateways if not item.incarnation and item.last_incarnation not in owners)
+    times: list[float] = [item.down_ms + RETENTION_MS for item in down]
+    pool, former = GatewayPool(epoch.gateways, specification.inventory), _index_members(epoch.gateways)
+    for name, version in specification.pipelines.items():
+        if shards[name]:
+            planner = ShardPlanner(pool, former, epoch.number + 1, 0, _get_open_ms(version), may_move=True)
+            times.append(planner.find_step_time(shards[name], _divide_sources(pool, version)))
+    return min(times, default=math.inf)
