@@ -23,7 +23,7 @@ INITIAL_GAP = 0.3  # a new gateway loads its pipelines' catalogs
 CONNECTION_TIMEOUT = 2.0  # for a member that has not yet connected to this placer; above its reconnection backoff
 # The readmission backoff doubles with each recent failure, which bounds the epochs of a flapping gateway.
 BASE_BACKOFF, MAX_BACKOFF, FAILURE_HALF_LIFE = 0.25, 30.0, 60.0
-MAX_URGENT_BACKOFF = 1.0  # while no gateway is up
+MAX_URGENT_BACKOFF = 1.0  # while no gateway is up, unless this one has kept its shards and so works anyway
 REFUSAL_INTERVAL = 1.0
 
 
@@ -49,6 +49,7 @@ class GatewayDetector:
         self._incarnations: dict[Link, int] = {}
         self._cluster_workers: dict[str, frozenset[int]] = {}  # of the members' clusters
         self._cluster_names: frozenset[str] | None = None
+        self._owners: set[int] = set()  # of shards
         self._failure_counts: dict[str, DecayingValue] = {}  # by name
         self._failed = self._joined = frozenset[int]()
         self._merged_votes = (Votes(), Votes())  # the workers' votes, and those with the gateways'
@@ -68,6 +69,7 @@ class GatewayDetector:
         self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
         for incarnation in self.members:
             self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
+        self._owners = {owner for item in epoch.ownerships for shard in item.shards for owner in shard.owners}
         self._cluster_names = frozenset(epoch.cluster_names)
         self._cluster_workers = {
             name: frozenset(epoch.incarnations[epoch.get_cluster_slots(epoch.cluster_names.index(name))].tolist()) - {0}
@@ -120,7 +122,10 @@ class GatewayDetector:
         if member is None or member.is_leaving or process.has_timed_out(now) or self._cluster_names is None:
             return False
         count = self._failure_counts[member.name].get_value(now) if member.name in self._failure_counts else 0.0
-        backoff = min(BASE_BACKOFF * (2**count - 1), MAX_BACKOFF if self.members else MAX_URGENT_BACKOFF)
+        backoff = min(
+            BASE_BACKOFF * (2**count - 1),
+            MAX_BACKOFF if self.members or member.incarnation in self._owners else MAX_URGENT_BACKOFF,
+        )
         return now >= process.responsive_time + backoff and self._find_refusal(member) is None
 
     def _find_refusal(self, member: GatewayMember) -> str | None:

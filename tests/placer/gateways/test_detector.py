@@ -1,0 +1,131 @@
+"""One placer's votes on gateways, and the leader's epochs for them."""
+
+import pytest
+
+from ridethrough.placer.gateways.detector import CONNECTION_TIMEOUT, MAX_TIMEOUT, MIN_TIMEOUT, GatewayDetector
+from ridethrough.placer.gateways.policy import MAX_FAILURE_DELAY, GatewayPolicy
+from ridethrough.transport.messages import GatewayHeartbeat, Votes
+from ridethrough.transport.node import Instant
+from tests.epochs import RecordingLink
+from tests.placer.gateways.fleet import Fleet, make_member
+
+TICK = 0.0125
+
+
+class Placer:
+    """A single placer, whose own votes are the majority's."""
+
+    def __init__(self, gateway_count=2):
+        self.fleet, self.detector, self.now = Fleet(), GatewayDetector(), 0.0
+        self.policy = GatewayPolicy(self.detector)
+        self.members = {index: make_member(index) for index in range(gateway_count)}
+        self.links = {index: RecordingLink() for index in range(8)}
+        self.worker_votes, self.causes = Votes(), []
+        self.detector.record_epoch(self.fleet.state.epoch, 0.0)
+        self.run(30)
+        self.causes.clear()
+
+    def run(self, seconds, silent=()):
+        for tick in range(round(seconds / TICK)):
+            self.now += TICK
+            self.fleet.now_ms = 10**6 + int(self.now * 1000)
+            for index, member in self.members.items() if tick % 4 == 0 else ():
+                if index not in silent:
+                    self.detector.record_heartbeat(self.links[index], GatewayHeartbeat(member), self.now)
+            votes, now = (
+                self.detector.add_votes(self.worker_votes, self.now),
+                Instant(self.now, self.fleet.now_ms / 1000),
+            )
+            self.policy.update_failures(votes, now)
+            change = self.policy.select_repair(bool(self.worker_votes.failed), now)
+            if change := change or self.policy.select_change(self.fleet.state, votes, now):
+                self.fleet.commit(**vars(change.gateways))
+                self.detector.record_epoch(self.fleet.state.epoch, self.now)
+                self.causes.append(self.fleet.state.epoch.cause)
+
+
+def test_a_closed_link_is_a_failure_at_once_and_a_restart_joins_under_the_same_name():
+    placer = Placer()
+    placer.detector.handle_close(placer.links[0])
+    placer.run(2 * TICK, silent=[0])
+    assert placer.causes == ["gateway failed: g0"]
+    placer.members[0], placer.links[0] = make_member(0, 200), RecordingLink()
+    placer.run(0.5)
+    assert placer.causes[1:] == ["gateway joined: g0"] and set(placer.detector.members) == {200, 101}
+
+
+def test_a_silent_gateway_fails_after_the_timeout():
+    placer = Placer()
+    placer.run(MIN_TIMEOUT - 0.05, silent=[0])
+    assert not placer.causes
+    placer.run(0.05, silent=[0])
+    assert placer.causes == ["gateway failed: g0"]
+
+
+def test_a_gateway_that_is_silent_with_its_cluster_is_part_of_the_workers_votes():
+    placer = Placer()
+    placer.run(0.1, silent=[0, 1])
+    votes = placer.detector.add_votes(Votes(failed=frozenset({1, 2, 3})), placer.now)  # c0, and half of c1
+    assert (votes.failed, votes.failed_gateways) == ({1, 2, 3}, {100})
+
+
+def test_a_gateway_outlives_the_workers_of_its_cluster():
+    placer = Placer()
+    placer.worker_votes = Votes(failed=frozenset({1, 2}))
+    placer.run(2)
+    assert not placer.causes
+
+
+def test_a_gateways_failure_waits_briefly_for_the_repair_of_suspected_workers():
+    placer = Placer()
+    placer.worker_votes = Votes(failed=frozenset({1}))
+    placer.detector.handle_close(placer.links[0])
+    placer.run(MAX_FAILURE_DELAY - TICK, silent=[0])
+    assert not placer.causes and placer.policy.failed == {100}
+    placer.run(4 * TICK, silent=[0])
+    assert placer.causes == ["gateway failed: g0"]
+
+
+def test_a_gateway_whose_stalls_grow_with_its_load_stays_a_member():
+    placer = Placer()
+    for stall_seconds in (0.15, 0.25, 0.4, 0.6, 0.8, 0.8, 0.8):
+        placer.run(stall_seconds, silent=[0])
+        placer.run(0.2)
+    assert not placer.causes
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_a_flapping_gateway_causes_few_epochs_and_returns_once_it_is_stable(gateway_count):
+    placer = Placer(gateway_count)
+    for _ in range(60):
+        placer.run(MAX_TIMEOUT + 0.1, silent=[0])
+        placer.run(0.9)
+    assert 2 <= len(placer.causes) <= 20, placer.causes
+    placer.run(5)
+    assert 100 in placer.detector.members
+
+
+def test_a_new_placer_waits_for_the_members_to_connect():
+    detector = GatewayDetector()
+    detector.record_epoch(Fleet(make_member(0)).state.epoch, 0.0)
+    votes = Votes()
+    assert detector.add_votes(votes, 0.0) is detector.add_votes(votes, CONNECTION_TIMEOUT)
+    assert detector.add_votes(votes, CONNECTION_TIMEOUT + MAX_TIMEOUT).failed_gateways == {100}
+
+
+def test_shards_outlast_the_isolation_of_the_placers():
+    placer = Placer(4)
+    owners = [(shard.owners, shard.start_ns) for shard in placer.fleet.shards]
+    placer.run(5, silent=range(4))
+    placer.run(1, silent=range(1, 4))
+    placer.run(2)
+    assert len(placer.causes) == 2 and len(placer.detector.members) == 4
+    assert [(shard.owners, shard.start_ns) for shard in placer.fleet.shards] == owners
+
+
+@pytest.mark.parametrize(("fields", "reason"), [({"name": "g0"}, "host0:1 has the name"), ({"cluster": "x"}, "'x'")])
+def test_a_refused_gateway_learns_why(fields, reason):
+    placer = Placer()
+    placer.members[2] = make_member(2, **fields)
+    placer.run(2)
+    assert not placer.causes and reason in placer.links[2].messages[0].reason
