@@ -26,7 +26,7 @@ def make_batch(graph, window, sources, values):
     """Return a batch with one reading for each source."""
     counts, readings = np.ones((len(sources), 1), int), np.array(values, float)[:, None]
     rows = reduce_sources(SourceWindows(np.array(sources), counts, np.zeros(len(sources), bool), readings))
-    return messages.Batch(1, graph.schema_digest, window, 0.0, rows.tobytes())
+    return messages.Batch(1, graph.schema_digest, window, rows.tobytes())
 
 
 class MemoryLink:

@@ -1,11 +1,11 @@
 """Results hold what the senders sent through gateway restarts, and the simulation notices when a safeguard is gone."""
 
 import pytest
+from ridethrough.worker.dataflow.source_history import SourceHistory
 
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
 from ridethrough.testbed.history.report import Promise
-from ridethrough.worker.dataflow.source_history import SourceHistory
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule
 

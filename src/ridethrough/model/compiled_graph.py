@@ -23,8 +23,6 @@ from ridethrough.model.resources import MEMORY, expand_resources
 MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incomplete result is delivered
 DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 MAX_LEAD_MS = 120_000  # a window that starts later than this is refused, which bounds a worker's memory
-CONFLICT_PERIOD_MS = 10_000  # for which a source stays contested after its producers' copies have differed
-MAX_WAIT_SHARE = 0.8  # of the deadline, after which no window waits for readings that may not exist
 
 
 class OperatorSpec(msgspec.Struct, frozen=True):
@@ -59,15 +57,6 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     angle_metrics: tuple[str, ...] = ()
     source_name_blob: bytes = b""  # compressed; only the processes of the operators in `specs` decode it
     operator_schema_digest: bytes = b""  # of the pipeline name, source list, metrics and window length
-
-    @property
-    def conflict_window_count(self) -> int:
-        """The windows in which a source is contested, from the one in which its copies differed."""
-        return 1 + max(CONFLICT_PERIOD_MS // self.window_ms, 2)
-
-    @property
-    def row_format(self) -> tuple[int, tuple[str, ...], tuple[str, ...]]:
-        return self.window_ms, self.metrics, self.angle_metrics
 
     @cached_property
     def is_angle(self) -> BoolArray:
@@ -172,10 +161,6 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     def get_deadline(self, window: int) -> float:
         """Return the Unix time in seconds at which the result of `window` is due."""
         return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
-
-    def get_wait_limit(self, window: int) -> float:
-        """Return the Unix time at MAX_WAIT_SHARE of the deadline of `window`."""
-        return ((window + 1) * self.window_ms + MAX_WAIT_SHARE * self.deadline_ms) / 1000
 
     def get_release_time(self, window: int) -> float:
         """Return the Unix time at which subscribers stop waiting for a better result of `window`."""

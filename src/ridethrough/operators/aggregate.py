@@ -16,33 +16,22 @@ from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_sources
 from ridethrough.model.data.summary import Annotation, Moments, Summary, merge_provenances
 from ridethrough.operators import moments
-from ridethrough.operators.moments import INCOMPLETE, SQUARES, SUM, X_SUM, Y_SUM, SourceRows, merge_runs
+from ridethrough.operators.moments import SQUARES, SUM, X_SUM, Y_SUM, SourceRows, merge_runs
 
 EMPTY_BITMAP = BitMap()  # shared; the bitmaps of a summary are never modified
-_ANNOTATIONS = {
-    moments.BELOW_RATE: Annotation.BELOW_RATE,
-    INCOMPLETE: Annotation.INCOMPLETE,
-    moments.CONFLICTING: Annotation.CONFLICTING,
-}
 
 
 def summarize_leaves(
     rows: SourceRows, graph: CompiledGraph, leaves: IndexArray | None = None
 ) -> list[tuple[int, Summary]]:
-    """Return a summary for each run of sources that feed the same leaf, and another for its incomplete sources.
+    """Return a summary for each run of sources that feed the same leaf. Every row must be complete.
 
     `leaves` is the leaf under which each row is summarized; by default each leaf that its source feeds.
     """
     if leaves is None:
         indices, leaves = graph.find_edges(rows["source"])
         rows = rows.take(indices)
-    summaries, flags = [], int(np.bitwise_or.reduce(rows["flags"]))
-    if flags & INCOMPLETE:
-        is_complete, starts = rows["flags"] & INCOMPLETE == 0, find_run_starts(leaves)
-        incomplete = _annotate_runs(rows, flags & (INCOMPLETE | moments.CONFLICTING), starts, graph)
-        runs = zip(leaves[starts].tolist(), incomplete, strict=True)
-        summaries = [(leaf, Summary(EMPTY_BITMAP, entries)) for leaf, entries in runs if entries]
-        rows, leaves = rows[is_complete], leaves[is_complete]
+    summaries: list[tuple[int, Summary]] = []
     if not len(rows):
         return summaries
 
@@ -53,7 +42,7 @@ def summarize_leaves(
     mean_rows = np.empty((len(rows), 1 + source_means.shape[1]))
     mean_rows[:, 0], mean_rows[:, 1:] = rows["source"], source_means
     run_leaves = leaves[leaf_starts]
-    annotations = _annotate_runs(rows, flags & moments.BELOW_RATE, leaf_starts, graph)
+    annotations = _annotate_runs(rows, leaf_starts, graph)
     columns = (run_leaves.tolist(), graph.needs_source_means[run_leaves].tolist(), bounds, bounds[1:])
     for leaf, needs_means, start, stop, entries, merged in zip(*columns, annotations, leaf_moments, strict=False):
         means = mean_rows[start:stop].tobytes() if needs_means else b""
@@ -61,17 +50,13 @@ def summarize_leaves(
     return summaries
 
 
-def _annotate_runs(rows: SourceRows, flags: int, run_starts: IntArray, graph: CompiledGraph) -> list[BitMap]:
-    """Return each run's annotations for those of its rows' flags that are in `flags`."""
-    annotations = [EMPTY_BITMAP] * len(run_starts)
-    for flag, annotation in _ANNOTATIONS.items() if flags else ():
-        if flag & flags:
-            indices = (rows["flags"] & flag).nonzero()[0]
-            entries = convert_sources(rows["source"][indices] + annotation * graph.source_count)
-            for run, (start, stop) in enumerate(pairwise([*indices.searchsorted(run_starts).tolist(), len(indices)])):
-                if start < stop:
-                    annotations[run] = annotations[run] | BitMap(entries[start:stop])
-    return annotations
+def _annotate_runs(rows: SourceRows, run_starts: IntArray, graph: CompiledGraph) -> list[BitMap]:
+    """Return the annotations of each run's sources that are below their rate."""
+    if not len(indices := (rows["flags"] & moments.BELOW_RATE).nonzero()[0]):
+        return [EMPTY_BITMAP] * len(run_starts)
+    entries = convert_sources(rows["source"][indices] + Annotation.BELOW_RATE * graph.source_count)
+    bounds = [*indices.searchsorted(run_starts).tolist(), len(indices)]
+    return [BitMap(entries[start:stop]) for start, stop in pairwise(bounds)]
 
 
 @np.errstate(invalid="ignore")

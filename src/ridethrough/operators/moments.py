@@ -20,21 +20,9 @@ IS_EXPECTED = SQUARES  # of a metric without readings: 1 if the source has that 
 
 INCOMPLETE = 1
 BELOW_RATE = 2
-AT_RATE = 4  # has exactly the readings of its declared rate
-COMPLETENESS_FLAGS = INCOMPLETE | BELOW_RATE | AT_RATE  # those of `compute_flags`
-REOPENED = 8  # its producer got the source after the window's start, and the first readings seem to be missing
-HAS_RAW = 16  # its raw readings accompany it
-CONTESTED = 32  # producers' copies of this source have recently differed
-SPLIT = 64  # and each held only a part of its readings
-CONFLICTING = 128  # set by a leaf, with INCOMPLETE, if it could not unite the copies
-RESUMED = 256  # its producer had no reading of the source in the previous window
-PARTIAL = 512  # with INCOMPLETE: its producer observed only a part of the window
-UNSEALED = 1024  # with PARTIAL: no leaf has asked for this copy, and its producer may get further readings
-LAGGING = REOPENED  # that bit's meaning with PARTIAL: its sender has not yet reached the window's end
-_PART_COUNT_SHIFT = 11  # with SPLIT, the remaining bits hold the number of parts minus 2
-MAX_PART_COUNT = 33
-SPLIT_FLAGS = SPLIT | (MAX_PART_COUNT - 2) << _PART_COUNT_SHIFT
-RECENT_WINDOW_COUNT = 2  # after a producer's last row of a source, for which a leaf assumes that it has readings
+COMPLETENESS_FLAGS = INCOMPLETE | BELOW_RATE  # those of `compute_flags`
+HAS_RAW = 4  # its raw readings accompany it
+PARTIAL = 8  # with INCOMPLETE: it may lack readings, so no declared rate makes it complete
 
 SourceRows = NDArray[np.void]  # of `get_row_type`
 
@@ -50,11 +38,8 @@ class SourceWindows(NamedTuple):
 
 @cache
 def get_row_type(metric_count: int, has_angles: bool) -> np.dtype[np.void]:
-    """`fingerprint` is the sum of a hash of each reading's metric and timestamp."""
     moments = ("moments", "<f8", (metric_count, Y_SUM + has_angles))
-    return np.dtype(
-        [("source", "<i4"), ("flags", "<u2"), ("fingerprint", "<i8"), ("counts", "<i4", (metric_count,)), moments]
-    )
+    return np.dtype([("source", "<i4"), ("flags", "<u2"), ("counts", "<i4", (metric_count,)), moments])
 
 
 def create_rows(sources: IndexArray, counts: IndexArray, moments: FloatArray, is_angle: BoolArray) -> SourceRows:
@@ -72,21 +57,10 @@ def compute_flags(counts: IndexArray, moments: FloatArray, rate_counts: IndexArr
     """Return each source's completeness flags. `rate_counts` has its required and its declared count for a metric."""
     required, declared, is_empty = rate_counts[:, :1], rate_counts[:, 1:], counts == 0
     is_expected = ~is_empty | (moments[..., IS_EXPECTED] > 0)
-    flags: IntArray = (
-        INCOMPLETE * ((counts < required) & is_expected).any(axis=1)
-        | BELOW_RATE * ((counts < declared) & is_expected).any(axis=1)
-        | AT_RATE * ((counts == declared) & ~is_empty | ~is_expected).all(axis=1)
-    )
+    flags: IntArray = INCOMPLETE * ((counts < required) & is_expected).any(axis=1) | BELOW_RATE * (
+        (counts < declared) & is_expected
+    ).any(axis=1)
     return flags
-
-
-def encode_part_counts(part_counts: IntArray) -> IntArray:
-    """Return the flags of sources that are split between that many producers."""
-    return np.where(part_counts > 1, SPLIT | (np.minimum(part_counts, MAX_PART_COUNT) - 2) << _PART_COUNT_SHIFT, 0)
-
-
-def decode_part_counts(flags: IntArray) -> IntArray:
-    return np.where(flags & SPLIT, 2 + (flags >> _PART_COUNT_SHIFT), 0)
 
 
 def merge_runs(
@@ -108,7 +82,7 @@ def merge_runs(
 
 
 def reduce_sources(windows: SourceWindows, is_angle: BoolArray | None = None) -> SourceRows:
-    """Reduce raw readings without Numba, which workers do not load. The rows have no fingerprint."""
+    """Reduce raw readings without Numba, which workers do not load."""
     is_angle = np.zeros(windows.counts.shape[1], dtype=np.bool_) if is_angle is None else is_angle
     values, counts = windows.readings[:, :1], windows.counts.ravel().astype(np.int64)
     is_angle_reading = np.tile(is_angle, len(windows.sources)).repeat(counts)[:, None]

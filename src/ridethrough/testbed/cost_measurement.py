@@ -23,7 +23,7 @@ from ridethrough.operators.inputs import encode_input, unite_summaries
 from ridethrough.operators.moments import SourceWindows, reduce_sources
 from ridethrough.process.setup import retain_freed_memory
 from ridethrough.transport.messages import Batch
-from ridethrough.worker.dataflow.copies import decode_batch
+from ridethrough.worker.dataflow.rows import decode_batch
 
 WindowTask = Callable[[], None]
 
@@ -142,7 +142,7 @@ def _make_batch(graph: CompiledGraph) -> Batch:
     count = graph.source_count
     values, counts = np.random.default_rng(0).normal(size=(count, 1)), np.ones((count, 1), dtype=np.int64)
     rows = reduce_sources(SourceWindows(np.arange(count), counts, np.zeros(count, dtype=np.bool_), values))
-    return Batch(0, graph.schema_digest, 0, 0.0, rows.tobytes())
+    return Batch(0, graph.schema_digest, 0, rows.tobytes())
 
 
 def _make_summary_frames(graph: CompiledGraph) -> list[bytes]:

@@ -5,7 +5,7 @@ import threading
 import numpy as np
 import zstandard
 
-from ridethrough.model.arrays import FloatArray, IndexArray
+from ridethrough.model.arrays import FloatArray
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 from ridethrough.transport.messages import RawReadings
 
@@ -36,16 +36,16 @@ def unpack_rows(data: bytes, row_size: int) -> bytes:
         raise ValueError(str(error)) from None
 
 
-def encode_raw_readings(readings: FloatArray, rate_counts: IndexArray) -> RawReadings:
+def encode_raw_readings(readings: FloatArray) -> RawReadings:
     """`readings` has rows of a value and its offset in the window."""
     differences = readings[:, 1].astype("<i8")
     differences[1:] -= differences[:-1]
     offsets = _contexts.compressor.compress(differences.tobytes())
-    return RawReadings(readings[:, 0].astype("<f8").tobytes(), offsets, rate_counts.astype("<i4").tobytes())
+    return RawReadings(readings[:, 0].astype("<f8").tobytes(), offsets)
 
 
-def decode_raw_readings(raw: RawReadings) -> tuple[FloatArray, IndexArray]:
-    """Return the arguments of `encode_raw_readings`. Raise `ValueError` if `raw` is inconsistent."""
+def decode_raw_readings(raw: RawReadings) -> FloatArray:
+    """Return the argument of `encode_raw_readings`. Raise `ValueError` if `raw` is inconsistent."""
     try:
         if zstandard.frame_content_size(raw.offsets) != len(raw.values):
             raise ValueError("the offsets and the values differ in length")
@@ -54,4 +54,4 @@ def decode_raw_readings(raw: RawReadings) -> tuple[FloatArray, IndexArray]:
         raise ValueError(str(error)) from None
     readings = np.empty((len(differences), 2))
     readings[:, 0], readings[:, 1] = np.frombuffer(raw.values, dtype="<f8"), differences.cumsum()
-    return readings, np.frombuffer(raw.rate_counts, dtype="<i4").reshape(-1, 2)
+    return readings

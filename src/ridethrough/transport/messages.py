@@ -13,7 +13,6 @@ from ridethrough.model.data.operator_state import StateAcknowledgement, StateRec
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.epoch.membership import GatewayMember
 from ridethrough.model.epoch.owners import Fence, InputKey
-from ridethrough.model.pipeline import Milliseconds
 from ridethrough.model.placers import StoreReport
 from ridethrough.model.reports.operator_report import OperatorReport
 
@@ -394,21 +393,6 @@ class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     values: bytes  # float64
     offsets: bytes  # in the window, in nanoseconds: the Zstandard frame of their int64 differences
-    rate_counts: bytes  # int32 for each row of the batch: its required and its declared count
-
-
-PeerSources = tuple[tuple[int, BitMap], ...]  # other producers' incarnations, each with some sources
-
-
-class Handover(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Describes a closing producer's PARTIAL rows, so that workers can replay them under any pipeline version."""
-
-    pipeline: str
-    deadline_ms: Milliseconds
-    window_ms: Milliseconds
-    metrics: tuple[str, ...]
-    angle_metrics: tuple[str, ...]
-    source_names: tuple[str, ...]  # of each row
 
 
 class Batch(DataMessage, frozen=True):
@@ -417,44 +401,19 @@ class Batch(DataMessage, frozen=True):
     incarnation: int
     schema_digest: bytes
     window: int
-    merge_delay: float  # seconds after the window's end at which its waiting rows are merged
     rows: bytes  # of `operators.moments.get_row_type`
     raw: RawReadings | None = None
     is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`
-    released: BitMap | None = None  # sources that this producer has recently sent, and has no reading of in `window`
-    claimed: BitMap | None = None  # sources that are new to this producer, with unsealed readings in `window`
-    peers: PeerSources = ()  # this and the following repeat a previous worker's `CopyConflict`, for the rows' sources
-    required_peers: PeerSources = ()
-    unverified: BitMap | None = None  # moved sources whose rows seem to lack readings that an unknown producer may have
-    handover: Handover | None = None
-    is_last: bool = False  # the producer is closing, and has sent all of its rows
-    empty_parts: BitMap | None = None  # split sources whose `window` this producer has sealed without a reading
     owner: int = 0
     epoch: int = 0  # in which `owner` has the rows' sources; a worker with that or a later one checks this
-
-
-class CopyConflict(DataMessage, frozen=True):
-    """Asks a producer for the raw readings of sources whose copies differ from another producer's."""
-
-    schema_digest: bytes
-    window: int
-    sources: BitMap
-    split_sources: BitMap  # of which each producer has only a part
-    transient_sources: BitMap | None = None  # whose raw readings are needed for `window` alone
-    part_counts: tuple[tuple[int, BitMap], ...] = ()  # the `split_sources` by their number of producers
-    shared_sources: BitMap | None = None  # no request: another producer has claimed them in `window`
-    awaited_sources: BitMap | None = None  # each needs a row, even an empty one, once it is not LAGGING in `window`
-    peers: PeerSources | None = None  # the recent producers of the receiver's sources; replaces the sender's last list
-    required_peers: PeerSources = ()  # those with readings of `window` that the receiver may lack
-    final_sources: BitMap | None = None  # redundant ones that need their last row now, even if they are LAGGING
-    predecessors: PeerSources = ()  # like `required_peers`, but only for a RESUMED row
-    redundant_sources: BitMap | None = None  # of `awaited_sources`; final at once if they lag beyond the leaf's wait
+    empty_sources: BitMap | None = None  # whose `window` is sealed without a reading
+    incomplete_sources: BitMap | None = None  # without a row, but with invalid values or with only some metrics
 
 
 class Stage(IntEnum):
     PARTIAL = 0
     SETTLED = 1  # every leaf or leaf group upstream has reported at least once
-    COMPLETE = 2  # covers every source upstream that is not shed
+    COMPLETE = 2  # each source upstream that is not shed is covered, or all of its owners have reported it
 
 
 class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -465,7 +424,6 @@ class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stage: Stage
     summary: Summary
     operator_count: int = 1  # above 1 for a fused group, which reports under the index of one of these operators
-    prediction: Summary | None = None  # what will probably replace `summary`; only for an operator's early evaluation
 
 
 class Partials(DataMessage, frozen=True):
@@ -475,7 +433,6 @@ class Partials(DataMessage, frozen=True):
     pipeline: str
     window: int
     partials: list[Partial]
-    replayed_batch: Batch | None = None  # a closed producer's, with a `handover`; `epoch_digest` is then empty
 
 
 class Subscribe(DataMessage, frozen=True):
@@ -536,7 +493,6 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     ReportAcknowledgement,
     StateAcknowledgements,
     Partials,
-    CopyConflict,
     ClaimAcknowledgement,
     ClaimRefusal,
     FenceRequest,

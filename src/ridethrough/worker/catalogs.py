@@ -25,12 +25,6 @@ class CatalogProxy:
         elif self._forward_request(request):
             self._requested_digests[link] = request.digest
 
-    def fetch_catalog(self, digest: bytes) -> bytes | None:
-        """Return the catalog's blob for this worker's own use, or request it from the next placer."""
-        if (reply := self._replies.get(digest)) is None:
-            self._forward_request(CatalogRequest(digest))
-        return reply.blob if reply else None
-
     def handle_reply(self, reply: CatalogReply) -> None:
         if (digest := compute_digest(reply.blob)) in self._replies:
             self._replies[digest] = reply

@@ -49,7 +49,6 @@ class WorkerCore:
         self._prober = PathProber(identity.incarnation, network)
         self._placer_links = LinkPool(network, self._register_worker)
         self._catalogs = CatalogProxy(self._placer_links)
-        self._dataflow.handovers.fetch_catalog = self._catalogs.fetch_catalog
         self._relay_links = LinkPool(network, lambda _, link: link.send(messages.Watch(self.feed.number)))
         self._relay_epoch = 0  # the epoch that names the relays in `_relay_links`
         self._next_heartbeat_time: float | None = None
@@ -110,7 +109,6 @@ class WorkerCore:
                 self._catalogs.handle_request(link, message)
             case messages.CatalogReply():
                 self._catalogs.handle_reply(message)
-                self._dataflow.handovers.add_catalog(message.blob, now)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._work_time = -math.inf

@@ -27,10 +27,10 @@ class MemoryClient(Client):
     def __init__(self, plane):
         self.plane, self.events = plane, {}  # callbacks by monotonic time
 
-    def _create_network(self, role):
+    def create_network(self, role):
         return self
 
-    def _create_driver(self, network, node, follower):
+    def create_driver(self, network, node, follower):
         return self
 
     def run_node(self):
@@ -154,12 +154,3 @@ def test_declare_gap_refuses_a_time_in_another_unit_or_far_ahead(until_ns):
     pair.send_readings([0, 1], [1, 1])
     pair.seal_window(0)
     assert list(pair.wait_for_result(0).covered) == [1]
-
-
-@pytest.mark.parametrize(("paused_slots", "close_seconds"), [((), 0.01), ((0,), 0.22), ((1,), 0.22), ((0, 1), 1.01)])
-async def test_closing_waits_until_a_worker_stores_the_unsealed_readings(client, paused_slots, close_seconds):
-    for slot in paused_slots:
-        client.pause_worker(slot)
-    async with client.producer("grid") as producer:
-        await producer.send([0], [START_NS + 10**9], [1.0])
-    assert client.plane.now.monotonic == pytest.approx(1 + close_seconds, abs=0.015)

@@ -1,13 +1,12 @@
 import pytest
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from ridethrough.client.producer import router
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.operators.moments import HAS_RAW
-from ridethrough.transport.messages import Batch, CopyConflict
+from ridethrough.transport.messages import Batch
 from ridethrough.transport.node import Instant
-from ridethrough.worker.dataflow.copies import decode_batch
+from ridethrough.worker.dataflow.rows import decode_batch
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
 from tests.pipelines import make_pipeline
@@ -51,7 +50,7 @@ def list_batches_for_raw_leaf():
 
 def test_only_a_user_defined_leaf_gets_raw_readings_in_time_order():
     reduced, raw = list_batches_for_raw_leaf()
-    assert (reduced.rows["source"].tolist(), len(reduced.readings), reduced.rows.itemsize) == ([0, 1, 2, 3], 0, 58)
+    assert (reduced.rows["source"].tolist(), len(reduced.readings), reduced.rows.itemsize) == ([0, 1, 2, 3], 0, 50)
     assert raw.readings.tolist() == [reading for value in (2, 4, 8) for reading in ([value, 20e6], [0, 700e6])]
 
 
@@ -76,16 +75,6 @@ def test_the_sources_of_an_unreachable_producer_are_cut_off_and_not_silent():
         pair.seal_window(window)
         assert pair.wait_for_result(window).missing_reasons == {"sub-1": "silent", "sub-2": expected, "sub-3": expected}
         del pair.producers[1:]
-
-
-@pytest.mark.parametrize(("sender", "expected"), [("localhost:0", True), (1, True), ("localhost:1", False), (2, False)])
-def test_only_a_sources_own_worker_can_request_its_raw_readings(sender, expected):
-    pair = ProducerPair(make_pipeline())
-    conflict = CopyConflict(pair.producers[0].view.graph.schema_digest, WINDOW, BitMap(range(2**31)), BitMap())
-    pair.producers[0]._router.record_conflict(conflict, sender, pair.now)
-    send_window(pair, 0)
-    pair.seal_window(0)
-    assert any(batch.raw for batch in pair.list_delivered(Batch)) == expected
 
 
 def test_a_stalled_sender_loses_only_the_windows_that_are_past_their_deadline():

@@ -128,7 +128,7 @@ async def test_one_way_partition_delivers_the_other_direction(pair):
 
 async def test_a_data_partition_holds_batches(pair):
     pair.start_partition(traffic=Traffic.DATA)
-    pair.link.send(Batch(pair.link.network.keychain.incarnation, b"", 0, 0.0, b""))
+    pair.link.send(Batch(pair.link.network.keychain.incarnation, b"", 0, b""))
     await pair.server.assert_silence()
 
 

@@ -30,8 +30,6 @@ BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
 # Seconds that calls wait for acknowledgements in total, after the producer opens or the caller has blocked the event
 # loop. It is short because a worker may be unreachable.
 IMPLICIT_FLUSH_BUDGET = 0.05
-SNAPSHOT_TIMEOUT = 0.2  # seconds without an acknowledgement after which closing stops waiting
-HANDOVER_TIMEOUT = 2.0  # the same while no worker stores some of the last rows; it outlasts a failover
 
 _loading_lock = threading.Lock()
 
@@ -130,7 +128,7 @@ class Producer:
         if not isinstance(timestamp_ns, int | np.integer):
             raise InvalidInputError(f"timestamp_ns must be integer Unix nanoseconds, got {timestamp_ns!r}")
         indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
-        self.set_watermark(operator.index(timestamp_ns), indices, is_forwarded=False)
+        self.set_watermark(operator.index(timestamp_ns), indices)
         await self._yield_to_network()
 
     def add_readings(
@@ -144,19 +142,18 @@ class Producer:
         """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
         self._driver.check_errors()
         sealer = self._core.sealer
-        previous_seal_time, had_claims, was_stale = sealer.clock_seal_time, sealer.has_claims, sealer.has_stale_sources
+        previous_seal_time = sealer.clock_seal_time
         report = sealer.add_readings(
             sources, timestamps, values, metrics, self._network.read_clock().wall, is_forwarded
         )
-        has_new_reports = sealer.has_claims > had_claims or sealer.has_stale_sources > was_stale
-        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or has_new_reports:
+        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time:
             self._network.schedule_advance()
         return report
 
-    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray, is_forwarded: bool = True) -> None:
+    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray) -> None:
         """Like `advance_watermark`, for an adapter: takes valid indices and one timestamp, or one for each."""
         self._driver.check_errors()
-        self._core.sealer.advance_watermark(timestamps, sources, self._network.read_clock().wall, is_forwarded)
+        self._core.sealer.advance_watermark(timestamps, sources, self._network.read_clock().wall)
         if self._core.sealer.has_sealed_windows:
             self._network.schedule_advance()
 
@@ -208,23 +205,8 @@ class Producer:
             )
 
     async def end_input(self) -> None:
-        """Called when the producer's block ends. Also hands the last readings over to the workers."""
-        if self._driver.is_stopped:
-            await self.wait_until_received()
-            return
-        now = self._network.read_clock()
-        check = self._core.end_input(now)
+        """Called when the producer's block ends."""
         await self.wait_until_received()
-        end_time = now.monotonic + max(self._core.sealer.graph.deadline_ms / 1000, SNAPSHOT_TIMEOUT)
-        progress_time, previous = now.monotonic, None
-        while not (check.is_handover_complete or self._driver.is_stopped):
-            if (undelivered := check.list_undelivered()) != previous:
-                progress_time, previous = self._network.read_clock().monotonic, undelivered
-            timeout = HANDOVER_TIMEOUT if check.has_unstored_handovers else SNAPSHOT_TIMEOUT
-            if now.monotonic >= min(progress_time + timeout, end_time):
-                break
-            now = self._network.read_clock()  # before the sleep, so that input is read after the timeout too
-            await asyncio.sleep(FLUSH_POLL_INTERVAL)
 
     async def _wait_for_delivery(self, timeout: float) -> list[tuple[int, int]]:
         """Return as `DeliveryCheck.list_undelivered` does."""

@@ -4,32 +4,30 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from pyroaring import BitMap
 
 from ridethrough.client.follower import EpochFollower
 from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
+from ridethrough.client.producer.gate import OutputGate
 from ridethrough.client.producer.reports import ProducerCounters
 from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
 from ridethrough.client.producer.router import Router
 from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
-from ridethrough.model.data.result import PipelineView
+from ridethrough.model.data import ownership_check
+from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
+from ridethrough.model.epoch.owners import Fence
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.peer import Frame
-from ridethrough.transport.messages import CopyConflict, DeliveryMessage, Message
+from ridethrough.transport.messages import DeliveryMessage, Message
 from ridethrough.transport.node import Instant, Link, Network
 
 SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their batches
 MAINTENANCE_INTERVAL = 0.2
 FUTURE_CHECK_INTERVAL = 0.02  # while a timestamp is ahead of the clock
 MAX_CLOCK_STEP = 5.0  # after a longer step back, nothing that was sealed under the earlier clock stays sealed
-# Shares of the deadline, from a window's end. Copies are expected after the allowed lateness, within the first two, and
-# leaves merge them the third later. What remains of the deadline is left for a failover.
-MIN_ARRIVAL_SHARE, MAX_ARRIVAL_SHARE, MERGE_SHARE = 0.25, 0.6, 0.1
-MAX_SCALED_DEADLINE = 10.0  # seconds; a longer deadline delays the merge no further
-CLAIM_LEAD = 0.02  # seconds before a window's end
-CLAIM_INTERVAL = 0.02  # sources that appear within this time share their claims
-REPLY_INTERVAL = 0.04  # between the checks of lagging sources that a leaf waits for, and of stale copies
 SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
@@ -54,6 +52,7 @@ class ProducerCore:
         network: Network,
         allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
+        owner: int | None = None,
     ) -> None:
         self.follower = EpochFollower(placer_addresses, pipeline, network)
         self.view: PipelineView | None = None
@@ -62,23 +61,23 @@ class ProducerCore:
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
         self._endpoint = Endpoint(network, self.handle_message, _record_acknowledgement)
         self._incarnation = network.keychain.incarnation
-        self._router = Router(self._endpoint, self._incarnation)
-        self._pipeline_indices = np.zeros(0, dtype=np.int64)
+        self.owner = owner or self._incarnation
+        self.gate = OutputGate()
+        self._router = Router(self._endpoint, self.gate, self._incarnation, self.owner)
+        self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
         self._max_wall_time = self._sealer_start_time = -math.inf
         self._clock_offset = math.nan  # fleet time minus the monotonic clock
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
         self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
-        self._next_silence_time = self._next_claim_time = self._next_arrival_time = -math.inf
-        self._last_claim_time = self._next_reply_time = -math.inf
-        self._last_arrival_window = math.inf  # the latest whose unsealed readings have been reported
-        self._arrival_delay = 0.0  # after a window's end, until which its copies are expected
+        self._next_silence_time = -math.inf
 
     def reset_source_indices(self, now: Instant) -> None:
         """Number the sources as the current version does. Call this before the first reading."""
         if (view := self.view) is not None and tuple(self.source_indices) != view.catalog.source_names:
             self.view, self.source_indices = None, {}
-            self._router = Router(self._endpoint, self._incarnation)
+            self.gate = OutputGate()
+            self._router = Router(self._endpoint, self.gate, self._incarnation, self.owner)
             self._adopt_view(view, now)
 
     def flush_windows(self, now: Instant) -> DeliveryCheck:
@@ -87,28 +86,50 @@ class ProducerCore:
         self._router.send_windows(now)
         return self.check_delivery(now)
 
-    def end_input(self, now: Instant) -> DeliveryCheck:
-        """Hand over the readings that another producer's copies may lack, and return a check of their delivery."""
-        self.sealer.end_input(now.wall)
-        self.flush_windows(now)
-        self._router.add_raw_copies(self.sealer.find_first_windows(), now)  # a predecessor may have a part of those
-        self._router.add_sealed_handovers(now)
-        for snapshot in self.sealer.copy_unsealed_readings(now.wall):
-            self._router.add_window(snapshot, now)
-        self._router.send_windows(now)
-        self._router.report_close(now)
-        return self._router.create_delivery_check(now, is_snapshot=True)
-
     def check_delivery(self, now: Instant) -> DeliveryCheck:
         """Like `flush_windows`, but sends nothing."""
         self._route_sealed(now)
         return self._router.create_delivery_check(now)
 
+    def convert_to_own(self, sources: BitMap) -> IntArray:
+        """`sources` are indices into the catalog of `view`."""
+        return self._own_indices[convert_bitmap(sources)]
+
+    def convert_to_pipeline(self, sources: IntArray) -> BitMap:
+        """Return the indices into the catalog of `view` of those of `sources` that it has."""
+        indices = self._pipeline_indices[sources]
+        return BitMap(convert_sources(indices[indices >= 0]))
+
+    def describe_fences(self, sources: IntArray, now: Instant) -> tuple[Fence, ...]:
+        """Return what this producer has sealed and accepted of `sources`, in whole windows that are not yet due."""
+        graph = self.sealer.graph
+        window_ns = graph.window_ms * 10**6
+        end_windows = -(-np.stack(self.sealer.find_fence_times(sources), axis=1) // window_ns)
+        end_windows[end_windows <= graph.find_first_open_window(now.wall)] = 0
+        pairs, groups = np.unique(end_windows, axis=0, return_inverse=True)
+        fences = (
+            Fence(self.convert_to_pipeline(sources[groups.ravel() == index]), closed * window_ns, start * window_ns)
+            for index, (closed, start) in enumerate(pairs.tolist())
+            if closed or start
+        )
+        return tuple(fence for fence in fences if fence.sources)
+
+    def apply_fence(self, fence: Fence, now: Instant) -> None:
+        """Obey what a former owner has done. Rows that have already been sent stay as they are."""
+        sources = self.convert_to_own(fence.sources)
+        self._route_sealed(now)
+        self.sealer.apply_fence(sources, fence.closed_ns, fence.start_ns)
+        self._router.invalidate_rows(sources, max(fence.closed_ns, fence.start_ns))
+
+    def drop_sources(self, sources: IntArray, now: Instant) -> None:
+        """Give up the readings and rows of `sources`, which another owner has. `flush` no longer waits for them."""
+        self._route_sealed(now)
+        self.sealer.restart_observation(sources)
+        self.counters.undelivered_source_windows += self._router.drop_sources(sources)
+
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, DeliveryMessage):
             self._endpoint.handle_message(link, message, now)
-        elif isinstance(message, CopyConflict):
-            self._handle_conflict(message, self._endpoint.get_sender(link), now)
         else:
             had_error = self.follower.error is not None
             self.follower.handle_message(link, message, now)
@@ -134,66 +155,18 @@ class ProducerCore:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
             self._run_maintenance(self.view, now)
         next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.graph, now))
-        if self.sealer.has_claims:
-            self._next_claim_time = min(self._next_claim_time, self._last_claim_time + CLAIM_INTERVAL)
-        if now.monotonic >= self._next_claim_time:  # also just before a watermark can seal another producer's copy
-            window_end_time = now.find_next_multiple(self.view.graph.window_ms / 1000, -CLAIM_LEAD)
-            self._next_claim_time = min(self._next_maintenance_time, window_end_time)
-            for window, sources in self.sealer.collect_claims().items():
-                self._router.report_sources(window, "claimed", sources, now)
-                self._last_claim_time = now.monotonic
-        if now.monotonic >= self._next_arrival_time:
-            window_seconds = self.view.graph.window_ms / 1000
-            self._next_arrival_time = now.find_next_multiple(window_seconds, self._arrival_delay)
-            window = int((now.wall + SEAL_INTERVAL - self._arrival_delay) / window_seconds) - 1
-            self._route_sealed(now)
-            # A stall or a shorter deadline can skip a window's turn.
-            first_window = max(self._last_arrival_window + 1, self.view.graph.find_first_open_window(now.wall))
-            for due_window in range(int(min(first_window, window)), window + 1):
-                for snapshot in self.sealer.describe_unsealed_readings(due_window, now.wall):
-                    self._router.add_window(snapshot, now)
-            self._last_arrival_window = window
-        if self._has_pending_replies and now.monotonic >= self._next_reply_time:
-            self._next_reply_time = now.monotonic + REPLY_INTERVAL
-            self._route_sealed(now)
-            for snapshot in self.sealer.describe_stale_readings(now.wall) + self.sealer.copy_awaited_readings(now.wall):
-                self._router.add_window(snapshot, now)
-        next_time = min(next_time, self._next_reply_time if self._has_pending_replies else math.inf)
-        for snapshot in self.sealer.copy_requested_readings(now.wall):
-            self._router.add_window(snapshot, now)
-        next_time = min(next_time, self._next_claim_time, self._next_arrival_time)
         if now.monotonic >= self._next_silence_time:
             self._report_overdue_sources(self.view.graph, now)
         next_time = min(next_time, self._router.send_windows(now))
         return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
-
-    @property
-    def _has_pending_replies(self) -> bool:
-        return self.sealer.has_awaited_sources or self.sealer.has_stale_sources
-
-    def _handle_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> None:
-        window, requested = conflict.window, self._router.record_conflict(conflict, sender, now)
-        awaited = self._router.convert_listed_sources(conflict, conflict.awaited_sources, sender, now)
-        final = self._router.convert_listed_sources(conflict, conflict.final_sources, sender, now)
-        redundant = self._router.convert_listed_sources(conflict, conflict.redundant_sources, sender, now)
-        final = np.union1d(final, self.sealer.select_overdue_sources(window, redundant))
-        self.sealer.record_request(window, requested)
-        self.sealer.record_awaited(window, awaited)
-        sources = np.concatenate([requested, awaited, final])
-        self.sealer.record_combined(window, self._router.exclude_split_sources(window, sources))
-        for snapshot in self.sealer.copy_final_readings(window, final, now.wall) if len(final) else ():
-            self._router.add_window(snapshot, now)
 
     def _report_overdue_sources(self, graph: CompiledGraph, now: Instant) -> None:
         window_seconds, delay = graph.window_ms / 1000, SILENCE_SHARE * graph.deadline_ms / 1000
         self._next_silence_time = now.find_next_multiple(window_seconds, delay)
         window = int((now.wall + SEAL_INTERVAL - delay) / window_seconds) - 1
         self._route_sealed(now)
-        incomplete, released = self.sealer.collect_overdue(window)
-        if len(incomplete.rows):
-            self._router.add_window(incomplete, now)
         self._router.send_windows(now)
-        self._router.report_sources(window, "released", released, now)
+        self._router.report_sources(window, NO_INDICES, self.sealer.list_incomplete_sources(window), now)
         self._router.report_silence(window, now)
 
     def _seal_windows(self, graph: CompiledGraph, now: Instant) -> float:
@@ -212,10 +185,8 @@ class ProducerCore:
     def _route_sealed(self, now: Instant) -> None:
         for sealed in self.sealer.collect_sealed(now.wall) if self.sealer.has_sealed_windows else ():
             self._router.add_window(sealed, now)
-        first_window = self.sealer.graph.find_first_open_window(now.wall)
-        split_sources, split_ends = self._router.list_split_sources(first_window)
-        for window, sources in self.sealer.collect_empty_parts(split_sources, first_window, split_ends).items():
-            self._router.report_sources(window, "empty_parts", sources, now)
+        for window, empty, incomplete in self.sealer.take_empty_sources():
+            self._router.report_sources(window, empty, incomplete, now)
 
     def _discard_windows(self, first_open_window: float, now: Instant) -> None:
         self.counters.undelivered_source_windows += self._router.discard_windows(first_open_window, now)
@@ -230,7 +201,7 @@ class ProducerCore:
         if is_far_behind:
             self._max_wall_time = now.wall
             self.counters.unsealed += self.sealer.count_buffered_readings()
-            self._replace_sealer(view, now)
+            self._replace_sealer(view, now, self.sealer, keeps_readings=False)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
         expiry_ns = graph.find_first_open_window(self._max_wall_time) * graph.window_ms * 10**6
@@ -240,16 +211,22 @@ class ProducerCore:
         self.sealer.discard_expired(now.wall)
         self._discard_windows(view.graph.find_first_open_window(now.wall), now)
         sources = self.sealer.list_observed_sources()
+        if ownership_check.ENFORCES_OWNERSHIP:
+            sources = np.union1d(sources, self.gate.list_owned_sources())
         if self._linked != (view, len(sources)):
             self._linked = (view, len(sources))
             self._router.update_links(sources, now)
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 
-    def _replace_sealer(self, view: PipelineView, now: Instant, predecessor: WindowSealer | None = None) -> None:
+    def _replace_sealer(
+        self, view: PipelineView, now: Instant, predecessor: WindowSealer | None, keeps_readings: bool
+    ) -> None:
         self.sealer = WindowSealer(view.graph, *self._time_limits, self.counters)
-        if predecessor is not None and predecessor.graph.window_ms == view.graph.window_ms:
-            self.sealer.inherit_readings(predecessor)
+        if predecessor is not None:
+            self.sealer.is_refused = predecessor.is_refused
+            if keeps_readings:
+                self.sealer.inherit_readings(predecessor)
         self._sealer_start_time = now.monotonic
         self.sealer.set_sources(view.graph, view.catalog, self._pipeline_indices, now.wall)
         self._discard_windows(math.inf, now)
@@ -260,21 +237,16 @@ class ProducerCore:
         previous, self.view, graph = self.view, view, view.graph
         if previous is None or previous.graph.schema_digest != graph.schema_digest:
             known = self.source_indices
-            own_indices = [known.setdefault(name, len(known)) for name in view.catalog.source_names]
+            self._own_indices = np.array([known.setdefault(name, len(known)) for name in view.catalog.source_names])
             self._pipeline_indices = np.full(len(known), -1)
-            self._pipeline_indices[own_indices] = np.arange(len(own_indices))
-        deadline = graph.deadline_ms / 1000
-        scale = min(deadline, MAX_SCALED_DEADLINE)
-        self._arrival_delay = min(
-            max(self._time_limits[0] / 1000, MIN_ARRIVAL_SHARE * scale), MAX_ARRIVAL_SHARE * deadline
-        )
+            self._pipeline_indices[self._own_indices] = np.arange(len(self._own_indices))
         if previous is not None and previous.graph.deadline_ms != graph.deadline_ms:
-            self._next_arrival_time = self._next_silence_time = -math.inf
+            self._next_silence_time = -math.inf
         if previous is None:
-            self._replace_sealer(view, now)
+            self._replace_sealer(view, now, None, keeps_readings=False)
         elif _get_row_format(previous.graph) != _get_row_format(graph):
             previous_sealer = self.sealer
-            self._replace_sealer(view, now, previous_sealer)
+            self._replace_sealer(view, now, previous_sealer, previous.graph.window_ms == graph.window_ms)
             self.counters.unsealed += previous_sealer.count_buffered_readings() - self.sealer.count_buffered_readings()
             self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
@@ -283,7 +255,6 @@ class ProducerCore:
                 self.sealer.reorder_metrics(order)
                 self._router.reorder_metrics(order)
             self.sealer.set_sources(graph, view.catalog, self._pipeline_indices, now.wall)
-        self._endpoint.set_epoch(view.record.epoch, now.monotonic)
-        moved = self._router.set_view(view, self._pipeline_indices, self._arrival_delay + MERGE_SHARE * scale, now)
-        for window, sources in self.sealer.renew_claims(moved).items():
-            self._router.report_sources(window, "claimed", sources, now)
+        if previous is None or previous.record.placement_digest != view.record.placement_digest:
+            self._endpoint.set_epoch(view.record.epoch, now.monotonic)
+        self._router.set_view(view, self._pipeline_indices, now)

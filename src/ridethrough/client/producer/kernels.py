@@ -4,6 +4,10 @@ A series is one source's readings of one metric. Each has a segment of one share
 gives the identity check, and makes the moments independent of the order of arrival. In a large arena, a full segment
 folds the readings that are more than REORDER_LIMIT_NS and the allowed lateness behind its event time into moments, and
 loses their identities.
+
+A *jump* is an interval of a regular series that omits the last readings of a window, and exceeds the usual interval by
+more than the allowed lateness. The timestamp after it may be wrong, or ahead of a backlog, so it does not seal that
+window. Unless the omitted readings or a watermark arrive, the window is not whole.
 """
 
 import math
@@ -12,56 +16,49 @@ from typing import Any, NamedTuple
 import numpy as np
 from llvmlite import ir
 from numba.extending import intrinsic
-from numpy.typing import NDArray
 
+from ridethrough.client.producer.reports import Outcome, OutcomeArray
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
-from ridethrough.model.compiled_graph import MAX_WAIT_SHARE
 from ridethrough.model.fields import MAX_MAGNITUDE
 from ridethrough.model.pipeline import REORDER_LIMIT_NS
 from ridethrough.operators.moments import IS_EXPECTED, MAXIMUM, MINIMUM, SQUARES, SUM, X_SUM, Y_SUM
-from ridethrough.solver.jit import compile_inline, compile_kernel
+from ridethrough.solver.jit import compile_kernel
 
 NEVER = np.iinfo(np.int64).max
-MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, so that differing copies of it can be united
+MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, because folding would free little memory
 MAX_INSERTION_DISTANCE = 64  # a reading that precedes more is DEFERRED to one merge, so no order takes quadratic time
 MIN_STRAY_LEAD_NS = 400_000_000  # a smaller lead is an ordinary clock error
-IRREGULAR_WAIT_SHARE, MAX_IRREGULAR_WAIT_NS = 0.35, 35 * 10**8  # of the deadline, after a window's end
-MIN_JUMP_NS = 50_000_000  # by which a timestamp must outpace the clock to need confirmation; less is delivery jitter
-INTERVAL_TOLERANCE_NS = 2_000_000  # within which a timestamp continues a regular series
+# A series' score rises with each interval within a quarter of the usual one, and falls with any other. Random arrivals
+# match with a probability below 0.19, so they reach REGULAR_SCORE in fewer than 1 of 10,000 windows.
+REGULAR_SCORE, MAX_SCORE = 8, 16
+STEADY_JUMP_RATIO = 4  # a series that has paused within this many lengths of an interval, and a window, sends in bursts
+MAX_SCAN_LENGTH = 256  # buffered readings that each check of a jump may read
 PREFETCH_DISTANCE = 16  # in loop iterations; segments are too far apart for the hardware's prefetcher
 
-# FOLDED is LATE in an unsealed window: that time's readings have been folded, or it precedes `final_until`.
-ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, DEFERRED, FOLDED = range(10)
+ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, REMOVED, NOT_OWNER = map(int, Outcome)
+DEFERRED, FOLDED = len(Outcome), len(Outcome) + 1  # FOLDED is LATE in an unsealed window, whose start has been reduced
 # A segment spans START to LIMIT and holds readings from HEAD to END. EVENT_TIME is the newest timestamp that is not
 # ahead of the clock. CALL_TIME is its value after the current call, or 0 if that call has no reading of the series.
 START, HEAD, END, LIMIT, EVENT_TIME, CALL_TIME, IS_AHEAD, FOLDED_COUNT = range(8)
-FOLDED_FINGERPRINT, FOLDED_WINDOW_END, LAST_TIME = range(3)
-# A jump is a single timestamp that follows an unusual interval sooner than that interval has elapsed. PENDING_JUMP is
-# that timestamp until CONFIRMATION_TIME, or 0. REFUTED_JUMP is the latest one that earlier timestamps have followed;
-# IS_REFUTED marks a PENDING_JUMP that remains of it. At a nonzero EARLIER_SEAL_TIME, a jump seals the windows before
-# that of EVENT_TIME. The lags are the clock minus the newest and the first accepted timestamp of the latest call.
-NEWEST_LAG, FIRST_LAG, PENDING_JUMP, CONFIRMATION_TIME, EARLIER_SEAL_TIME, IS_REFUTED, REFUTED_JUMP = range(7)
-
-OutcomeArray = NDArray[np.uint8]
+# LAST_TIME, the usual INTERVAL and its SCORE describe the readings that have left the segment. STEADY_SINCE is the end
+# of the series' latest pause, or the timestamp of its latest invalid value.
+FOLDED_WINDOW_END, LAST_TIME, INTERVAL, SCORE, STEADY_SINCE = range(5)
 
 
 class LogArrays(NamedTuple):
     times: IntArray  # the arena; reading `i` has its timestamp at `2 * i`
     values: FloatArray  # the same memory; reading `i` has its value at `2 * i + 1`
     headers: IntArray  # by series; one cache line each
-    history: IntArray  # by series: FOLDED_FINGERPRINT, FOLDED_WINDOW_END, and the LAST_TIME that left the segment
+    history: IntArray  # by series
     folded: FloatArray  # by series
-    jumps: IntArray  # by series
     is_expected: BoolArray  # by series: whether the pipeline has it
     is_angle: BoolArray  # by metric
     needs_raw: BoolArray  # this and the following are by source
     sealed_until: IntArray  # the start of the first open window
-    final_until: IntArray  # the end of the latest unsealed window of which a leaf has been sent a final copy
     first_observed: IntArray  # source by metric
     oldest_times: IntArray  # of a reading that is not yet collected, or NEVER
     window_ns: int
     lateness_ns: int
-    deadline_ns: int
     min_folding_capacity: int  # of the arena, in readings
 
 
@@ -103,26 +100,57 @@ def _move_readings(times: IntArray, start: int, stop: int, target: int) -> None:
         times[np.uint64(2 * target + offset)] = times[np.uint64(2 * start + offset)]
 
 
-@compile_inline
-def _hash_identity(timestamp: int, metric: int) -> np.int64:
-    """Return the SplitMix64 finalizer of a reading's identity within its source."""
-    word = np.uint64(timestamp) + np.uint64(metric) * np.uint64(0x9E3779B97F4A7C15)
-    word = (word ^ (word >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    word = (word ^ (word >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return np.int64(word ^ (word >> np.uint64(31)))
+@compile_kernel
+def _is_pause(lateness_ns: int, interval: int, usual_interval: int) -> bool:
+    return interval > usual_interval + max(lateness_ns, usual_interval // 2)
 
 
 @compile_kernel
-def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray) -> int:
-    """Consume the series up to `stop`. Write the moments of those and the folded readings; return their fingerprint."""
-    times, values, metric = log.times, log.values, series % len(log.is_angle)
+def _scan_intervals(log: LogArrays, series: int, start: int, stop: int) -> tuple[int, int, int]:
+    """Return the series' INTERVAL, SCORE and STEADY_SINCE after the readings in [start, stop)."""
+    history, times = log.history[series], log.times
+    usual, score, steady_since = history[INTERVAL], history[SCORE], history[STEADY_SINCE]
+    previous = times[2 * start - 2] if start > log.headers[series, HEAD] else history[LAST_TIME]
+    for index in range(start, stop):
+        timestamp = times[np.uint64(2 * index)]
+        interval, previous = timestamp - previous, timestamp
+        if 4 * abs(interval - usual) <= usual:
+            score = min(score + 1, MAX_SCORE)
+            continue
+        if _is_pause(log.lateness_ns, interval, usual):
+            steady_since = max(steady_since, timestamp)
+        usual, score = (usual, score - 1) if score > 1 else (interval, 1)
+    return usual, score, steady_since
+
+
+@compile_kernel
+def _find_omitted_time(log: LogArrays, series: int, end_ns: int, newest: int) -> int:
+    """Return the first timestamp before `end_ns` that a jump over it has omitted, or 0 if there is no such jump.
+
+    `newest` is the series' newest timestamp, which is not in the segment if its value was invalid.
+    """
+    head, end = log.headers[series, HEAD], log.headers[series, END]
+    position = _find_position(log.times, head, end, end_ns)
+    previous = log.times[2 * position - 2] if position > head else log.history[series, LAST_TIME]
+    interval = (log.times[2 * position] if position < end else newest) - previous
+    if interval <= log.lateness_ns:
+        return 0
+    usual, score, steady_since = _scan_intervals(log, series, max(head, position - MAX_SCAN_LENGTH), position)
+    is_steady = previous - steady_since >= min(STEADY_JUMP_RATIO * min(interval, log.window_ns), log.window_ns)
+    is_jump = score >= REGULAR_SCORE and is_steady and _is_pause(log.lateness_ns, interval, usual)
+    return int(previous + usual) if is_jump and previous + usual < end_ns else 0
+
+
+@compile_kernel
+def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray) -> None:
+    """Consume the series up to `stop`. Write the moments of those and the folded readings."""
+    times, values, metric, history = log.times, log.values, series % len(log.is_angle), log.history[series]
     start, folded_count = log.headers[series, HEAD], log.headers[series, FOLDED_COUNT]
     count, is_angle = stop - start, log.is_angle[metric]
-    fingerprint, minimum, maximum = np.int64(0), math.inf, -math.inf
+    minimum, maximum = math.inf, -math.inf
     value_sum = squares = x_sum = y_sum = 0.0
     for index in range(start, stop):
         value = values[np.uint64(2 * index + 1)]
-        fingerprint += _hash_identity(times[np.uint64(2 * index)], metric)
         value_sum, minimum, maximum = value_sum + value, min(minimum, value), max(maximum, value)
     if count:
         # Deviations from the first reading are exact where the readings are close, so their squares do not cancel.
@@ -134,7 +162,8 @@ def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray
             x_sum, y_sum, squares = x_sum + x, y_sum + y, squares + (x * x + y * y)
         squares = max(squares - (x_sum * x_sum + y_sum * y_sum) / count, 0.0)
         x_sum, y_sum = x_sum + count * (first_x if is_angle else first - minimum), y_sum + count * first_y
-        log.history[series, LAST_TIME] = max(log.history[series, LAST_TIME], times[2 * stop - 2])
+        history[INTERVAL], history[SCORE], history[STEADY_SINCE] = _scan_intervals(log, series, start, stop)
+        history[LAST_TIME] = max(history[LAST_TIME], times[2 * stop - 2])
     if folded_count:
         folded = log.folded[series]
         folded_x, common_minimum = folded[X_SUM], min(minimum, folded[MINIMUM])
@@ -144,13 +173,11 @@ def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray
                 folded_x += folded_count * (folded[MINIMUM] - common_minimum)
             x, y = x_sum / count - folded_x / folded_count, y_sum / count - folded[Y_SUM] / folded_count
             squares += (x * x + y * y) * count * folded_count / (count + folded_count)
-        fingerprint += log.history[series, FOLDED_FINGERPRINT]
         value_sum, minimum, maximum = value_sum + folded[SUM], common_minimum, max(maximum, folded[MAXIMUM])
         x_sum, y_sum, squares = x_sum + folded_x, y_sum + folded[Y_SUM], squares + folded[SQUARES]
     moments[SUM], moments[MINIMUM], moments[MAXIMUM] = value_sum, minimum, maximum
     moments[SQUARES], moments[X_SUM], moments[Y_SUM] = squares, x_sum, y_sum
     log.headers[series, HEAD] = stop
-    return int(fingerprint)
 
 
 @compile_kernel
@@ -164,7 +191,7 @@ def _reserve_space(log: LogArrays, series: int, count: int, arena_end: int) -> i
         limit = min(header[EVENT_TIME] - max(REORDER_LIMIT_NS, log.lateness_ns), history[FOLDED_WINDOW_END])
         folded_count = _find_position(log.times, header[HEAD], header[END], limit) - header[HEAD]
         if folded_count and log.times[2 * header[HEAD]] >= history[FOLDED_WINDOW_END] - log.window_ns:
-            history[FOLDED_FINGERPRINT] = _reduce_readings(log, series, header[HEAD] + folded_count, log.folded[series])
+            _reduce_readings(log, series, header[HEAD] + folded_count, log.folded[series])
             header[FOLDED_COUNT] += folded_count
     length = header[END] - header[HEAD]
     needed = length + count
@@ -213,7 +240,10 @@ def insert_readings(
             log.first_observed[source, metric] = timestamp
         if not abs(value) <= MAX_MAGNITUDE:
             outcomes[row] = OUT_OF_RANGE if abs(value) < math.inf else NON_FINITE
-            if max(headers[series, EVENT_TIME], headers[series, CALL_TIME]) < timestamp <= now:
+            previous = max(headers[series, EVENT_TIME], headers[series, CALL_TIME])
+            if previous < timestamp <= now:
+                if not _is_pause(log.lateness_ns, timestamp - previous, log.history[series, INTERVAL]):
+                    log.history[series, STEADY_SINCE] = timestamp  # the segment lacks it, which is no jump
                 if not headers[series, CALL_TIME]:
                     changed_series[changed_count], headers[series, IS_AHEAD] = series, 0
                     changed_count += 1
@@ -236,9 +266,6 @@ def insert_readings(
             if times[2 * position] == timestamp:
                 outcomes[row] = DUPLICATE
                 continue
-        if timestamp < log.final_until[source]:
-            outcomes[row] = FOLDED
-            continue
         if end - position > MAX_INSERTION_DISTANCE:
             outcomes[row] = DEFERRED
         else:
@@ -249,7 +276,6 @@ def insert_readings(
             times[np.uint64(2 * position)], log.values[np.uint64(2 * position + 1)] = timestamp, value
         if not headers[series, CALL_TIME]:
             headers[series, CALL_TIME], headers[series, IS_AHEAD] = max(headers[series, EVENT_TIME], 1), 0
-            log.jumps[series, FIRST_LAG] = now - timestamp
             changed_series[changed_count] = series
             changed_count += 1
         log.oldest_times[source] = min(log.oldest_times[source], timestamp)
@@ -275,111 +301,19 @@ def merge_readings(log: LogArrays, series: int, timestamps: IntArray, values: Fl
     return arena_end
 
 
-@compile_inline
-def _find_previous_time(log: LogArrays, series: int, timestamp: int) -> int:
-    """Return the series' newest timestamp before `timestamp`, or 0."""
-    head = log.headers[series, HEAD]
-    position = _find_position(log.times, head, log.headers[series, END], timestamp)
-    return int(log.times[2 * position - 2] if position > head else log.history[series, LAST_TIME])
-
-
-@compile_inline
-def _find_confirmation_time(log: LogArrays, window_end: int, lead: int, lag: int, now: int) -> int:
-    """Return when a jump may seal the window before `window_end`. `lag` is the sender's before the jump."""
-    remaining: int = window_end + log.deadline_ns - now
-    last_arrival_delay: int = min(log.lateness_ns + lag, int(MAX_WAIT_SHARE * log.deadline_ns))
-    return max(now + min(lead, remaining // 2), min(now + lead, window_end + last_arrival_delay))
-
-
-@compile_inline
-def _find_resumption_timeout(log: LogArrays, window_end: int, interval: int, is_regular: bool, now: int) -> int:
-    """Return until when a prompt jump waits for the next reading, which tells a source's pause from a sender's stall.
-
-    Irregular sources jump often, so they wait no longer than a leaf waits for any copy.
-    """
-    if is_regular:
-        limit = min(window_end + int(MAX_WAIT_SHARE * log.deadline_ns), now + (window_end + log.deadline_ns - now) // 2)
-    else:
-        limit = window_end + min(int(IRREGULAR_WAIT_SHARE * log.deadline_ns), MAX_IRREGULAR_WAIT_NS)
-    timeout_time: int = min(now + 2 * interval + log.lateness_ns, limit)
-    return timeout_time
-
-
-@compile_inline
-def _refute_jump(log: LogArrays, series: int, pending: int, newest: int, now: int) -> None:
-    """Handle a call whose `newest` timestamp precedes the jump to `pending`, so that one of the two is out of order.
-
-    If no further call follows, the jump still seals the window of `newest`, as late as the deadline permits.
-    """
-    jumps, window_end = log.jumps, (newest // log.window_ns + 1) * log.window_ns
-    seal_time, last_time = window_end + log.lateness_ns, window_end + int(MAX_WAIT_SHARE * log.deadline_ns)
-    jumps[series, REFUTED_JUMP] = pending
-    if seal_time <= pending and now + seal_time - newest <= last_time:
-        jumps[series, PENDING_JUMP], jumps[series, IS_REFUTED] = seal_time, 1
-        jumps[series, CONFIRMATION_TIME] = max(last_time, pending)
-
-
-@compile_inline
-def _defer_jump(log: LogArrays, series: int, newest: int, now: int) -> int:
-    """Return `newest`, the greatest timestamp of a call, or if that is a jump, the timestamp before it."""
-    jumps, event_time, source = log.jumps, log.headers[series, EVENT_TIME], series // len(log.is_angle)
-    pending, lag = 0 if jumps[series, IS_REFUTED] else jumps[series, PENDING_JUMP], jumps[series, NEWEST_LAG]
-    jumps[series, NEWEST_LAG], jumps[series, IS_REFUTED] = now - newest, 0
-    if not newest < pending <= newest + log.lateness_ns:
-        jumps[series, PENDING_JUMP] = jumps[series, EARLIER_SEAL_TIME] = 0
-        if newest < pending:
-            _refute_jump(log, series, pending, newest, now)
-    if newest < log.sealed_until[source] + log.window_ns + log.lateness_ns:
-        return newest
-    stored = _find_previous_time(log, series, newest)
-    if stored == jumps[series, REFUTED_JUMP] > event_time:  # one wrong timestamp does not confirm the next
-        stored = _find_previous_time(log, series, event_time + 1)
-    known = max(event_time, pending if pending < newest else 0)  # from earlier calls
-    previous: int = max(stored, known)
-    interval, earlier = newest - previous, _find_previous_time(log, series, stored)
-    usual_interval = stored - earlier if 0 < earlier < stored else 0
-    is_long = 0 < 2 * usual_interval < interval
-    lag_decrease = min(interval, lag - (now - newest))
-    sealed_end = (newest - log.lateness_ns) // log.window_ns * log.window_ns
-    if previous > known and (is_long or (not known and 0 < usual_interval < sealed_end - previous)):
-        lead = interval
-    elif is_long or (0 < previous < sealed_end and abs(interval - usual_interval) > INTERVAL_TOLERANCE_NS):
-        lead = lag_decrease
-    else:
-        return newest
-    own_end, timeout_time = min((previous // log.window_ns + 1) * log.window_ns, sealed_end), 0
-    if is_long and previous + usual_interval < own_end and interval > max(log.lateness_ns, MIN_JUMP_NS):
-        earlier_interval = earlier - _find_previous_time(log, series, earlier)
-        is_regular = 4 * abs(usual_interval - earlier_interval) <= usual_interval
-        timeout_time = _find_resumption_timeout(log, own_end, usual_interval, is_regular, now)
-    if lead <= max(log.lateness_ns, MIN_JUMP_NS):
-        if timeout_time <= max(now, newest):
-            return newest
-        lead = 0
-    oldest_end = ((previous - log.lateness_ns) // log.window_ns + 1) * log.window_ns
-    jumps[series, PENDING_JUMP], jumps[series, IS_REFUTED] = newest, 0
-    jumps[series, CONFIRMATION_TIME] = max(_find_confirmation_time(log, own_end, lead, lag, now), newest, timeout_time)
-    if oldest_end < own_end and oldest_end + log.deadline_ns > now:
-        jumps[series, EARLIER_SEAL_TIME] = max(_find_confirmation_time(log, oldest_end, lead, lag, now), newest)
-    return previous
-
-
 @compile_kernel
 def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> tuple[bool, int]:
     """Seal by event time. Return whether a window was sealed, and the first time at which the clock may seal one.
 
     A timestamp that was ahead of the clock counts once the clock has passed it, and only if the series' latest call had
     such a timestamp, other than a single one that follows an unusual interval. So a source with a fast clock is sealed
-    on time, and one wrong timestamp seals nothing. A lagging sender's wrong timestamp is a jump. It counts once a later
-    one follows, or if no earlier one has followed within its lead, or at the latest by MAX_WAIT_SHARE of the deadline.
+    on time, and one wrong timestamp seals nothing.
     """
     headers, metric_count, has_sealed, clock_seal_time = log.headers, len(log.is_angle), False, NEVER
     for index in range(len(changed_series)):
         series = changed_series[index]
         source, head, end = series // metric_count, headers[series, HEAD], headers[series, END]
         event_time = max(headers[series, EVENT_TIME], headers[series, CALL_TIME])
-        if event_time > headers[series, EVENT_TIME] and not headers[series, IS_AHEAD]:
-            event_time = _defer_jump(log, series, event_time, now)
         if headers[series, IS_AHEAD]:
             position = _find_position(log.times, head, end, now + 1)
             if position > head:
@@ -390,20 +324,14 @@ def advance_event_times(log: LogArrays, changed_series: IntArray, now: int) -> t
                 is_long = position > head + 1 and ahead - previous > 2 * (previous - log.times[2 * position - 4])
                 if is_long and ahead > now + MIN_STRAY_LEAD_NS:
                     headers[series, IS_AHEAD] = 0
-                else:
-                    headers[series, IS_AHEAD] = _defer_jump(log, series, ahead, now) == ahead
-        if log.jumps[series, PENDING_JUMP]:
-            if now >= log.jumps[series, CONFIRMATION_TIME]:
-                event_time, log.jumps[series, PENDING_JUMP] = max(event_time, log.jumps[series, PENDING_JUMP]), 0
-            else:
-                clock_seal_time = min(clock_seal_time, log.jumps[series, CONFIRMATION_TIME])
-                if now < log.jumps[series, EARLIER_SEAL_TIME]:
-                    clock_seal_time = min(clock_seal_time, log.jumps[series, EARLIER_SEAL_TIME])
-                elif log.jumps[series, EARLIER_SEAL_TIME]:
-                    event_time = max(event_time, event_time // log.window_ns * log.window_ns + log.lateness_ns)
-                    log.jumps[series, EARLIER_SEAL_TIME] = 0
-        headers[series, EVENT_TIME], headers[series, CALL_TIME] = event_time, 0
         threshold, other = log.sealed_until[source] + log.window_ns + log.lateness_ns, (source + 1) * metric_count
+        if event_time >= threshold:
+            sealed_end = (event_time - log.lateness_ns) // log.window_ns * log.window_ns
+            omitted_time = _find_omitted_time(log, series, sealed_end, event_time)
+            if omitted_time:
+                open_time = omitted_time // log.window_ns * log.window_ns + log.lateness_ns  # seals the earlier windows
+                event_time = max(headers[series, EVENT_TIME], omitted_time, open_time)
+        headers[series, EVENT_TIME], headers[series, CALL_TIME] = event_time, 0
         while event_time >= threshold and other > source * metric_count:
             other -= 1
             if log.is_expected[other]:
@@ -420,15 +348,15 @@ def remove_window(
     log: LogArrays,
     sources: IntArray,
     start_ns: int,
-    outputs: tuple[IntArray, FloatArray, IntArray, IntArray, FloatArray],
+    outputs: tuple[IntArray, FloatArray, BoolArray, IntArray, FloatArray],
     max_raw_count: int,
 ) -> int:
     """Reduce and remove the window at `start_ns`, which must be the oldest of each of `sources`.
 
-    `outputs` receives the counts, moments, fingerprint and raw reading count of each source, and the raw readings,
-    whose total is returned.
+    `outputs` receives each source's counts, moments, whether a jump omits the window's end, and raw reading count. It
+    also receives the raw readings, whose total is returned.
     """
-    counts, moments, fingerprints, raw_counts, readings = outputs
+    counts, moments, has_jump, raw_counts, readings = outputs
     metric_count, end_ns, raw_end = len(log.is_angle), start_ns + log.window_ns, 0
     for row in range(len(sources)):
         source, raw_start, has_raw, oldest_time = sources[row], raw_end, True, NEVER
@@ -443,7 +371,9 @@ def remove_window(
             header[FOLDED_COUNT] -= later_folded_count
             stop = _find_position(log.times, head, header[END], end_ns)
             counts[row, metric] = stop - head + header[FOLDED_COUNT]
-            fingerprints[row] += _reduce_readings(log, series, stop, moments[row, metric])
+            if counts[row, metric] and _find_omitted_time(log, series, end_ns, header[EVENT_TIME]):
+                has_jump[row] = True
+            _reduce_readings(log, series, stop, moments[row, metric])
             has_raw &= header[FOLDED_COUNT] == 0 and raw_end - raw_start + stop - head <= max_raw_count
             for index in range(head, stop if has_raw else head):
                 readings[np.uint64(raw_end), 0] = log.values[np.uint64(2 * index + 1)]

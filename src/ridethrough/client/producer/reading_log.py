@@ -1,6 +1,5 @@
 """The readings that a producer has accepted and not yet sent. Owns the arrays on which `kernels` works."""
 
-from collections.abc import Iterator
 from functools import cache
 from typing import Any, NamedTuple
 
@@ -8,29 +7,26 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.client.producer import kernels
-from ridethrough.client.producer.kernels import END, HEAD, LAST_TIME, LIMIT, NEVER, START, LogArrays, OutcomeArray
+from ridethrough.client.producer.kernels import END, HEAD, LAST_TIME, LIMIT, NEVER, START, LogArrays
+from ridethrough.client.producer.reports import OutcomeArray
 from ridethrough.model.arrays import (
     BoolArray,
     FloatArray,
     IndexArray,
     IntArray,
-    compute_offsets,
-    expand_ranges,
     find_run_starts,
 )
-from ridethrough.model.compiled_graph import MAX_WAIT_SHARE
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS
-from ridethrough.operators.moments import MOMENT_COUNT, RECENT_WINDOW_COUNT
+from ridethrough.operators.moments import MOMENT_COUNT
 
 MIN_FOLDING_CAPACITY = 1 << 24  # readings; a smaller arena keeps every identity until its window is sealed
-STALL_SHARE, MAX_STALL_NS = 0.7, 7 * 10**9  # the share is below MAX_WAIT_SHARE, so that a last row arrives in time
 MIN_FREE_READINGS = 1 << 20  # after a compaction, unless the arena is smaller than that
 
 
 class ReducedWindow(NamedTuple):
     counts: IntArray  # source by metric
     moments: FloatArray  # source by metric by moment
-    fingerprints: IntArray
+    has_jump: BoolArray  # by source: whether a jump omits the window's last readings
     raw_counts: IntArray  # 0 for a source whose readings were folded or exceed MAX_RAW_WINDOW_READINGS
     readings: FloatArray
 
@@ -65,35 +61,29 @@ class ReadingLog:
             times=self._arena,
             values=self._arena.view(np.float64),
             headers=np.zeros((0, kernels.FOLDED_COUNT + 1), dtype=np.int64),
-            history=np.zeros((0, LAST_TIME + 1), dtype=np.int64),
+            history=np.zeros((0, kernels.STEADY_SINCE + 1), dtype=np.int64),
             folded=np.zeros((0, MOMENT_COUNT)),
-            jumps=np.zeros((0, kernels.REFUTED_JUMP + 1), dtype=np.int64),
             is_expected=no_flags,
             is_angle=is_angle,
             needs_raw=no_flags,
             sealed_until=no_times,
-            final_until=no_times,
             first_observed=np.zeros((0, len(is_angle)), dtype=np.int64),
             oldest_times=no_times,
             window_ns=window_ns,
             lateness_ns=lateness_ns,
-            deadline_ns=0,
             min_folding_capacity=MIN_FOLDING_CAPACITY,
         )
 
-    def set_sources(self, is_expected: BoolArray, needs_raw: BoolArray, deadline_ns: int) -> None:
+    def set_sources(self, is_expected: BoolArray, needs_raw: BoolArray) -> None:
         """`is_expected` is source by metric. The source count may only grow."""
         arrays, source_count, series_count = self.arrays, len(is_expected), is_expected.size
         self.arrays = arrays._replace(
             headers=extend_array(arrays.headers, series_count),
             history=extend_array(arrays.history, series_count),
             folded=extend_array(arrays.folded, series_count),
-            jumps=extend_array(arrays.jumps, series_count),
-            deadline_ns=deadline_ns,
             is_expected=is_expected.ravel(),
             needs_raw=needs_raw,
             sealed_until=extend_array(arrays.sealed_until, source_count),
-            final_until=extend_array(arrays.final_until, source_count),
             first_observed=np.where(is_expected, extend_array(arrays.first_observed, source_count, NEVER), NEVER),
             oldest_times=extend_array(arrays.oldest_times, source_count, NEVER),
         )
@@ -111,7 +101,6 @@ class ReadingLog:
             headers=pad_series(arrays.headers),
             history=pad_series(arrays.history),
             folded=pad_series(arrays.folded),
-            jumps=pad_series(arrays.jumps),
             is_expected=pad_series(arrays.is_expected, True),
             is_angle=np.pad(arrays.is_angle, (0, count)),
             first_observed=np.pad(arrays.first_observed, ((0, 0), (0, count)), constant_values=NEVER),
@@ -125,7 +114,6 @@ class ReadingLog:
             headers=arrays.headers[series],
             history=arrays.history[series],
             folded=arrays.folded[series],
-            jumps=arrays.jumps[series],
             is_expected=arrays.is_expected[series],
             is_angle=arrays.is_angle[order],
             first_observed=arrays.first_observed.take(order, axis=1),
@@ -138,8 +126,8 @@ class ReadingLog:
         timestamps: IntArray,
         values: FloatArray,
         time_limits: tuple[int, int, int, int],
-    ) -> tuple[OutcomeArray, IntArray]:
-        """Return each reading's outcome, and the changed sources. See `kernels.insert_readings` for `time_limits`."""
+    ) -> OutcomeArray:
+        """Return each reading's outcome. See `kernels.insert_readings` for `time_limits`."""
         sources, metrics, timestamps = (_convert_input(column, np.int64) for column in (sources, metrics, timestamps))
         readings = sources, metrics, timestamps, _convert_input(values, np.float64)
         outcomes = np.zeros(len(sources), dtype=np.uint8)
@@ -154,20 +142,12 @@ class ReadingLog:
         if len(deferred := (outcomes == kernels.DEFERRED).nonzero()[0]):
             self._merge_deferred(deferred, sources * len(self.arrays.is_angle) + metrics, *readings[2:], outcomes)
         self._advance_event_times(changed[:changed_count], time_limits[2])
-        return outcomes, changed[:changed_count] // len(self.arrays.is_angle)
+        return outcomes
 
     def advance_clock(self, now_ns: int) -> None:
-        """Seal by the timestamps that were ahead of the clock and no longer are, and by the jumps that are due."""
+        """Seal by the timestamps that were ahead of the clock and no longer are."""
         self.clock_seal_time = NEVER
-        is_pending = self.arrays.headers[:, kernels.IS_AHEAD] | self.arrays.jumps[:, kernels.PENDING_JUMP]
-        self._advance_event_times(is_pending.nonzero()[0], now_ns)
-
-    def confirm_jumps(self, now_ns: int) -> None:
-        """Seal by the pending jumps that are neither refuted nor ahead of the clock."""
-        jumps = self.arrays.jumps
-        is_confirmed = jumps[:, kernels.IS_REFUTED] == 0
-        jumps[is_confirmed, kernels.CONFIRMATION_TIME] = jumps[is_confirmed, kernels.PENDING_JUMP]
-        self.advance_clock(now_ns)
+        self._advance_event_times(self.arrays.headers[:, kernels.IS_AHEAD].nonzero()[0], now_ns)
 
     def seal_until(self, sources: IndexArray, timestamps: IntArray | int) -> None:
         boundaries = timestamps // self.arrays.window_ns * self.arrays.window_ns
@@ -201,77 +181,13 @@ class ReadingLog:
         newest: IntArray = np.maximum(buffered, arrays.history[series, LAST_TIME]).max(axis=1)
         return newest
 
-    def mark_late_starts(self, sources: IntArray, start_ns: int) -> BoolArray:
-        """Mark the `sources` with a series whose oldest reading is at least its mean interval after `start_ns`."""
-        headers, times = self.arrays.headers[self._list_series(sources)], self.arrays.times
-        first_times = times.take(2 * headers[..., HEAD], mode="clip")
-        interval_counts = headers[..., END] - headers[..., HEAD] - 1
-        intervals = (times[2 * headers[..., END] - 2] - first_times) // np.maximum(interval_counts, 1)
-        is_late = (interval_counts > 0) & (first_times - start_ns >= intervals)
-        return np.asarray((is_late & (headers[..., kernels.FOLDED_COUNT] == 0)).any(axis=1))
-
-    def mark_lagging(self, sources: IntArray, end_ns: int, now_ns: int) -> BoolArray:
-        """Mark the active `sources` whose readings before `end_ns` would still arrive at their latest lag.
-
-        A sender that has stopped within the window may only be stalled, so it lags for STALL_SHARE of the deadline.
-        """
-        arrays, series = self.arrays, self._list_series(sources)
-        event_times, lags = arrays.headers[series, kernels.EVENT_TIME], arrays.jumps[series, kernels.FIRST_LAG]
-        is_lagging = now_ns - lags < end_ns + arrays.lateness_ns
-        is_lagging &= event_times >= end_ns - (RECENT_WINDOW_COUNT + 1) * arrays.window_ns - lags
-        if now_ns < end_ns + min(int(STALL_SHARE * arrays.deadline_ns), MAX_STALL_NS):
-            is_lagging |= (event_times >= end_ns - arrays.window_ns) & (event_times < end_ns)
-        return np.asarray(is_lagging.any(axis=1) & (arrays.sealed_until[sources] < end_ns))
-
-    def mark_overdue(self, sources: IntArray) -> BoolArray:
-        """Mark the `sources` with a series whose newest reading arrived over MAX_WAIT_SHARE of the deadline late."""
-        lags = self.arrays.jumps[self._list_series(sources), kernels.NEWEST_LAG]
-        return np.asarray((lags > MAX_WAIT_SHARE * self.arrays.deadline_ns).any(axis=1))
-
-    def peek_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
-        """Like `remove_window`, but on a copy of the segments of `sources`, which may have older windows."""
-        copy = self.copy_sources(sources)
-        copy.remove_window((copy.arrays.oldest_times < start_ns).nonzero()[0], start_ns - self.arrays.window_ns)
-        return copy.remove_window(np.arange(len(sources)), start_ns)
-
-    def peek_windows(self, sources: IntArray, first_window: int) -> Iterator[tuple[int, IntArray, ReducedWindow]]:
-        """Yield each window from `first_window` on, those of `sources` that have readings of it, and its reduction."""
-        copy, window_ns = self.copy_sources(sources), self.arrays.window_ns
-        while (oldest_time := copy.arrays.oldest_times.min(initial=NEVER)) != NEVER:
-            window = int(oldest_time // window_ns)
-            indices = (copy.arrays.oldest_times < (window + 1) * window_ns).nonzero()[0]
-            reduced = copy.remove_window(indices, window * window_ns)
-            if window >= first_window:
-                yield window, sources[indices], reduced
-
-    def copy_sources(self, sources: IntArray) -> "ReadingLog":
-        """Return a log from which the windows of `sources` can be removed, by their position in that array."""
-        arrays, series = self.arrays, self._list_series(sources).ravel()
-        headers = arrays.headers[series]
-        lengths = headers[:, END] - headers[:, HEAD]
-        times = arrays.times.reshape(-1, 2)[expand_ranges(headers[:, HEAD], lengths)].ravel()
-        offsets = compute_offsets(lengths)
-        headers[:, START] = headers[:, HEAD] = offsets[:-1]
-        headers[:, END] = headers[:, LIMIT] = offsets[1:]
-        copy = ReadingLog(arrays.is_angle, arrays.window_ns, arrays.lateness_ns)
-        copy.arrays = copy.arrays._replace(
-            times=times,
-            values=times.view(np.float64),
-            headers=headers,
-            history=arrays.history[series],
-            folded=arrays.folded[series],
-            is_expected=arrays.is_expected[series],
-            oldest_times=arrays.oldest_times[sources],
-        )
-        return copy
-
     def remove_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """See `kernels.remove_window`."""
         series, headers = self._list_series(sources), self.arrays.headers
         counts, moments = np.empty(series.shape, dtype=np.int64), np.empty((*series.shape, MOMENT_COUNT))
-        fingerprints, raw_counts = np.zeros((2, len(sources)), dtype=np.int64)
+        has_jump, raw_counts = np.zeros(len(sources), dtype=np.bool_), np.zeros(len(sources), dtype=np.int64)
         readings = np.empty(((headers[series, END] - headers[series, HEAD]).sum(), 2))
-        outputs = counts, moments, fingerprints, raw_counts, readings
+        outputs = counts, moments, has_jump, raw_counts, readings
         raw_count = kernels.remove_window(self.arrays, sources, start_ns, outputs, MAX_RAW_WINDOW_READINGS)
         used = readings[:raw_count]
         return ReducedWindow(*outputs[:-1], used if 2 * raw_count > len(readings) else used.copy())
@@ -313,7 +229,7 @@ class ReadingLog:
 def warm_up() -> None:
     """Compile every kernel, or load it from the cache, so that no later call blocks the event loop."""
     log, count = ReadingLog(np.zeros(1, dtype=np.bool_), 1000, 0), 2 * kernels.MAX_INSERTION_DISTANCE
-    log.set_sources(np.ones((1, 1), dtype=np.bool_), np.zeros(1, dtype=np.bool_), 1000)
+    log.set_sources(np.ones((1, 1), dtype=np.bool_), np.zeros(1, dtype=np.bool_))
     sources = np.zeros(count, dtype=np.int64)
     log.insert_readings(sources, 0, np.arange(count, 0, -1), np.zeros(count), (0, 0, count, count))
     log.remove_window(sources[:1], 0)

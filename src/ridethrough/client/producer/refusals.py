@@ -10,9 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.client.producer.overdue import add_sources
-from ridethrough.model.arrays import BoolArray, IntArray
-from ridethrough.model.data.result import convert_bitmap
+from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
+from ridethrough.model.data.result import convert_bitmap, convert_sources
 
 MAX_RANGE_COUNT = 1_000_000
 MAX_TIMESTAMP_BYTES = 128 << 20
@@ -25,6 +24,11 @@ class _RefusedRange(NamedTuple):
     timestamps: bytearray  # int64, possibly repeated
 
 
+def _add_sources(table: dict[int, BitMap], sources: IndexArray, windows: IntArray) -> None:
+    for window in np.unique(windows).tolist():
+        table.setdefault(window, BitMap()).update(convert_sources(sources[windows == window]))
+
+
 class RefusalTable:
     def __init__(self, window_ns: int, metric_count: int) -> None:
         self._window_ns = window_ns
@@ -32,6 +36,7 @@ class RefusalTable:
         self._ranges: dict[int, dict[int, _RefusedRange]] = {}  # by window and series
         self._byte_count = 0  # of their timestamps
         self._permanent: dict[int, BitMap] = {}  # by window: the sources with a refusal that no retry can undo
+        self._invalid: dict[int, BitMap] = {}  # by window: the sources with a non-finite or out-of-range value
 
     @property
     def is_full(self) -> bool:
@@ -44,7 +49,14 @@ class RefusalTable:
 
     def record_permanent(self, sources: IntArray, timestamps: IntArray) -> None:
         """A lagging producer has these for every source in each call, so this needs no loop over the sources."""
-        add_sources(self._permanent, sources, timestamps // self._window_ns)
+        _add_sources(self._permanent, sources, timestamps // self._window_ns)
+
+    def record_invalid_values(self, sources: IntArray, timestamps: IntArray) -> None:
+        """These leave a window whole, and only explain why it has too few readings."""
+        _add_sources(self._invalid, sources, timestamps // self._window_ns)
+
+    def list_invalid_sources(self, window: int) -> IntArray:
+        return convert_bitmap(self._invalid.get(window, BitMap()))
 
     def record_readings(self, series: IntArray, timestamps: IntArray, is_distant: BoolArray) -> None:
         order = np.lexsort((timestamps, series))
@@ -82,10 +94,6 @@ class RefusalTable:
                         is_truncated[row] |= not has_readings(series, np.frombuffer(refused.timestamps, np.int64))
         return is_truncated
 
-    def mark_refused(self, window: int, sources: IntArray) -> BoolArray:
-        refused = np.fromiter(self._ranges.get(window, ()), np.int64) // self._metric_count
-        return np.isin(sources, refused) | self._mark_permanent(window, sources)
-
     def _mark_permanent(self, window: int, sources: IntArray) -> BoolArray:
         if window not in self._permanent:
             return np.zeros(len(sources), dtype=np.bool_)
@@ -93,5 +101,6 @@ class RefusalTable:
 
     def discard_windows(self, first_open_window: int) -> None:
         self._permanent = {window: item for window, item in self._permanent.items() if window >= first_open_window}
+        self._invalid = {window: item for window, item in self._invalid.items() if window >= first_open_window}
         for window in [window for window in self._ranges if window < first_open_window]:
             self._byte_count -= sum(len(refused.timestamps) for refused in self._ranges.pop(window).values())

@@ -1,11 +1,33 @@
 """What a producer tells its caller about the readings that it was given."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+import numpy as np
+from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IntArray
 
 _UNITS = {"seconds": 10**9, "milliseconds": 10**6, "microseconds": 10**3}
 _YEAR_NS = 365 * 86_400 * 10**9
+
+
+OutcomeArray = NDArray[np.uint8]
+NO_OUTCOMES: OutcomeArray = np.zeros(0, dtype=np.uint8)
+
+
+class Outcome(IntEnum):
+    """What became of one reading. Each name in lower case is a field of `SendReport` and `ProducerCounters`."""
+
+    ACCEPTED = 0
+    LATE = 1
+    FUTURE = 2
+    NON_FINITE = 3
+    OUT_OF_RANGE = 4
+    DUPLICATE = 5
+    UNKNOWN = 6
+    REMOVED = 7
+    NOT_OWNER = 8
 
 
 @dataclass(frozen=True)
@@ -22,6 +44,8 @@ class SendReport:
     out_of_range: int = 0  # the value's magnitude exceeds 1e100
     unknown: int = 0  # the pipeline has no such source or metric, or the source does not declare the metric
     hint: str = ""  # the likely cause of the refusals, if there is one
+    not_owner: int = 0  # the source has another owner, or this producer's claim of it is overdue
+    outcomes: OutcomeArray = field(default_factory=lambda: NO_OUTCOMES, repr=False)  # empty if all were accepted
 
 
 @dataclass
@@ -36,9 +60,20 @@ class ProducerCounters:
     duplicate: int = 0
     out_of_range: int = 0
     unknown: int = 0
+    not_owner: int = 0
     unsealed: int = 0  # accepted readings whose window was observed only in part, or not sealed by its deadline
     incomplete_source_windows: int = 0
     undelivered_source_windows: int = 0  # sealed, but not acknowledged by their workers before the deadline
+
+
+def count_outcomes(outcomes: OutcomeArray) -> dict[str, int]:
+    totals = np.bincount(outcomes, minlength=len(Outcome)).tolist()
+    return {outcome.name.lower(): totals[outcome] for outcome in Outcome}
+
+
+def create_report(outcomes: OutcomeArray, hint: str = "") -> SendReport:
+    """`outcomes` has the `Outcome` of each reading."""
+    return SendReport(**count_outcomes(outcomes), refused=outcomes.nonzero()[0], hint=hint, outcomes=outcomes)
 
 
 def describe_timestamp_unit(timestamp: int, now_ns: int) -> str:

@@ -7,7 +7,6 @@ import numpy as np
 
 from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
-from ridethrough.operators.moments import UNSEALED
 
 
 class RetainedWindow:
@@ -19,13 +18,15 @@ class RetainedWindow:
         self.sealed_time = sealed_time
         self.sent_keys = self.sent_incarnations = NO_INDICES
         self.unacknowledged: set[SentBatch] = set()  # by a worker that the current epoch needs to have them
-        self.is_routed = False  # whether everything that the current epoch needs has been sent
+        self.is_routed = False  # whether everything that the current epoch needs has been sent, except held rows
+        self.is_held: BoolArray = np.zeros(len(sealed.rows), dtype=np.bool_)  # by row: by the gate, at the last attempt
+        self.is_dropped = self.is_held.copy()  # by row: its source has gone to another owner
         self.has_worker: BoolArray = np.ones(len(sealed.rows), dtype=np.bool_)  # by row
         self.was_received: BoolArray = np.zeros(len(sealed.rows), dtype=np.bool_)  # by row, in any epoch
 
     @property
     def is_in_transit(self) -> bool:
-        return bool(self.unacknowledged) or not self.is_routed
+        return bool(self.unacknowledged) or not self.is_routed or bool((self.is_held & ~self.was_received).any())
 
     def forget_batch(self, batch: "SentBatch") -> None:
         """Treat the unacknowledged `batch` as never sent."""
@@ -38,7 +39,7 @@ class RetainedWindow:
         is_undelivered = ~self.was_received & is_required | (not self.is_routed)
         for batch in self.unacknowledged:
             is_undelivered[batch.rows] = True
-        return int(np.count_nonzero(is_undelivered))
+        return int(np.count_nonzero(is_undelivered & ~self.is_dropped))
 
 
 @dataclass(slots=True, eq=False)
@@ -72,17 +73,3 @@ class DeliveryCheck:
             if is_required is not False or retained.is_in_transit
         )
         return [entry for entry in counts if entry[1]]
-
-    @property
-    def has_unstored_handovers(self) -> bool:
-        """Whether a row that is handed over has reached neither its leaf's worker nor its backup."""
-        handovers = (retained for retained in self._required if retained.sealed.is_handover)
-        return any((retained.has_worker & ~retained.was_received).any() for retained in handovers)
-
-    @property
-    def is_handover_complete(self) -> bool:
-        """Whether nothing is in transit but second copies of rows that were sealed, and so already delivered."""
-        pending = (retained.sealed for retained in self._required if retained.is_in_transit)
-        return not self.has_unstored_handovers and all(
-            sealed.is_handover and not (sealed.rows["flags"] & UNSEALED).any() for sealed in pending
-        )

@@ -1,50 +1,45 @@
 """Sends sealed source-windows to their leaves' workers, and replays them when a leaf moves. Performs no I/O.
 
-A worker gets each source-window once, as moments. Raw readings are added for a leaf of a user-defined kind, and for a
-source whose copies from several producers differ. Raw readings wait while their worker has too many bytes
-unacknowledged, and those with the most value per byte go first. If their previous worker is still up and has them,
-they are replayed one window at a time, while the new workers have acknowledged everything else.
+A worker gets each source-window once, as moments, when the `OutputGate` permits. Raw readings are added for a leaf of
+a user-defined kind. They wait while their worker has too many bytes unacknowledged, and those with the most value per
+byte go first. If their previous worker is still up and has them, they are replayed one window at a time, while the new
+workers have acknowledged everything else.
 """
 
 import math
 from collections import deque
 from functools import partial
 from itertools import pairwise
-from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.client.producer.peers import PeerTable, convert_share, select_sources, unite_maps
+from ridethrough.client.producer.gate import OutputGate
 from ridethrough.client.producer.reading_log import extend_array
-from ridethrough.client.producer.receivers import find_backups, find_receivers
+from ridethrough.client.producer.receivers import find_receivers
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
 from ridethrough.client.producer.sealer import SealedWindow
-from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray, compute_offsets, find_run_starts, take_ranges
+from ridethrough.model.data import ownership_check
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.operators.moments import (
-    CONTESTED,
     HAS_RAW,
     INCOMPLETE,
     PARTIAL,
-    RESUMED,
-    SPLIT_FLAGS,
     SourceRows,
-    encode_part_counts,
 )
 from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
-from ridethrough.transport.messages import Batch, CopyConflict, Handover, RawReadings
+from ridethrough.transport.messages import Batch, RawReadings
 from ridethrough.transport.node import Instant
 
 TARGET_BATCH_BYTES = 512 << 10
 MAX_UNACKNOWLEDGED_BYTES = 8 << 20  # to one worker
 RETRY_INTERVAL = 0.01  # for raw readings that wait
-RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for a `CopyConflict`
-SEALED_HANDOVER_COUNT = 4  # the newest sealed windows, which a leaf may not yet have compared with other copies
+RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for an update that adds such a leaf
 _HASH_MULTIPLIER = 0x5851F42D4C957F2D
 
 
@@ -53,21 +48,12 @@ class Router:
 
     _view: PipelineView
 
-    def __init__(self, endpoint: Endpoint, incarnation: int) -> None:
+    def __init__(self, endpoint: Endpoint, gate: OutputGate, incarnation: int, owner: int) -> None:
         self._endpoint = endpoint
-        self._incarnation = incarnation
+        self._gate = gate
+        self._incarnation, self._owner = incarnation, owner
         self._schema_digest = b""
-        self._merge_delay = 0.0
-        self._pipeline_indices = self._own_indices = NO_INDICES
-        self._conflict_ends = np.zeros((0, 2), dtype=np.int64)  # by source: the first window not CONTESTED, not SPLIT
-        self._part_counts = NO_INDICES  # by source, while it is SPLIT
-        self._shared_ends = NO_INDICES  # by source: the window after the last one that another producer has claimed
-        self._peers = PeerTable()
-        self._predecessors = PeerTable()  # its required peers are required only for RESUMED rows
-        self._route_digests = NO_INDICES
-        self._routes: tuple[IntArray, IntArray, IntArray] | None = None  # of every pipeline source; filled on demand
-        self._routed_sources: dict[str | int | None, BitMap] = {}  # by a worker's address or incarnation; the same
-        self._last_conflict_end = 0
+        self._pipeline_indices = self._route_digests = NO_INDICES
         self._retained: list[RetainedWindow] = []
         self._send_times: dict[RetainedWindow, float] = {}
         self.replay_pacer = WindowPacer()
@@ -75,38 +61,30 @@ class Router:
         self._replay_incarnations: set[int] = set()
         self._last_windows: dict[str, int] = {}  # the newest that was sent to each worker of an observed source
 
-    def create_delivery_check(self, now: Instant, is_snapshot: bool = False) -> DeliveryCheck:
+    def create_delivery_check(self, now: Instant) -> DeliveryCheck:
         """Follow the retained windows whose results subscribers still wait for."""
         graph = self._view.graph
-        retained = (item for item in self._retained if item.sealed.is_snapshot == is_snapshot)
-        return DeliveryCheck(item for item in retained if graph.is_window_awaited(item.sealed.window, now.wall))
+        return DeliveryCheck(item for item in self._retained if graph.is_window_awaited(item.sealed.window, now.wall))
 
-    def set_view(self, view: PipelineView, pipeline_indices: IntArray, merge_delay: float, now: Instant) -> IntArray:
-        """Adopt an epoch, and return the sources whose workers have no history of them.
-
-        `pipeline_indices` is -1 for a source that the pipeline no longer has.
-        """
+    def set_view(self, view: PipelineView, pipeline_indices: IntArray, now: Instant) -> None:
+        """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
+        is_owned = np.zeros(view.graph.source_count + 1, dtype=np.bool_)
+        is_owned[convert_bitmap(view.record.epoch.find_ownership(view.deployment.name).find_sources(self._owner))] = (
+            True
+        )
+        self._gate.set_owned(is_owned[pipeline_indices] | (not ownership_check.ENFORCES_OWNERSHIP))
+        if self._schema_digest and view.record.placement_digest == self._view.record.placement_digest:
+            self._view = view
+            return
         is_same_schema, self._schema_digest = (
             self._schema_digest == view.graph.schema_digest,
             view.graph.schema_digest,
         )
-        self._view, self._pipeline_indices, self._merge_delay = view, pipeline_indices, merge_delay
-        self._routes, self._routed_sources = None, {}
-        if not is_same_schema:
-            self._own_indices = pipeline_indices.argsort()[-view.graph.source_count :]
-        self._conflict_ends = extend_array(self._conflict_ends, len(pipeline_indices))
-        self._part_counts = extend_array(self._part_counts, len(pipeline_indices))
-        self._shared_ends = extend_array(self._shared_ends, len(pipeline_indices))
+        self._view, self._pipeline_indices = view, pipeline_indices
         previous_digests = extend_array(self._route_digests, len(pipeline_indices))
         self._route_digests = self._compute_route_digests()
         is_moved = (self._route_digests != previous_digests) | (not is_same_schema)
         moved = np.flatnonzero(is_moved)
-        if len(rerouted := moved[previous_digests[moved] != 0]):
-            current_window = int(now.wall * 1000 // view.graph.window_ms)
-            for table in (self._peers, self._predecessors):
-                table.record_move(rerouted, current_window, view.graph.find_first_open_window(now.wall))
-        # A replayed copy could otherwise reach the new worker before the other producer's claim.
-        np.maximum.at(self._conflict_ends[:, 0], moved, self._shared_ends[moved])
         self.replay_pacer, self._idle_replays = WindowPacer(), deque()
         _, leaves, slots = self._find_receivers(pipeline_indices[moved])
         raw_incarnations = view.record.epoch.incarnations[slots[view.graph.needs_raw_readings[leaves]]]
@@ -121,9 +99,8 @@ class Router:
             window, replay = retained.sealed.window, partial(self._schedule_window, retained)
             if view.graph.is_window_awaited(window, now.wall):
                 retained.is_routed = False
-                # The other producers of a source would replay their parts at other times.
                 is_optional = is_current.all() and retained.was_received.all() and not retained.unacknowledged
-                if is_optional and self._replay_incarnations and not any(self._peers.list_peers(window)):
+                if is_optional and self._replay_incarnations:
                     self._idle_replays.append(retained)
                     continue
                 retained.unacknowledged = {
@@ -131,7 +108,6 @@ class Router:
                 }
                 if not self.replay_pacer.defer_task(view.graph, window, replay, now):
                     replay(now)
-        return moved
 
     def add_window(self, sealed: SealedWindow, now: Instant) -> None:
         self._retained.append(RetainedWindow(sealed, self._schema_digest, now.monotonic))
@@ -141,86 +117,30 @@ class Router:
         for retained in self._retained:
             retained.sealed = retained.sealed.reorder_metrics(order)
 
-    def add_raw_copies(self, last_windows: IntArray, now: Instant) -> None:
-        """Send the raw readings that a leaf could ask for, up to each source's window in `last_windows`."""
-        for sealed in [retained.sealed for retained in self._retained if not retained.sealed.is_snapshot]:
-            is_sent = sealed.rows["flags"] & HAS_RAW > 0
-            if (is_sent := is_sent & (sealed.window <= last_windows[sealed.rows["source"]])).any():
-                rows, starts = sealed.rows[is_sent], sealed.reading_starts[is_sent]
-                self.add_window(sealed._replace(rows=rows, reading_starts=starts, is_snapshot=True), now)
-
-    def add_sealed_handovers(self, now: Instant) -> None:
-        """Hand over PARTIAL copies of the newest sealed rows, with raw readings where other copies may differ."""
-        originals = [retained.sealed for retained in self._retained if not retained.sealed.is_snapshot]
-        windows = sorted({sealed.window for sealed in originals})[-SEALED_HANDOVER_COUNT:]
-        for sealed in originals:
-            if sealed.window in windows and (has_readings := sealed.rows["fingerprint"] != 0).any():
-                rows, starts = sealed.rows[has_readings], sealed.reading_starts[has_readings]
-                has_raw = rows["flags"] & (CONTESTED | PARTIAL) > 0
-                rows["flags"] = INCOMPLETE | PARTIAL | has_raw * (rows["flags"] & HAS_RAW)
-                copy = sealed._replace(rows=rows, reading_starts=starts, is_snapshot=True, is_handover=True)
-                self.add_window(copy, now)
-
-    def record_conflict(self, conflict: CopyConflict, sender: str | int | None, now: Instant) -> IntArray:
-        """Mark and return those of the sources that this epoch routes to `sender`, an address or an incarnation."""
-        if not self._is_current(conflict, now):
-            return NO_INDICES
-        end = conflict.window + self._view.graph.conflict_window_count
-        self._last_conflict_end = max(self._last_conflict_end, end)
-        find_own_indices = partial(self._find_routed_sources, sender)
-        if conflict.peers is not None or conflict.required_peers:
-            peers, required, predecessors = (
-                {peer: BitMap(convert_sources(find_own_indices(sources))) for peer, sources in entries}
-                for entries in (conflict.peers or (), conflict.required_peers, conflict.predecessors)
-            )
-            self._peers.record_peers(sender, conflict.window, None if conflict.peers is None else peers, required)
-            self._predecessors.record_peers(sender, conflict.window, None, predecessors)
-        if conflict.shared_sources:
-            np.maximum.at(self._shared_ends, find_own_indices(conflict.shared_sources), conflict.window + 1)
-        if not conflict.sources:
-            return NO_INDICES
-        requested = find_own_indices(conflict.sources)
-        contested_ends, split_ends = self._conflict_ends.T
-        np.maximum.at(contested_ends, requested, conflict.window + 1)
-        if persistent := conflict.sources - (conflict.transient_sources or BitMap()):
-            np.maximum.at(contested_ends, find_own_indices(persistent), end)
-        for part_count, sources in ((2, conflict.split_sources), *conflict.part_counts):
-            if sources:
-                split = find_own_indices(sources)
-                known_counts = self._part_counts[split] * (split_ends[split] > conflict.window)
-                self._part_counts[split] = np.maximum(known_counts, part_count)
-                np.maximum.at(split_ends, split[known_counts <= part_count], end)
+    def invalidate_rows(self, sources: IntArray, until_ns: int) -> None:
+        """Make the unsent rows of `sources` incomplete if their windows start before `until_ns`."""
         for retained in self._retained:
-            if retained.sealed.window >= conflict.window:  # the delay lets the conflicts of many workers share a pass
-                self._send_times.setdefault(retained, now.monotonic + RETRY_INTERVAL)
-        return requested
+            if retained.sealed.window * self._view.graph.window_ms * 10**6 < until_ns:
+                rows = retained.sealed.rows
+                is_invalid = np.isin(rows["source"], sources) & ~retained.was_received
+                is_invalid[(retained.sent_keys >> 1) % len(rows)] = False
+                rows["flags"][is_invalid] = INCOMPLETE | PARTIAL
 
-    def convert_listed_sources(
-        self, conflict: CopyConflict, sources: BitMap | None, sender: str | int | None, now: Instant
-    ) -> IntArray:
-        """Return those of `sources`, a field of `conflict`, that this epoch routes to `sender`."""
-        if sources and self._is_current(conflict, now):
-            return self._find_routed_sources(sender, sources)
-        return NO_INDICES
-
-    def exclude_split_sources(self, window: int, sources: IntArray) -> IntArray:
-        """Return the `sources` whose rows of `window` are not SPLIT. A leaf needs a sealed copy of the others."""
-        return sources.compress(self._conflict_ends[sources, 1] <= window)
-
-    def list_split_sources(self, window: int) -> tuple[IntArray, IntArray]:
-        """Return the sources that are SPLIT in `window`, and for each the first window in which it no longer is."""
-        sources = np.flatnonzero(self._conflict_ends[:, 1] > window) if window < self._last_conflict_end else NO_INDICES
-        return sources, self._conflict_ends[sources, 1]
+    def drop_sources(self, sources: IntArray) -> int:
+        """Never send the retained rows of `sources` again. Return the number that no worker has acknowledged."""
+        undelivered_count = 0
+        for retained in self._retained:
+            is_dropped = np.isin(retained.sealed.rows["source"], sources) & ~retained.is_dropped
+            retained.is_dropped |= is_dropped
+            retained.is_held &= ~is_dropped
+            undelivered_count += int(np.count_nonzero(is_dropped & ~retained.was_received))
+        return undelivered_count
 
     def discard_windows(self, first_open_window: float, now: Instant) -> int:
         """Return the number of discarded source-windows that their workers have not acknowledged."""
         expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
-        undelivered_count = sum(
-            item.count_undelivered(is_required=True) for item in expired if not item.sealed.is_snapshot
-        )
+        undelivered_count = sum(item.count_undelivered(is_required=True) for item in expired)
         self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
-        self._peers.discard_windows(first_open_window)
-        self._predecessors.discard_windows(first_open_window)
         while self._idle_replays and self._idle_replays[0].sealed.window < first_open_window:
             self._idle_replays.popleft()
         self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
@@ -236,6 +156,9 @@ class Router:
 
     def send_windows(self, now: Instant) -> float:
         """Send what the workers of this epoch do not have yet, and return the time of the next call."""
+        if self._gate.may_have_opened:
+            self._gate.may_have_opened = False
+            self._schedule_released_rows(now)
         replay_time = self.replay_pacer.advance(now)
         for retained in [retained for retained, time in self._send_times.items() if time <= now.monotonic]:
             del self._send_times[retained]
@@ -243,28 +166,25 @@ class Router:
                 self._send_retained(retained, now)
         return min([replay_time, self._send_idle_replays(now), *self._send_times.values()])
 
-    def report_sources(
-        self, window: int, field: Literal["claimed", "released", "empty_parts"], sources: IntArray, now: Instant
-    ) -> None:
-        """Send each worker its share of `sources`, in that field of an empty `Batch`."""
-        sources = self._pipeline_indices[sources]
-        indices, _, slots = self._find_receivers(sources)
-        order = slots.argsort()
-        for start, stop in pairwise([*find_run_starts(slots[order]).tolist(), len(slots)] if len(slots) else ()):
-            share = BitMap(convert_sources(sources[indices[order[start:stop]]]))
-            batch = replace(self._create_batch(window, b""), **{field: share})
-            self._send_batch(self._view.record.epoch.get_address(slots.item(order[start])), batch, now)
+    def report_sources(self, window: int, empty: IntArray, incomplete: IntArray, now: Instant) -> None:
+        """Send each worker its `Batch.empty_sources` and `Batch.incomplete_sources`. No epoch replays them."""
+        shares: dict[int, list[BitMap | None]] = {}
+        for column, own_indices in enumerate((empty, incomplete)):
+            sources = self._pipeline_indices[own_indices[self._gate.mark_open(own_indices)]]
+            indices, _, slots = self._find_receivers(sources) if len(sources) else (NO_INDICES,) * 3
+            order = slots.argsort()
+            for start, stop in pairwise([*find_run_starts(slots[order]).tolist(), len(slots)] if len(slots) else ()):
+                share = BitMap(convert_sources(sources[indices[order[start:stop]]]))
+                shares.setdefault(slots.item(order[start]), [None, None])[column] = share
+        for slot, (empty_share, incomplete_share) in shares.items():
+            batch = self._create_batch(window, b"")
+            batch = replace(batch, empty_sources=empty_share, incomplete_sources=incomplete_share)
+            self._send_batch(self._view.record.epoch.get_address(slot), batch, now)
 
     def report_silence(self, window: int, now: Instant) -> None:
         """Send an empty batch to each worker that has none of `window`, so that it knows that this producer is up."""
         for address in [address for address, last_window in self._last_windows.items() if last_window < window]:
             self._send_batch(address, self._create_batch(window, b""), now)
-
-    def report_close(self, now: Instant) -> None:
-        """Tell each worker of an observed source that this producer has sent its last rows."""
-        window = int(now.wall * 1000 // self._view.graph.window_ms)
-        for address in list(self._last_windows):
-            self._send_batch(address, replace(self._create_batch(window, b""), is_last=True), now)
 
     def update_links(self, sources: IntArray, now: Instant) -> None:
         """Keep links to exactly the workers of `sources`, so that a window never waits for a connection."""
@@ -278,23 +198,16 @@ class Router:
         self._endpoint.set_destinations(addresses, spare_addresses, now.monotonic)
         self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
 
-    def _is_current(self, conflict: CopyConflict, now: Instant) -> bool:
-        graph = self._view.graph
-        return conflict.schema_digest == graph.schema_digest and graph.is_window_open(conflict.window, now.wall)
+    def _mark_open(self, retained: RetainedWindow) -> BoolArray:
+        end_ns = (retained.sealed.window + 1) * self._view.graph.window_ms * 10**6
+        return self._gate.mark_open(retained.sealed.rows["source"], end_ns) & ~retained.is_dropped
 
-    def _find_routed_sources(self, sender: str | int | None, sources: BitMap) -> IntArray:
-        """Return the own indices of those pipeline `sources` that this epoch routes to `sender`."""
-        if sender not in self._routed_sources:  # a lagging producer gets thousands of source lists a second
-            epoch = self._view.record.epoch
-            if isinstance(sender, str):
-                is_sender = epoch.get_address_table() == sender.encode()
-            else:
-                is_sender = epoch.incarnations == sender
-            self._routes = self._routes or self._find_receivers(np.arange(self._view.graph.source_count))
-            indices, _, slots = self._routes
-            self._routed_sources[sender] = BitMap(convert_sources(indices[is_sender[slots]]))
-        own_indices: IntArray = self._own_indices[convert_bitmap(sources & self._routed_sources[sender])]
-        return own_indices
+    def _schedule_released_rows(self, now: Instant) -> None:
+        for retained in self._retained:
+            if retained.is_routed and retained.is_held.any() and (retained.is_held & self._mark_open(retained)).any():
+                retained.is_routed, send = False, partial(self._schedule_window, retained)
+                if not self.replay_pacer.defer_task(self._view.graph, retained.sealed.window, send, now):
+                    send(now)
 
     def _compute_route_digests(self) -> IntArray:
         """Return, by source, a hash of its workers' incarnations and of whether each needs raw readings."""
@@ -320,15 +233,8 @@ class Router:
     def _schedule_window(self, retained: RetainedWindow, now: Instant) -> None:
         self._send_times[retained] = now.monotonic
 
-    def _find_receivers(self, sources: IntArray, has_backups: bool = False) -> tuple[IntArray, IntArray, IntArray]:
-        view = self._view
-        edges = find_receivers(view.record.epoch, view.deployment, view.graph, sources)
-        if not has_backups:
-            return edges
-        indices, leaves, slots = np.hstack(
-            [edges, find_backups(view.record.epoch, view.deployment, view.graph, sources)]
-        )
-        return indices, leaves, slots
+    def _find_receivers(self, sources: IntArray) -> tuple[IntArray, IntArray, IntArray]:
+        return find_receivers(self._view.record.epoch, self._view.deployment, self._view.graph, sources)
 
     def _send_retained(self, retained: RetainedWindow, now: Instant) -> None:
         sealed, graph = retained.sealed, self._view.graph
@@ -340,18 +246,15 @@ class Router:
             self._pipeline_indices[sealed.rows["source"]],
             sealed.rows["flags"],
         )
-        if sealed.window < self._last_conflict_end:
-            is_contested, is_split = (sealed.window < self._conflict_ends[sealed.rows["source"]]).T
-            flags[is_contested] |= CONTESTED
-            split_flags = encode_part_counts(self._part_counts[sealed.rows["source"][is_split]])
-            flags[is_split] = flags[is_split] & ~np.uint16(SPLIT_FLAGS) | split_flags
-        indices, leaves, slots = self._find_receivers(sources, has_backups=sealed.is_handover)
-        has_raw = (graph.needs_raw_readings[leaves] | (flags[indices] & CONTESTED > 0) | sealed.is_snapshot) & (
-            flags[indices] & HAS_RAW > 0
-        )
+        indices, leaves, slots = self._find_receivers(sources)
+        retained.is_routed, retained.has_worker = True, np.bincount(indices, minlength=row_count) > 0
+        is_open = self._mark_open(retained)
+        retained.is_held = ~is_open & ~retained.is_dropped & retained.has_worker
+        if not is_open.all():
+            indices, leaves, slots = (column[is_open[indices]] for column in (indices, leaves, slots))
+        has_raw = graph.needs_raw_readings[leaves] & (flags[indices] & (HAS_RAW | INCOMPLETE) == HAS_RAW)
         keys = np.sort((slots * row_count + indices) * 2 + has_raw)
         keys = keys[np.diff(keys >> 1, append=-1) != 0]  # one for each worker and source, raw if any leaf needs that
-        retained.is_routed, retained.has_worker = True, np.bincount(indices, minlength=row_count) > 0
         for batch in list(retained.unacknowledged):
             if len(_subtract_keys(batch.keys, keys | 1)) == len(batch.keys):  # its leaves have moved
                 retained.forget_batch(batch)
@@ -396,42 +299,22 @@ class Router:
         byte_offsets = offsets[:-1] * BYTES_PER_READING + np.arange(len(rows)) * rows.itemsize
         # Both terms are non-decreasing, so a batch ends at a new destination or at the size target.
         bounds = [*find_run_starts(slots + byte_offsets // TARGET_BATCH_BYTES).tolist(), len(rows)]
-        peers, required_peers = self._peers.list_peers(sealed.window)
-        if predecessors := self._predecessors.list_peers(sealed.window)[1]:
-            resumed = BitMap(convert_sources(sealed.rows["source"][sealed.rows["flags"] & RESUMED > 0]))
-            required_peers = unite_maps([required_peers, {peer: item & resumed for peer, item in predecessors.items()}])
-        unverified = self._peers.find_unverified(sealed.window, sealed.rows)
         for start, stop in pairwise(bounds):
             raw = None
             if (first := offsets.item(start)) < (end := offsets.item(stop)):
-                rate_counts = self._view.catalog.get_rate_counts(rows["source"][start:stop])
-                raw = encode_raw_readings(readings[first:end], rate_counts)
+                raw = encode_raw_readings(readings[first:end])
             data = rows[start:stop].tobytes()
             is_packed = len(data) >= MIN_PACKED_BYTES
             batch = self._create_batch(
                 sealed.window, pack_rows(data, rows.itemsize) if is_packed else data, raw, is_packed
             )
-            if peers or required_peers or unverified:
-                sources = sealed.rows["source"][indices[start:stop]], rows["source"][start:stop]
-                batch = replace(
-                    batch,
-                    peers=select_sources(peers, *sources),
-                    required_peers=select_sources(required_peers, *sources),
-                    unverified=convert_share(unverified, *sources) or None,
-                )
-            if sealed.is_handover:
-                batch = replace(batch, handover=self._describe_handover(rows["source"][start:stop]))
             sent = SentBatch(retained, epoch.incarnations.item(slots.item(start)), keys[start:stop])
             retained.unacknowledged.add(sent)
             self._send_batch(epoch.get_address(slots.item(start)), batch, now, sent)
 
-    def _describe_handover(self, sources: IndexArray) -> Handover:
-        view = self._view
-        names = tuple(view.catalog.source_names[source] for source in sources.tolist())
-        return Handover(view.deployment.name, view.graph.deadline_ms, *view.graph.row_format, names)
-
     def _create_batch(self, window: int, rows: bytes, raw: RawReadings | None = None, is_packed: bool = False) -> Batch:
-        return Batch(self._incarnation, self._schema_digest, window, self._merge_delay, rows, raw, is_packed)
+        epoch = self._view.record.epoch.number
+        return Batch(self._incarnation, self._schema_digest, window, rows, raw, is_packed, self._owner, epoch)
 
     def _send_batch(self, address: str, batch: Batch, now: Instant, sent: SentBatch | None = None) -> None:
         self._last_windows[address] = max(self._last_windows.get(address, 0), batch.window)

@@ -7,11 +7,9 @@ for a partial does not depend on the number of subscriptions.
 import math
 from collections.abc import Sequence
 
-import numpy as np
 from msgspec.structs import replace
 
 from ridethrough.client.follower import EpochFollower
-from ridethrough.client.subscriber.delivery import find_failed_leaves
 from ridethrough.client.subscriber.output_links import OutputLinks
 from ridethrough.client.subscriber.subscription import Subscription
 from ridethrough.model.data.result import PipelineView
@@ -61,9 +59,7 @@ class SubscriberCore:
             previous_view = self.follower.view
             self.follower.handle_message(link, message, now)
             if self.follower.view is not None and self.follower.view is not previous_view:
-                if previous_view is not None:
-                    self._wait_for_replays(previous_view, self.follower.view, now.wall)
-                self._adopt_view(self.follower.view, now)
+                self._adopt_view(previous_view, self.follower.view, now)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self.follower.handle_close(link, now)
@@ -82,23 +78,15 @@ class SubscriberCore:
             self._links.advance(now.monotonic),
         )
 
-    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
-        self._endpoint.set_epoch(view.record.epoch, now.monotonic)
+    def _adopt_view(self, previous: PipelineView | None, view: PipelineView, now: Instant) -> None:
         for subscription in self.subscriptions:
             subscription.adopt_view(view, now.monotonic)
+        if previous is not None and previous.record.placement_digest == view.record.placement_digest:
+            return
+        self._endpoint.set_epoch(view.record.epoch, now.monotonic)
         self._invalidate_publishers()
         for sender, partials in self._backlog.take_messages():
             self._accept_partials(sender, partials, now)
-
-    def _wait_for_replays(self, previous: PipelineView, view: PipelineView, wall_time: float) -> None:
-        """Delay the outputs that are downstream of a failed leaf."""
-        if len(leaves := find_failed_leaves(previous, view)):
-            graph, is_included = previous.graph, np.ones(len(previous.graph.levels), np.bool_)
-            outputs = {subscription.output for subscription in self.subscriptions} & graph.outputs.keys()
-            outputs = {name for name in outputs if graph.find_upstream(graph.outputs[name], is_included)[leaves].any()}
-            for subscription in self.subscriptions:
-                if subscription.output in outputs:
-                    subscription.wait_for_replays(view, wall_time)
 
     def _invalidate_publishers(self) -> None:
         self._link_update_time, self._subscriptions_by_operator = -math.inf, None

@@ -2,6 +2,9 @@
 
 Windows increase and epochs never decrease. A result is one epoch's partial; candidates are never combined. A partial
 that covers nothing is no result, but it supersedes its epoch's earlier ones, even those that arrive after it.
+
+Ownership epochs continue the computation of the epoch that placed the operators, so candidates are told apart by
+`Epoch.placement`. A result names the latest epoch of its placement that the subscriber had when it arrived.
 """
 
 import math
@@ -11,16 +14,11 @@ from functools import cached_property
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import OutputScope, PipelineView, Result
 from ridethrough.model.data.summary import Provenance
-from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.transport.messages import Partial, Stage
 
 _NO_PROVENANCE = Provenance()
-# Of the deadline, and in seconds: how long after a leaf's failure its sources' producers may take to replay.
-REPLAY_WAIT_SHARE, MAX_REPLAY_WAIT = 0.35, 1.0
-MAX_REPLAY_END_SHARE = 0.7  # of the deadline, after which no window waits for that, so that a busy client is on time
 
 
 def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
@@ -31,16 +29,6 @@ def _has_overlapping_inputs(scope: OutputScope, output: int) -> bool:
     is_upstream = graph.find_upstream(output, np.ones(len(graph.levels), np.bool_))
     is_tree = np.diff(graph.input_offsets)[is_upstream].sum() < is_upstream.sum()
     return not (is_tree and graph.leaf_sizes[is_upstream].sum() == len(scope.sources))
-
-
-def find_failed_leaves(previous: PipelineView, view: PipelineView) -> IntArray:
-    """Return the leaves of `previous` whose workers the epoch of `view` no longer has."""
-    slots = previous.record.epoch.operator_slots[previous.deployment.operators]
-    leaves = ((previous.graph.leaf_sizes > 0) & (slots != UNASSIGNED)).nonzero()[0]
-    failed: IntArray = leaves[
-        ~np.isin(previous.record.epoch.incarnations[slots[leaves]], view.record.epoch.incarnations)
-    ]
-    return failed
 
 
 @dataclass
@@ -78,7 +66,7 @@ class _Candidate:
             len(self.partial.summary.covered),
             self.has_coverage(1),
             not self.provenance.is_provisional,
-            -self.view.record.epoch.number,
+            -self.view.record.epoch.placement.number,
         )
 
     def has_coverage(self, min_coverage: float) -> bool:
@@ -98,22 +86,12 @@ class ResultSelector:
         self._last_window: int | None = None  # that overlaps a delivered result
         self._last_end_ms: int | None = None
         self._has_restarted_windows = False  # since the last result
-        self._last_epoch = 0
+        self._last_epoch = self._last_result_epoch = 0  # the first is the number of that result's placement
         self._min_deadline_ms = math.inf  # of the candidates since there were none
         self._state_start: int | None = None  # the latest that any delivered result had
         self._state_end: int | None = None  # of the last delivered result
         self._scope: OutputScope | None = None
         self._has_overlap = False
-        self._replay_end_times: dict[int, float] = {}  # in Unix seconds, by the first epoch whose results wait
-
-    def wait_for_replays(self, view: PipelineView, wall_time: float) -> None:
-        """Delay the results of `view` and later epochs, because it replaces the worker of an upstream leaf.
-
-        That worker may have missed a second producer's claim, so the first replayed copy can lack readings.
-        """
-        self._replay_end_times = {epoch: time for epoch, time in self._replay_end_times.items() if time > wall_time}
-        delay = min(REPLAY_WAIT_SHARE * view.graph.deadline_ms / 1000, MAX_REPLAY_WAIT)
-        self._replay_end_times[view.record.epoch.number] = wall_time + delay
 
     def restart_windows(self, window_ms: int) -> None:
         """Continue with windows of another length, from the first that starts after the last result's."""
@@ -123,7 +101,7 @@ class ResultSelector:
             self._last_window = (self._last_end_ms - 1) // window_ms
 
     def add_candidate(self, view: PipelineView, window: int, partial: Partial) -> None:
-        epoch = view.record.epoch.number
+        epoch = view.record.epoch.placement.number
         if epoch < self._last_epoch or (self._last_window is not None and window <= self._last_window):
             return
         self._min_deadline_ms = min(self._min_deadline_ms if self._candidates else math.inf, view.graph.deadline_ms)
@@ -174,7 +152,7 @@ class ResultSelector:
     def _find_release_time(self, window: int, candidate: _Candidate) -> float:
         graph, epoch = candidate.view.graph, candidate.view.record.epoch
         # An epoch that has just shed operators may be the outcome of a false detection that the next one undoes.
-        is_stable = epoch.created_ms + graph.deadline_ms < (window + 1) * graph.window_ms
+        is_stable = epoch.placement.created_ms + graph.deadline_ms < (window + 1) * graph.window_ms
         if not candidate.has_coverage(self._min_coverage) and not (
             candidate.partial.stage == Stage.COMPLETE and is_stable
         ):
@@ -182,18 +160,16 @@ class ResultSelector:
         state_end = candidate.provenance.max_last_window
         if state_end is not None and self._state_end is not None and state_end < self._state_end:
             return graph.get_release_time(window)  # the operator is evaluating it again, on the newer state
-        max_wait_time = ((window + 1) * graph.window_ms + MAX_REPLAY_END_SHARE * graph.deadline_ms) / 1000
-        replay_times = (time for number, time in self._replay_end_times.items() if number <= epoch.number)
-        release_time = min(max(replay_times, default=-math.inf), max_wait_time)
         if self._last_window is not None and window > self._last_window + 1 and not self._has_restarted_windows:
-            return max(release_time, graph.get_release_time(window - 1))  # a replay may still deliver that window
-        return release_time
+            return graph.get_release_time(window - 1)  # a replay may still deliver that window
+        return -math.inf
 
     def _create_result(self, window: int, candidate: _Candidate, wall_time: float) -> Result:
         view = candidate.view
         epoch, window_ms = view.record.epoch, view.graph.window_ms
         skipped_count = 0 if self._last_window is None else window - self._last_window - 1
-        self._last_window, self._last_epoch = window, epoch.number
+        self._last_window, self._last_epoch = window, epoch.placement.number
+        self._last_result_epoch = max(self._last_result_epoch, epoch.number)
         self._last_end_ms, self._has_restarted_windows = (window + 1) * window_ms, False
         slot = epoch.operator_slots.item(view.deployment.operator_offset + candidate.partial.operator)
         self._state_end, has_restarted = candidate.provenance.max_last_window, False
@@ -204,7 +180,7 @@ class ResultSelector:
         return Result(
             pipeline=view.deployment.name,
             output=self._output,
-            epoch=epoch.number,
+            epoch=self._last_result_epoch,
             window_start_ms=window * window_ms,
             window_end_ms=(window + 1) * window_ms,
             coverage=candidate.coverage,

@@ -36,10 +36,13 @@ class Subscription:
         self._max_burst_size = 1
         self._selector = ResultSelector(output, min_coverage)
         self._window_ms = 0
-        self._publishers: dict[bytes, _Publisher] = {}  # by epoch digest
+        self._publishers: dict[bytes, _Publisher] = {}  # by `EpochRecord.placement_digest`
 
     def adopt_view(self, view: PipelineView, now: float) -> None:
         graph, epoch = view.graph, view.record.epoch
+        if (publisher := self._publishers.get(view.record.placement_digest)) is not None:
+            publisher.view = view
+            return
         if graph.window_ms != self._window_ms:  # the first view, or undeployed and deployed again
             self._selector.restart_windows(graph.window_ms)
             self._publishers = {}
@@ -54,14 +57,11 @@ class Subscription:
             self.on_change()
         elif (slot := epoch.operator_slots.item(view.deployment.operator_offset + operator)) != UNASSIGNED:
             publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
-            self._publishers[view.record.digest] = publisher
+            self._publishers[view.record.placement_digest] = publisher
             fallback_slots = epoch.operator_slots if epoch.fallback_slots is None else epoch.fallback_slots
             fallback_slot = fallback_slots.item(view.deployment.operator_offset + operator)
             if fallback_slot not in (slot, UNASSIGNED):
                 self.spare_addresses = {epoch.get_address(fallback_slot)}
-
-    def wait_for_replays(self, view: PipelineView, wall_time: float) -> None:
-        self._selector.wait_for_replays(view, wall_time)
 
     def expire_publishers(self, now: float) -> float:
         """Remove the publishers of the epochs that have drained, and return the next expiry."""

@@ -148,12 +148,13 @@ class Result:
     @cached_property
     def below_rate(self) -> list[str]:
         """Names of the covered sources that sent fewer readings than their declared rate."""
-        return self._list_annotated_names(Annotation.BELOW_RATE, is_covered=True)
+        indices = self.list_annotated(Annotation.BELOW_RATE).tolist() if self._summary.annotations else ()
+        return [self.source_names[index] for index in indices if index in self.covered]
 
-    @cached_property
+    @property
     def conflicting(self) -> list[str]:
-        """Names of the sources that are incomplete because their readings are split between producers."""
-        return self._list_annotated_names(Annotation.CONFLICTING, is_covered=False)
+        """Always empty, because only one owner's copy of a source counts. It remains for programs that read it."""
+        return []
 
     @cached_property
     def metrics(self) -> dict[str, Statistics]:
@@ -232,12 +233,6 @@ class Result:
         for _, is_upstream in self._mark_failed_sources(missing):
             reasons[is_upstream & (reasons >= MISSING_REASONS.index("silent"))] = _OPERATOR_FAILED
         return missing, values, reasons
-
-    def _list_annotated_names(self, annotation: Annotation, is_covered: bool) -> list[str]:
-        if not self._summary.annotations:
-            return []
-        indices = self.list_annotated(annotation).tolist()
-        return [self.source_names[index] for index in indices if (index in self.covered) == is_covered]
 
     def list_annotated(self, annotation: Annotation) -> IntArray:
         source_count = self._view.graph.source_count

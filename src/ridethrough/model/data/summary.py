@@ -17,9 +17,8 @@ class Annotation(IntEnum):
 
     BELOW_RATE = 0  # a covered source with fewer readings than its declared rate
     INCOMPLETE = 1  # a source that was left out for too few readings
-    CONFLICTING = 2  # an incomplete source whose copies from several producers could not be united
-    UNREACHABLE = 3  # a source whose leaf has heard from none of its producers
-    SILENT_LEAF = 4  # a leaf operator that is running but received nothing
+    UNREACHABLE = 2  # a source whose leaf has heard from none of its producers
+    SILENT_LEAF = 3  # a leaf operator that is running, even if the summary has none of its sources
 
 
 class Anomaly(msgspec.Struct, frozen=True):

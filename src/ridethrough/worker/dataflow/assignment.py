@@ -34,7 +34,7 @@ class LocalOperator:
 class Assignment:
     """The operators of one pipeline that one epoch assigns to this worker."""
 
-    epoch: int
+    epoch: int  # this and the digest are those of `Epoch.placement`, so ownership epochs share the assignment
     epoch_digest: bytes
     pipeline: str
     graph: CompiledGraph
@@ -90,7 +90,9 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
     is_leaf = graph.leaf_sizes[indices] > 0
     fusion, inner_indices = Fusion(graph, slots), indices[~is_leaf]
     leaf_groups, inner_groups = fusion.group_leaves(indices[is_leaf]), fusion.group_inner_operators(inner_indices)
-    assignment = Assignment(epoch.number, record.digest, deployment.name, graph, {}, leaf_groups, {})
+    assignment = Assignment(
+        epoch.placement.number, record.placement_digest, deployment.name, graph, {}, leaf_groups, {}
+    )
     operators = assignment.operators
     for index, members in (leaf_groups.members | inner_groups).items():
         operators[index] = LocalOperator(

@@ -3,7 +3,7 @@
 import functools
 import heapq
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -14,18 +14,15 @@ from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.operators import aggregate
 from ridethrough.operators.inputs import compute_input_key, encode_input, unite_summaries
-from ridethrough.operators.moments import SourceWindows
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Partial, Stage
 from ridethrough.transport.node import Instant
 from ridethrough.worker.dataflow.assignment import Assignment, LocalOperator
-from ridethrough.worker.dataflow.predictions import mark_predicted_operators
-from ridethrough.worker.dataflow.readings import PredictedPart, WindowReadings
+from ridethrough.worker.dataflow.readings import WindowReadings
 from ridethrough.worker.operator_host.host import OperatorHost
 from ridethrough.worker.operator_host.windows import Submission
 from ridethrough.worker.replication.log import WindowInput
 
 MAX_EMIT_INTERVAL = 0.02
-MIN_TIMER_DELAY = 0.001
 DEADLINE_SHARE_FOR_WAITING = 0.1  # summed over all levels, at any depth
 # Inputs arrive over a longer time while an epoch's links open, and each early partial would take CPU time from that.
 ACTIVATION_SHARE_FOR_WAITING = 0.5  # of the time until the release, summed over all levels
@@ -40,22 +37,10 @@ class _OperatorState:
     emit_time: float = math.inf  # of the pending change, unless its stage rises first
     payload_digests: dict[int, bytes] = field(default_factory=dict)  # of those `inputs` that have a payload
     silent_leaves: BitMap | None = None  # as annotations
-    predicted_inputs: dict[int, Summary] = field(default_factory=dict)  # that override `inputs` in the prediction
-    predicted_digests: dict[int, bytes] = field(default_factory=dict)  # like `payload_digests`
-    prediction: Summary | None = None  # of the output
-    output: tuple[Stage, Summary] = (Stage.PARTIAL, Summary(aggregate.EMPTY_BITMAP, aggregate.EMPTY_BITMAP))  # the last
-
-
-def _is_correction(previous: Summary, summary: Summary) -> bool:
-    """Whether `summary` withdraws a source of `previous`, or has other readings of the same sources."""
-    if len(summary.covered) != len(previous.covered):
-        return not previous.covered <= summary.covered
-    previous_counts, counts = ([moments[0] for moments in item.moments] for item in (previous, summary))
-    return summary.covered != previous.covered or counts != previous_counts
 
 
 class Computation:
-    """An operator emits at once when its stage rises or an input is corrected, and otherwise after an interval."""
+    """An operator emits at once when its stage rises, and otherwise after an interval."""
 
     def __init__(
         self,
@@ -72,10 +57,8 @@ class Computation:
         self._host, self._schedule = host, schedule
         self._outputs: dict[int, tuple[Stage, Summary]] = {}  # from operators' processes, not yet emitted
         self._leaf_summaries: dict[int, Summary] = {}
-        self._batch_count = 0  # that `_leaf_summaries` include
-        self._is_predicted = mark_predicted_operators(assignment.graph)
-        self._predicts_leaves = bool(self._is_predicted[list(assignment.leaf_groups.members)].any())
-        self._predicted_parts: dict[int, PredictedPart] = {}  # by leaf group
+        self._final_counts: Mapping[int, int] = {}  # by leaf group: its missing sources that nothing can still cover
+        self._change_count = 0  # of the readings, that both include
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
         readings.graphs.add(assignment.graph)
@@ -106,15 +89,12 @@ class Computation:
     def emit_partials(self, instant: Instant) -> tuple[list[tuple[LocalOperator, Partial]], float]:
         """Evaluate the changed operators, inputs first. Return their partials and the time of the next call."""
         operators, now, interval = self.assignment.operators, instant.monotonic, self._find_interval(instant)
-        self._readings.copies.merge_due(instant.wall)
         self._update_leaves()
-        prediction_time = self._predict_leaves(instant.wall) if self._predicts_leaves else math.inf
         outputs, self._outputs = self._outputs, {}
         emitted = [self._emit_partial(index, *output) for index, output in outputs.items() if index in operators]
         queue = [(operators[index].level, index) for index in self._changed if index in operators]
         heapq.heapify(queue)
-        merge_time = min(self._readings.copies.next_merge_time, prediction_time)
-        next_time = now + max(merge_time - instant.wall, MIN_TIMER_DELAY)
+        next_time = math.inf
         while queue:
             _, index = heapq.heappop(queue)
             operator, state = operators[index], self._states[index]
@@ -126,7 +106,6 @@ class Computation:
             del self._changed[index]
             state.stage, state.emit_time = stage, math.inf
             summary = self._summarize_inputs(index, operator, state)
-            self._update_prediction(index, operator, state, summary, instant)
             if operator.spec is not None and self._submit_input(index, operator.spec, summary, instant):
                 continue
             for consumer in operator.local_consumers:
@@ -138,8 +117,8 @@ class Computation:
 
     def _emit_partial(self, index: int, stage: Stage, summary: Summary) -> tuple[LocalOperator, Partial]:
         operator, state = self.assignment.operators[index], self._states[index]
-        state.sequence, state.output = state.sequence + 1, (stage, summary)
-        partial = Partial(index, state.sequence, stage, summary, operator.outlet_count, state.prediction)
+        state.sequence += 1
+        partial = Partial(index, state.sequence, stage, summary, operator.outlet_count)
         for consumer in operator.local_consumers:
             if consumer in self.assignment.operators:
                 self._set_input(consumer, partial)
@@ -154,84 +133,22 @@ class Computation:
         if not summary.covered:
             replica.withdraw_input(assignment.epoch, self.window)
             return False
-        inputs = {child: partial.summary for child, partial in state.inputs.items()}
-        item = self._create_input(index, spec, summary, inputs, state.payload_digests, [])
+        item = self._create_input(index, spec, summary)
         on_output = functools.partial(self._accept_output, index)
         replica.submit_input(Submission(assignment.epoch, item, state.stage, summary, on_output), now)
         self._host.wake_replica(replica)
         return True
 
-    def _create_input(
-        self,
-        index: int,
-        spec: OperatorSpec,
-        summary: Summary,
-        summaries: dict[int, Summary],
-        payload_digests: dict[int, bytes],
-        further_readings: list[SourceWindows],
-    ) -> WindowInput:
+    def _create_input(self, index: int, spec: OperatorSpec, summary: Summary) -> WindowInput:
+        summaries = {child: partial.summary for child, partial in self._states[index].inputs.items()}
+        payload_digests = self._states[index].payload_digests
         graph, digest = self.assignment.graph, self.assignment.operators[index].definition_digest
         inputs = {spec.input_names[child]: summaries[child] for child in sorted(summaries) if summaries[child].covered}
         inputs = inputs or {spec.name: summary}
         key = compute_input_key(digest, inputs, {spec.input_names[key]: item for key, item in payload_digests.items()})
         raw = self._readings.list_leaf_readings(index, graph) if graph.needs_raw_readings.item(index) else []
-        raw += further_readings
         encode = functools.partial(encode_input, self.window, summary.covered, {} if raw else inputs, raw)
         return WindowInput(self.window, digest, key, len(summary.covered), encode)
-
-    def _predict_leaves(self, wall_time: float) -> float:
-        """Update the predictions of the leaves, and return the Unix time of the next call."""
-        parts, start_time = {}, self._readings.copies.prediction_time
-        if start_time <= wall_time and not self.assignment.is_draining:
-            covered = BitMap.union(BitMap(), *(summary.covered for summary in self._leaf_summaries.values()))
-            parts = self._readings.predict_groups(self.assignment.leaf_groups, covered)
-        for index in parts.keys() | self._predicted_parts.keys():
-            previous, part = self._predicted_parts.get(index), parts.get(index)
-            if index in self.assignment.operators and (
-                previous is None
-                or part is None
-                or previous.summary.covered != part.summary.covered
-                or _is_correction(previous.summary, part.summary)
-            ):
-                self._mark_changed(index).emit_time = -math.inf
-        self._predicted_parts = parts
-        return start_time if start_time > wall_time else math.inf
-
-    def _update_prediction(
-        self, index: int, operator: LocalOperator, state: _OperatorState, summary: Summary, now: Instant
-    ) -> None:
-        """Predict an aggregate's output, or pass another operator's predicted input to its replica."""
-        if not self._is_predicted.item(index):
-            return
-        inputs = {child: partial.summary for child, partial in state.inputs.items()} | state.predicted_inputs
-        prediction, part = None, self._predicted_parts.get(index)
-        if part is not None:
-            prediction = aggregate.merge_summaries([summary, part.summary], keep_source_means=True)
-        elif state.predicted_inputs:
-            merge = aggregate.merge_summaries if operator.spec is None else unite_summaries
-            prediction = merge([inputs[child] for child in sorted(inputs)], operator.needs_source_means)
-        if operator.spec is None or prediction is None:
-            state.prediction = prediction
-        if (
-            operator.spec is None
-            or (replica := self._host.replicas.get((self.assignment.pipeline, operator.spec.name))) is None
-        ):
-            return
-        if prediction is None:
-            replica.withdraw_prediction(self.assignment.epoch, self.window)
-            return
-        digests = state.payload_digests | state.predicted_digests
-        item = self._create_input(index, operator.spec, prediction, inputs, digests, part.readings if part else [])
-        on_output = functools.partial(self._accept_prediction, index)
-        replica.submit_prediction(Submission(self.assignment.epoch, item, Stage.PARTIAL, prediction, on_output), now)
-        self._host.wake_replica(replica)
-
-    def _accept_prediction(self, index: int, stage: Stage, summary: Summary) -> None:
-        if (operator := self.assignment.operators.get(index)) and (
-            operator.local_consumers or operator.consumer_addresses
-        ):
-            self._states[index].prediction = summary
-            self._accept_output(index, *self._outputs.get(index, self._states[index].output))
 
     def _accept_output(self, index: int, stage: Stage, summary: Summary) -> None:
         self._outputs[index] = stage, summary
@@ -252,21 +169,18 @@ class Computation:
         return self._states[index]
 
     def _update_leaves(self) -> None:
-        if self._batch_count < self._readings.batch_count and self.assignment.leaf_groups.members:
-            summaries = self._readings.summarize_groups(self.assignment.leaf_groups)
-            for index, summary in summaries.items():
+        groups = self.assignment.leaf_groups
+        if self._change_count < self._readings.change_count and groups.members:
+            self._change_count, previous_counts = self._readings.change_count, self._final_counts
+            self._final_counts = self._readings.count_final_sources(groups)
+            for index, summary in self._readings.summarize_groups(groups).items():
                 previous = self._leaf_summaries.get(index)
-                # A draining group may have lost leaves, and must not replace its partial with a smaller one.
-                retained_count = (
-                    previous.covered.difference_cardinality(self._readings.copies.replaced) if previous else 0
-                )
-                if summary is not previous and len(summary.covered) >= retained_count:
+                if previous is not None and len(summary.covered) < len(previous.covered):
+                    continue  # a draining group has lost leaves, and must not replace its partial with a smaller one
+                if summary != previous or self._final_counts.get(index) != previous_counts.get(index):
                     self._leaf_summaries[index] = summary
                     if index in self.assignment.operators:
-                        state = self._mark_changed(index)
-                        if previous is not None and _is_correction(previous, summary):
-                            state.emit_time = -math.inf
-            self._batch_count = self._readings.batch_count
+                        self._mark_changed(index)
 
     def _set_input(self, consumer: int, partial: Partial) -> None:
         previous = self._states[consumer].inputs.get(partial.operator) if consumer in self._states else None
@@ -274,27 +188,13 @@ class Computation:
             state = self._mark_changed(consumer)
             if previous is not None:
                 state.stage_counts[previous.stage] -= previous.operator_count
-                if _is_correction(previous.summary, partial.summary):
-                    state.emit_time = -math.inf
             state.inputs[partial.operator] = self._share_source_means(partial)
             state.stage_counts[partial.stage] += partial.operator_count
-            if partial.prediction is not None or partial.operator in state.predicted_inputs:
-                self._set_predicted_input(consumer, partial)
             # Hashing every payload again for each arriving one would stall the worker.
             if partial.summary.payload is None:
                 state.payload_digests.pop(partial.operator, None)
             elif self.assignment.operators[consumer].spec is not None:
                 state.payload_digests[partial.operator] = compute_digest(ENCODER.encode(partial.summary.payload))
-
-    def _set_predicted_input(self, consumer: int, partial: Partial) -> None:
-        state, prediction = self._states[consumer], partial.prediction
-        is_new = state.predicted_inputs.pop(partial.operator, None) is None
-        state.predicted_digests.pop(partial.operator, None)
-        if prediction is not None and self._is_predicted.item(consumer):
-            state.predicted_inputs[partial.operator] = prediction
-            state.emit_time = -math.inf if is_new else state.emit_time
-            if prediction.payload is not None:
-                state.predicted_digests[partial.operator] = compute_digest(ENCODER.encode(prediction.payload))
 
     def _share_source_means(self, partial: Partial) -> Partial:
         """Return `partial` with another epoch's copy of its source means, if they are equal."""
@@ -308,7 +208,8 @@ class Computation:
     def _get_stage(self, index: int, operator: LocalOperator, state: _OperatorState) -> Stage:
         if operator.source_count:
             summary = self._leaf_summaries.get(index)
-            return Stage.COMPLETE if summary and len(summary.covered) == operator.source_count else Stage.SETTLED
+            final_count = self._final_counts.get(index, 0) + (len(summary.covered) if summary else 0)
+            return Stage.COMPLETE if final_count == operator.source_count else Stage.SETTLED
         _, settled_count, complete_count = state.stage_counts
         input_count = len(operator.input_incarnations)
         if complete_count == input_count:

@@ -1,13 +1,14 @@
 """A worker's data plane: routes batches and partials into computations, and their output onward. Performs no I/O.
 
 An epoch change is make-before-break. Windows that are open drain in the previous epoch, while the new epoch recomputes
-every window that subscribers still wait for from the sealed source-windows.
+every window that subscribers still wait for from the sealed source-windows. An ownership epoch changes only
+whose batches count: the computations continue under the number and digest of the epoch that placed their operators.
 """
 
 import functools
 import logging
 import math
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -16,15 +17,15 @@ from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
 from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.epoch.owners import Fence
 from ridethrough.transport.backlog import Backlog
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.pacing import WindowPacer
-from ridethrough.transport.delivery.peer import Frame
 from ridethrough.transport.messages import (
     Batch,
-    CopyConflict,
     DeliveryMessage,
-    Handover,
+    LeafFenceReply,
+    LeafFenceRequest,
     Message,
     Partial,
     Partials,
@@ -43,9 +44,8 @@ from ridethrough.worker.dataflow.assignment import (
     list_fallback_addresses,
 )
 from ridethrough.worker.dataflow.computation import Computation
-from ridethrough.worker.dataflow.handovers import HandoverStore
+from ridethrough.worker.dataflow.owners import SourceOwners
 from ridethrough.worker.dataflow.readings import WindowReadings
-from ridethrough.worker.dataflow.source_history import SourceHistory
 from ridethrough.worker.dataflow.subscribers import SubscriberTable
 from ridethrough.worker.operator_host.host import OperatorHost
 
@@ -54,6 +54,7 @@ logger = logging.getLogger(__name__)
 PARTIAL_BYTES = 200  # approximate, without the source means, the payload and the anomalies
 TARGET_MESSAGE_BYTES = 1 << 20
 MAX_DRAINING_EPOCHS = 2
+FENCE_REPLY_TIMEOUT = 5.0  # seconds for which an unacknowledged `LeafFenceReply` is repeated
 # A draining epoch is rarely needed, so it leaves the CPU to the current one for this share of the remaining time.
 DRAINING_DELAY_SHARE = 0.3
 MAX_SILENCE_DELAY_SHARE = 0.15  # of the deadline, for which a report of silent leaves may wait for a heartbeat
@@ -61,8 +62,6 @@ MAX_SILENCE_DELAY_SHARE = 0.15  # of the deadline, for which a report of silent 
 
 def _remove_means(partial: Partial) -> Partial:
     """Return `partial` without its source means, which are nearly all of its bytes."""
-    if partial.prediction is not None and partial.prediction.source_means:
-        partial = replace(partial, prediction=replace(partial.prediction, source_means=b""))
     summary = partial.summary
     return replace(partial, summary=replace(summary, source_means=b"")) if summary.source_means else partial
 
@@ -79,7 +78,7 @@ def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], in
     group: list[Partial] = []
     group_bytes = 0
     for partial in partials:
-        size = _estimate_size(partial.summary) + (_estimate_size(partial.prediction) if partial.prediction else 0)
+        size = _estimate_size(partial.summary)
         if group and group_bytes + size > TARGET_MESSAGE_BYTES:
             yield group, group_bytes
             group, group_bytes = [], 0
@@ -88,36 +87,42 @@ def _group_partials(partials: list[Partial]) -> Iterator[tuple[list[Partial], in
     yield group, group_bytes
 
 
-def _list_leaves(assignments: list[Assignment], schema_digest: bytes) -> set[int]:
-    groups = (item.leaf_groups for item in assignments if item.graph.schema_digest == schema_digest)
-    return {leaf for group in groups for leaves in group.members.values() for leaf in leaves}
-
-
 class Dataflow:
     def __init__(self, incarnation: int, network: Network, operators: OperatorHost) -> None:
-        self.endpoint = Endpoint(network, self.handle_message, self._record_acknowledgement)
+        self.endpoint = Endpoint(network, self.handle_message)
         self._incarnation = incarnation
-        self._epoch = 0
+        self._epoch = self._placement_epoch = 0
+        self._placement_digest = b""
         self._draining_epochs: deque[int] = deque(maxlen=MAX_DRAINING_EPOCHS)  # their numbers may have gaps
         self._capacity_share = 0.0
         self._fallback_addresses: set[str] = set()
         self._graphs: dict[bytes, CompiledGraph] = {}  # by schema digest
         self._assignments: dict[tuple[bytes, str], Assignment] = {}  # by epoch digest and pipeline, oldest first
         self._readings: dict[tuple[bytes, int], WindowReadings] = {}  # by schema digest and window
-        self._histories: defaultdict[bytes, SourceHistory] = defaultdict(SourceHistory)  # by schema digest
+        self._owners: dict[bytes, SourceOwners] = {}  # by schema digest
         self._computations: dict[tuple[Assignment, int], Computation] = {}
         self._pending: dict[Computation, float] = {}  # when each has to emit next
         self.pacer = WindowPacer()
         self.silence_report_time = math.inf  # the latest at which to call `expire_windows`
         self._backlog: Backlog[Batch | Partials] = Backlog()
+        self._fence_requests: Backlog[tuple[int, LeafFenceRequest]] = Backlog()  # with each sender's incarnation
         self._operators = operators
         operators.routes.endpoint = self.endpoint
         self._subscribers = SubscriberTable()
-        self.handovers = HandoverStore(incarnation, self.endpoint, self._accept_deferred_message, self._list_own_leaves)
 
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
-        self._draining_epochs.append(self._epoch)
         self._epoch = record.epoch.number
+        if record.placement_digest == self._placement_digest:
+            self._update_owners(record)
+            self._operators.record_ownership_epoch(record)
+        else:
+            self._activate_placement(record, slot, now)
+        for sender, request in self._fence_requests.take_messages():
+            self._answer_fence_request(sender, request, now)
+
+    def _activate_placement(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
+        self._draining_epochs.append(self._placement_epoch)
+        self._placement_epoch, self._placement_digest = record.epoch.placement.number, record.placement_digest
         self.endpoint.set_epoch(record.epoch, now.monotonic)
         current = []
         if slot is not None and record.epoch.schedulable[slot]:
@@ -136,13 +141,7 @@ class Dataflow:
         self._assignments = {(assignment.epoch_digest, assignment.pipeline): assignment for assignment in assignments}
         graphs = [*(assignment.graph for assignment in assignments), *record.graphs.values()]
         self._graphs = {graph.schema_digest: graph for graph in graphs}
-        for schema_digest in self._histories.keys() - self._graphs.keys():
-            del self._histories[schema_digest]
-        for schema_digest in self._graphs:
-            departed_leaves = _list_leaves(draining, schema_digest) - _list_leaves(current, schema_digest)
-            self._histories[schema_digest].departed_leaves = departed_leaves
-
-        self.handovers.set_epoch(record)
+        self._update_owners(record)
         self._fallback_addresses = list_fallback_addresses(record, slot)
         self._update_destinations(now)
         self._operators.activate_epoch(record, slot if current else None, now)
@@ -161,10 +160,6 @@ class Dataflow:
         match message:
             case DeliveryMessage():
                 self.endpoint.handle_message(link, message, now)
-            case Partials(replayed_batch=Batch() as batch):
-                self.handle_message(link, batch, now)
-            case Batch(handover=Handover() as handover):
-                self.handovers.add_batch(message, handover, now)
             case Partials():
                 self.accept_partials(message, now)
             case Batch():
@@ -173,6 +168,8 @@ class Dataflow:
                 self._operators.accept_records(link, message, now)
             case StateAcknowledgements():
                 self._operators.accept_acknowledgements(link, message, now)
+            case LeafFenceRequest() if isinstance(sender := self.endpoint.get_sender(link), int):
+                self._answer_fence_request(sender, message, now)
             case Subscribe() if isinstance(subscriber := self.endpoint.get_sender(link), int):
                 self.add_subscriber(subscriber, message)
 
@@ -183,7 +180,7 @@ class Dataflow:
         elif self.pacer.defer_task(graph, batch.window, functools.partial(self._accept_deferred_message, batch), now):
             return
         elif graph.is_window_open(batch.window, now.wall):
-            self._get_readings(graph, batch.window).add_batch(batch, graph, now.wall)
+            self._get_readings(graph, batch.window).add_batch(batch, graph)
             for assignment in self._assignments.values():
                 if assignment.graph.schema_digest == batch.schema_digest:
                     self._open_computation(assignment, batch.window, now)
@@ -205,10 +202,9 @@ class Dataflow:
 
     def advance(self, now: Instant) -> float:
         """Send the partials that are due and return the time of the next call."""
-        handover_time = self.handovers.advance(now)
         self._emit_partials(now)
         operator_time = self._operators.advance(now)  # an output that it produces schedules its computation at once
-        return min(handover_time, operator_time, self.endpoint.advance(now.monotonic), *self._pending.values())
+        return min(operator_time, self.endpoint.advance(now.monotonic), *self._pending.values())
 
     def _schedule_computation(self, computation: Computation) -> None:
         self._pending[computation] = -math.inf
@@ -218,7 +214,6 @@ class Dataflow:
         for computation in sorted(due, key=lambda item: (item.window, -item.assignment.epoch)):
             emitted, self._pending[computation] = computation.emit_partials(now)
             self._send_partials(computation, emitted, now)
-            self._report_conflicts(computation.assignment.graph, computation.window, now)
             is_open = computation.assignment.graph.is_window_open(computation.window, now.wall)
             if self._pending[computation] == math.inf or not is_open:
                 del self._pending[computation]
@@ -232,9 +227,9 @@ class Dataflow:
         for key in [key for key in self._computations if not key[0].graph.is_window_open(key[1], now.wall)]:
             del self._computations[key]
         for key_due in [key for key, value in self._readings.items() if not value.is_open(key[1], now.wall)]:
-            self._readings.pop(key_due).copies.close_window()
+            del self._readings[key_due]
         self._backlog.remove_expired(now.monotonic)
-        self.handovers.remove_expired(now)
+        self._fence_requests.remove_expired(now.monotonic)
         self._subscribers.remove_expired(self.endpoint.get_direct_link, now.monotonic)
         for assignment_key, assignment in list(self._assignments.items()):
             graph = assignment.graph
@@ -259,8 +254,25 @@ class Dataflow:
     def is_idle(self) -> bool:
         return not self._assignments
 
-    def _list_own_leaves(self, schema_digest: bytes) -> set[int]:
-        return _list_leaves(list(self._assignments.values()), schema_digest)
+    def _update_owners(self, record: EpochRecord) -> None:
+        self._owners = {digest: self._owners.get(digest) or SourceOwners() for digest in self._graphs}
+        for deployment in record.epoch.deployments:
+            owners = self._owners[record.graphs[deployment.graph_digest].schema_digest]
+            owners.set_ownership(record.epoch.find_ownership(deployment.name), record.epoch.number)
+
+    def _answer_fence_request(self, sender: int, request: LeafFenceRequest, now: Instant) -> None:
+        """Once this worker has the request's epoch, it counts no further copy of an earlier owner."""
+        if request.epoch > self._epoch:
+            self._fence_requests.add_message((sender, request), now.monotonic)
+        elif (graph := self._graphs.get(request.schema_digest)) is not None:
+            fences, remaining = [], request.sources
+            windows = [window for digest, window in self._readings if digest == request.schema_digest]
+            for window in sorted(windows, reverse=True):
+                if counted := remaining & self._readings[request.schema_digest, window].counted_sources:
+                    fences.append(Fence(counted, (window + 1) * graph.window_ms * 10**6))
+                    remaining = remaining - counted
+            reply = LeafFenceReply(request.epoch, request.schema_digest, request.sources, tuple(fences))
+            self.endpoint.send(sender, reply, now.monotonic, now.monotonic + FENCE_REPLY_TIMEOUT)
 
     def _update_destinations(self, now: Instant) -> None:
         addresses = self._list_addresses(list(self._assignments.values()))
@@ -278,17 +290,6 @@ class Dataflow:
         except Exception:
             logger.exception("dropped a message that could not be handled")
 
-    def _report_conflicts(self, graph: CompiledGraph, window: int, now: Instant) -> None:
-        for producer, conflict in self._get_readings(graph, window).copies.take_conflicts():
-            expiry = now.monotonic + graph.get_deadline(window) - now.wall
-            self.endpoint.send(producer, conflict, now.monotonic, expiry)
-
-    def _record_acknowledgement(self, frame: Frame, now: float) -> None:
-        if isinstance(conflict := frame.message, CopyConflict) and isinstance(frame.destination, int):
-            readings = self._readings.get((conflict.schema_digest, conflict.window))
-            if readings is not None:
-                readings.copies.record_acknowledgement(frame.destination, conflict)
-
     def _recompute_window(self, assignment: Assignment, window: int, now: Instant) -> None:
         if not assignment.is_draining:
             self._open_computation(assignment, window, now)
@@ -296,7 +297,7 @@ class Dataflow:
     def _get_readings(self, graph: CompiledGraph, window: int) -> WindowReadings:
         key = (graph.schema_digest, window)
         if key not in self._readings:
-            self._readings[key] = WindowReadings(graph, window, self._histories[graph.schema_digest])
+            self._readings[key] = WindowReadings(graph, self._owners[graph.schema_digest])
         return self._readings[key]
 
     def _open_computation(self, assignment: Assignment, window: int, now: Instant) -> Computation | None:
@@ -326,9 +327,7 @@ class Dataflow:
             if operator.output_name is not None:  # an empty partial too, because it withdraws the previous one
                 for subscriber, outputs in self._subscribers.list_subscriptions(assignment.pipeline):
                     if operator.output_name in outputs:
-                        by_destination.setdefault(subscriber, []).append(
-                            _remove_means(replace(partial, prediction=None))
-                        )
+                        by_destination.setdefault(subscriber, []).append(_remove_means(partial))
         expiry = now.monotonic + assignment.graph.get_deadline(computation.window) - now.wall
         for destination, partials in by_destination.items():
             for group, size in _group_partials(partials):

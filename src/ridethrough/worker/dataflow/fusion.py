@@ -24,6 +24,10 @@ class LeafGroups:
         return len(self.members)  # a worker holds few distinct values, and hashes one for every batch
 
     @cached_property
+    def needs_raw_readings(self) -> bool:
+        return bool(self.graph.needs_raw_readings[list(self.members)].any())
+
+    @cached_property
     def _table(self) -> tuple[IntArray, IntArray]:
         """The leaves in ascending order, followed by a sentinel, and the group of each."""
         pairs = sorted((leaf, group) for group, leaves in self.members.items() for leaf in leaves)

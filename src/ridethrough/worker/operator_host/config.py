@@ -142,7 +142,7 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 was_in_previous_term=(epoch.incarnations.item(slot), replica.start) in previous_replicas,
                 receives_offers=slot == _find_offer_slot(epoch, operator),
                 absent_share=absent_share,
-                is_repair=epoch.cause_kind is CauseKind.FAILURE,
+                is_repair=epoch.placement.cause_kind is CauseKind.FAILURE,
                 sender_incarnation=sender_incarnation,
                 followers=followers,
                 downstream_seconds=_reserve_downstream_time(graph, index),

@@ -77,6 +77,11 @@ class OperatorHost:
         self._update_kinds()
         self._update_routes(now.monotonic)
 
+    def record_ownership_epoch(self, record: EpochRecord) -> None:
+        """`record` has the placement of the last activated epoch."""
+        self._epoch, self._is_report_stale = record.epoch.number, True
+        self._epochs.add_record(record)
+
     @property
     def max_load_seconds(self) -> float:
         instances = [instance for replica in self.replicas.values() for instance in replica.runner.instances.values()]

@@ -30,7 +30,7 @@ from ridethrough.transport.node import Instant
 from ridethrough.worker.operator_host.config import ReplicaConfig
 from ridethrough.worker.operator_host.instance import ProcessLauncher
 from ridethrough.worker.operator_host.runner import Runner
-from ridethrough.worker.operator_host.schedule import ARRIVAL_TOLERANCE, EvaluationSchedule, WindowProgress
+from ridethrough.worker.operator_host.schedule import EvaluationSchedule, WindowProgress
 from ridethrough.worker.operator_host.windows import Evaluation, OpenWindow, Submission
 from ridethrough.worker.replication.log import StateLog, WindowInput
 from ridethrough.worker.replication.resumption import Resumption
@@ -147,8 +147,6 @@ class OperatorReplica:
             submission.last_output = previous.last_output
             submission.item = previous.item if previous.item.key == submission.item.key else submission.item
         window.submissions[submission.epoch] = submission
-        if submission.item.key == window.predicted_key:  # no evaluation starts, which would forward it
-            window.forwarding_time = min(window.forwarding_time, now.monotonic)
         offset = now.wall - self._get_end_time(number)
         if window.progress is None:
             window.progress = WindowProgress(covered, offset)
@@ -160,18 +158,6 @@ class OperatorReplica:
     def withdraw_input(self, epoch: int, number: int) -> None:
         if number in self._windows:
             self._windows[number].submissions.pop(epoch, None)
-
-    def submit_prediction(self, submission: Submission, now: Instant) -> None:
-        window = self._open_window(submission.item.window)
-        previous = window.prediction
-        if previous is None or previous.item.key != submission.item.key:
-            window.prediction, window.prediction_time = submission, now.monotonic
-        elif previous.epoch < submission.epoch:
-            window.prediction = submission
-
-    def withdraw_prediction(self, epoch: int, number: int) -> None:
-        if (window := self._windows.get(number)) and window.prediction and window.prediction.epoch <= epoch:
-            window.prediction = None
 
     def open_stream(self, record: StartRecord, incarnation: int) -> StreamReceiver | None:
         config = self.config
@@ -324,9 +310,6 @@ class OperatorReplica:
                     sender.forward_commit(entry, self._now.monotonic)
             if not window.is_released:
                 window.is_released = True
-                if window.predicted_key is not None:
-                    self.schedule.record_prediction(entry is not None and entry.key == window.predicted_key)
-                window.prediction = None
                 if window.progress is not None:
                     self.schedule.record_window(window.progress)
                     self._log_missed_window(window, window.progress)
@@ -394,12 +377,6 @@ class OperatorReplica:
     def _start_window(self, number: int, window: OpenWindow) -> float:
         now, schedule, end_time, next_time = self._now, self.schedule, self._get_end_time(number), math.inf
         submissions = sorted(window.submissions.values(), key=lambda entry: (-entry.item.source_count, -entry.epoch))
-        if (prediction := window.prediction) is not None:
-            source_count = submissions[0].item.source_count if submissions else 0
-            is_preferred = schedule.prefers_prediction(prediction.item.source_count, source_count)
-            is_idle = not any(self._needs_evaluation(window, entry.item) for entry in submissions)
-            next_time = self._start_prediction(window, prediction.item, is_preferred or is_idle)
-            submissions = [] if is_preferred and next_time < math.inf else submissions
         for submission in submissions:
             item, covered, progress = submission.item, submission.summary.covered, window.progress
             if progress is None or not self._needs_evaluation(window, item):
@@ -424,18 +401,6 @@ class OperatorReplica:
                 return min(next_time, window.speculation_time)
             self._start_evaluation(inherited)
         return next_time
-
-    def _start_prediction(self, window: OpenWindow, item: WindowInput, may_start: bool) -> float:
-        """Evaluate `item` if it can finish in time. Return the time until which further predictions may replace it."""
-        now, schedule = self._now, self.schedule
-        if now.wall + schedule.duration > self.config.graph.get_release_time(item.window):
-            return math.inf
-        if schedule.is_slow and now.monotonic < window.prediction_time + ARRIVAL_TOLERANCE:
-            return window.prediction_time + ARRIVAL_TOLERANCE
-        window.predicted_key = window.predicted_key or item.key
-        if may_start and self.runner.is_primary and self._needs_evaluation(window, item):
-            self._start_evaluation(item)
-        return math.inf
 
     def _is_obsolete(self, item: WindowInput) -> bool:
         """Whether the window of `item` is released, another input has replaced it, or the primary has answered."""
@@ -495,8 +460,6 @@ class OperatorReplica:
             if (output_time := min(self.resumption.get_output_time(), window.max_output_time)) > self._now.monotonic:
                 next_time = min(next_time, output_time)
                 continue
-            if window.prediction is not None:
-                self._publish_evaluation(window, window.prediction)
             # An input that was replaced during its evaluation still yields the best output so far.
             for item, submission in list(window.running.items()):
                 if item not in self._evaluation_terms:

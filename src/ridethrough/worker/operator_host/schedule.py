@@ -14,7 +14,6 @@ from pyroaring import BitMap
 SLOW_EVALUATION_SECONDS = 0.02  # a faster operator evaluates every input at once
 HISTORY_WINDOWS = 3
 DURATION_SAMPLE_COUNT = 5
-PREDICTION_SAMPLE_COUNT = 30
 DURATION_MARGIN = 1.3  # of the final evaluation
 ARRIVAL_TOLERANCE = 0.04
 REPEAT_SPACING = 4  # durations between early evaluations, which only a long deadline has time for
@@ -34,7 +33,6 @@ class EvaluationSchedule:
         self.is_slow = False
         self._durations: deque[tuple[float, float]] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._history: deque[WindowProgress] = deque(maxlen=HISTORY_WINDOWS)
-        self._prediction_outcomes: deque[bool] = deque(maxlen=PREDICTION_SAMPLE_COUNT)
 
     def record_duration(self, seconds: float, queue_seconds: float = 0.0) -> None:
         self._durations.append((seconds, seconds + queue_seconds))
@@ -43,14 +41,6 @@ class EvaluationSchedule:
 
     def record_window(self, progress: WindowProgress) -> None:
         self._history.append(progress)
-
-    def record_prediction(self, is_confirmed: bool) -> None:
-        self._prediction_outcomes.append(is_confirmed)
-
-    def prefers_prediction(self, predicted_count: int, source_count: int) -> bool:
-        """Whether a predicted input promises more sources than the real one, if there is time for only one of them."""
-        probability = (sum(self._prediction_outcomes) + 1) / (len(self._prediction_outcomes) + 2)
-        return probability * predicted_count > source_count
 
     def is_expected(self, covered: BitMap) -> bool:
         """Whether `covered` has every source of the recent windows."""

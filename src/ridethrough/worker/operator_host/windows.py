@@ -70,9 +70,6 @@ class OpenWindow:
     failure_counts: dict[bytes, int] = field(default_factory=dict)  # by input key
     inherited: WindowInput | None = None  # forwarded to this worker while it was a follower
     speculation_time: float = math.inf  # monotonic; when to evaluate `inherited` unless the primary is heard again
-    prediction: Submission | None = None  # evaluated early, and never committed or forwarded as an input
-    prediction_time: float = -math.inf  # monotonic; when its key last changed
-    predicted_key: bytes | None = None  # of the first prediction that remained unchanged for long enough
     progress: WindowProgress | None = None
     max_output_time: float = -math.inf  # monotonic; ends a substitute state's wait for an offer
     forwarding_time: float = math.inf  # monotonic; when the followers get the best input, if they lack it
@@ -80,7 +77,7 @@ class OpenWindow:
     is_released: bool = False
 
     def list_input_keys(self) -> set[bytes]:
-        return {entry.item.key for entry in (*self.submissions.values(), self.prediction) if entry is not None}
+        return {entry.item.key for entry in self.submissions.values()}
 
     def find_best_input(self) -> WindowInput | None:
         items = [submission.item for _, submission in sorted(self.submissions.items(), reverse=True)]

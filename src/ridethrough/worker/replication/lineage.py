@@ -25,18 +25,22 @@ class _Entry(NamedTuple):
 
 
 class EpochHistory:
-    """The last consecutive epochs that this worker has activated."""
+    """The last consecutive placements that this worker has activated. An ownership epoch adds no entry."""
 
     def __init__(self) -> None:
         self._entries: deque[_Entry] = deque(maxlen=MAX_EPOCH_COUNT)
-        self._digest = b""
+        self._digests = b"", b""  # of the last epoch, and of its placement
 
     def add_record(self, record: EpochRecord) -> None:
         epoch = record.epoch
-        if epoch.previous_digest != self._digest:
+        (digest, placement_digest), self._digests = self._digests, (record.digest, record.placement_digest)
+        if record.placement_digest == placement_digest:
+            return
+        if digest != epoch.previous_digest:
             self._entries.clear()
-        self._digest = record.digest
-        self._entries.append(_Entry(epoch.number, epoch.created_ms, not compute_absent_share(epoch)))
+        self._entries.append(
+            _Entry(epoch.placement.number, epoch.placement.created_ms, not compute_absent_share(epoch))
+        )
 
     def find_substitution_time(self, last_epoch: int, term: int) -> float:
         """Return the earliest Unix time of a substitute for the replicas of `last_epoch`.
