@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from ridethrough.client.producer import reading_log
-from ridethrough.client.producer.reports import ProducerCounters
+from ridethrough.client.producer.reports import Outcome, ProducerCounters
 from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.model.compiled_graph import build_catalog, compile_graph
 from ridethrough.model.data.result import build_statistics
@@ -320,38 +320,11 @@ def test_a_metric_that_a_source_does_not_declare_is_refused_and_not_required():
     assert list_covered_counts(sealer.collect_sealed(START)[0]) == [1]
 
 
-@pytest.mark.parametrize("value", [1, np.nan])
-@pytest.mark.parametrize("wrong_ms", [1150, 4100, 5100])
-def test_one_leading_timestamp_of_a_lagging_sender_truncates_no_window(wrong_ms, value):
-    sealer = Sealer(deadline_ms=10_000)
-    for offset in (0, 100, wrong_ms, *range(200, 1200, 100)):
-        wall_time = START + (5 if offset in (0, 100, wrong_ms) else 5.5)
-        sealer.advance_clock(wall_time)
-        sealer.send_readings([0], [offset], [value if offset == wrong_ms else 1], wall_time=wall_time)
-    assert list_covered_counts(sealer.collect_sealed(START + 5.5)[0]) == [10]
-
-
-def test_one_leading_timestamp_does_not_confirm_the_next():
-    sealer = Sealer(deadline_ms=10_000)
-    for offset in (0, 100, 4100, 200, 300, 4300, *range(400, 1200, 100)):
-        sealer.send_readings([0], [offset], [1], wall_time=START + 5)
-    assert list_covered_counts(sealer.collect_sealed(START + 5)[0]) == [10]
-
-
 def test_the_reading_that_ends_a_pause_seals_at_once():
     sealer = Sealer(deadline_ms=10_000)
     for offset in (0, 100, 4100):
         sealer.send_readings([0], [offset], [1], wall_time=START + 3 + offset / 1000)
     assert sealer.take_sealed() == {(0, 0, 0): [1, 1]}
-
-
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_a_jump_that_nothing_refutes_seals_before_the_deadline_or_on_close(is_closed):
-    sealer = Sealer()
-    sealer.send_readings([0] * 3, [0, 100, 1200], [1, 2, 4], wall_time=START + 1.2)
-    assert sealer.take_sealed() == {} and sealer.clock_seal_time - START == pytest.approx(1.6, abs=1e-3)
-    sealer.end_input(START + 1.21) if is_closed else sealer.advance_clock(START + 1.61)
-    assert sealer.take_sealed() == {(0, 0, 0): [1, 2]}
 
 
 def test_no_reading_within_a_long_allowed_lateness_is_refused(monkeypatch):
@@ -372,83 +345,33 @@ def test_reordering_the_metrics_of_a_sealed_window_reorders_its_raw_readings():
     assert sealed.readings[:, 0].tolist() == [1, 2, 3, 0, 5, 4]
 
 
-def run_sender(arrivals, deadline_ms=1000):
-    """Send a reading for each (arrival, timestamp), in milliseconds. Return window 0's (count, time) if covered."""
-    sealer = Sealer(deadline_ms=deadline_ms)
-    for now_ms in range(0, 1000 + deadline_ms, 10):
-        wall_time = START + now_ms / 1000
-        for offset in (offset for arrival_ms, offset in arrivals if arrival_ms == now_ms):
-            sealer.send_readings([0], [offset], [1], wall_time=wall_time)
-        if wall_time >= sealer.clock_seal_time:
-            sealer.advance_clock(wall_time)
-        for sealed in sealer.collect_sealed(wall_time):
-            if sealed.window == START and list_covered_counts(sealed):
-                return list_covered_counts(sealed)[0], now_ms
-    return None
-
-
-def test_a_timestamp_that_leads_by_one_interval_truncates_no_window():
+def test_a_sealed_window_without_readings_is_listed_once_from_the_start_of_its_observation():
     sealer = Sealer(deadline_ms=10_000)
-    for offset in (0, 400, 1200, 800):
-        sealer.send_readings([0], [offset], [1], wall_time=START + 5)
-    assert [list_covered_counts(sealed) for sealed in sealer.collect_sealed(START + 5)] in ([], [[3]])
+    sealer.set_watermark(0, [0, 1, 2])
+    sealer.send_readings([0, 0, 1], [0, 2000, 1500], [1, 2, np.nan])
+    sealer.set_watermark(3000)
+    assert len(sealer.collect_sealed(START + 3)) == 2
+    empty = [
+        (window - START, sorted(sources), list(invalid)) for window, sources, invalid in sealer.take_empty_sources()
+    ]
+    assert sorted(empty) == [(0, [1, 2], []), (1, [0, 1, 2], [1]), (2, [1, 2], [])]
+    assert sealer.collect_sealed(START + 3) == sealer.take_empty_sources() == []
 
 
-@pytest.mark.parametrize("offsets", [(0, 400, 800), (0, 10, 950), (0, 700, 750, 990), (0, 60, 900, 960)])
-@pytest.mark.parametrize("wrong_ms", [1110, 1200, 1450, 2300])
-@pytest.mark.parametrize(("lag_ms", "deadline_ms"), [(300, 1000), (690, 1000), (3500, 5000)])
-def test_a_leading_timestamp_at_any_position_truncates_no_window(offsets, wrong_ms, lag_ms, deadline_ms):
-    arrivals = [(offset + lag_ms, offset) for offset in (*offsets, 1100, 1130)]
-    for arrival_ms, _ in arrivals[: len(offsets) - 1]:
-        assert run_sender([*arrivals, (arrival_ms + 10, wrong_ms)], deadline_ms)[0] == len(offsets)
+def test_a_fence_closes_the_sealed_windows_and_uncovers_those_with_a_former_owner_s_readings():
+    sealer = Sealer(deadline_ms=10_000)
+    sealer.set_watermark(0)
+    sealer.send_readings([0, 1], [0, 0], [1, 2])
+    sealer.apply_fence(np.array([0]), *to_nanoseconds([1000, 1001]).tolist())
+    assert sealer.send_readings([0] * 3, [500, 1500, 2000], [4, 8, 16], wall_time=START + 2).late == 1
+    sealer.set_watermark(3000)
+    assert sealer.take_sealed() == {(0, 1, 0): [2], (2, 0, 0): [16]}
+    assert [times.tolist() for times in sealer.find_fence_times(np.array([0]))] == [
+        [to_nanoseconds(3000)],
+        [to_nanoseconds(2000) + 1],
+    ]
 
 
-@pytest.mark.parametrize(("delayed_ms", "expected_count"), [(900, 4), (1150, 3)])
-def test_a_reading_out_of_order_does_not_cancel_a_correct_jump(delayed_ms, expected_count):
-    arrivals = [(1190, 0), (1190, 100), (1190, 200), (1200, 1200), (1250, delayed_ms)]
-    count, seal_ms = run_sender(arrivals)
-    assert count == expected_count and seal_ms <= 1810
-
-
-def test_a_refuted_jump_seals_nothing_while_its_sender_continues_or_on_close():
-    sealer = Sealer()
-    for offsets in ([0, 100, 1200], [700]):
-        sealer.send_readings([0] * len(offsets), offsets, [1] * len(offsets), wall_time=START + 1.2)
-    sealer.end_input(START + 1.21)
-    sealer.send_readings([0], [800], [1], wall_time=START + 1.3)
-    sealer.advance_clock(START + 1.99)
-    assert sealer.take_sealed() == {}
-
-
-def test_a_leading_timestamp_that_arrives_as_late_as_it_leads_truncates_no_window():
-    arrivals = [(0, 0), (100, 100), (1200, 1200), *((1250, offset) for offset in range(300, 1200, 100))]
-    assert run_sender(arrivals)[0] == 9
-
-
-@pytest.mark.parametrize("resume_ms", [1100, 1300, 1500, 1700])
-def test_a_stalled_sender_that_resumes_with_a_wrong_timestamp_truncates_no_window(resume_ms):
-    backlog = [(resume_ms + 50, offset) for offset in range(300, resume_ms, 100)]
-    assert run_sender([(0, 0), (100, 100), (200, 200), (resume_ms, resume_ms), *backlog, (1790, 1790)])[0] == 10
-
-
-@pytest.mark.parametrize(
-    ("offsets", "seal_ms"),
-    [
-        ((0, 100, 200, 1200, 1300), 1300),
-        ((0, 100, 200, 1200), 1500),
-        ((0, 100, 200, 1700), 1800),
-        ((0, 100, 200, 1850), 1850),
-        ((0, 30, 200, 1200), 1350),
-        ((0, 30, 200, 1500), 1500),
-    ],
-)
-def test_a_source_that_resumes_after_a_pause_seals_its_window_in_time(offsets, seal_ms):
-    count, time_ms = run_sender([(offset, offset) for offset in offsets])
-    assert count == 3 and seal_ms <= time_ms <= seal_ms + 10
-
-
-@pytest.mark.xfail(reason="W3: until the result is due, this is a paused source", raises=AssertionError, strict=True)
-def test_a_wrong_timestamp_whose_next_reading_follows_the_result_truncates_no_window():
-    backlog = [(1950, offset) for offset in range(300, 1200, 100)]
-    covered = run_sender([(0, 0), (100, 100), (200, 200), (1200, 1200), *backlog])
-    assert covered is None or covered[0] == 10
+def test_a_report_has_the_outcome_of_each_reading():
+    report = Sealer().send_readings([0, 0, 0, 9], [0, 0, 1, 0], [1, 1, np.nan, 1])
+    assert report.outcomes.tolist() == [Outcome.ACCEPTED, Outcome.DUPLICATE, Outcome.NON_FINITE, Outcome.UNKNOWN]

@@ -118,13 +118,11 @@ class Router:
             retained.sealed = retained.sealed.reorder_metrics(order)
 
     def invalidate_rows(self, sources: IntArray, until_ns: int) -> None:
-        """Make the unsent rows of `sources` incomplete if their windows start before `until_ns`."""
+        """Send the rows of `sources` as incomplete from now on, if their windows start before `until_ns`."""
         for retained in self._retained:
             if retained.sealed.window * self._view.graph.window_ms * 10**6 < until_ns:
                 rows = retained.sealed.rows
-                is_invalid = np.isin(rows["source"], sources) & ~retained.was_received
-                is_invalid[(retained.sent_keys >> 1) % len(rows)] = False
-                rows["flags"][is_invalid] = INCOMPLETE | PARTIAL
+                rows["flags"][np.isin(rows["source"], sources)] = INCOMPLETE | PARTIAL
 
     def drop_sources(self, sources: IntArray) -> int:
         """Never send the retained rows of `sources` again. Return the number that no worker has acknowledged."""

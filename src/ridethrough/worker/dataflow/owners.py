@@ -30,6 +30,18 @@ class SourceOwners:
             return sources
         return sources & self._get_sources(batch.owner)
 
+    def find_fenced_sources(self, batch: Batch, start_ns: int) -> BitMap:
+        """Return the sources whose window at `start_ns` the sender of `batch` may not cover.
+
+        An owner obeys the fences itself, but its batch may have been delayed while it lost and regained a source.
+        """
+        fenced = BitMap()
+        for fence in self._ownership.fences if batch.epoch < self._epoch else ():
+            for group in self._ownership.groups if start_ns < max(fence.closed_ns, fence.start_ns) else ():
+                if fence.is_binding(group.input):
+                    fenced |= fence.sources & group.sources
+        return fenced
+
     def select_final(self, owner: int, reported: Mapping[int, BitMap]) -> BitMap:
         """Return the sources of `owner` that are in the entry of `reported` of each of their owners."""
         sources = reported[owner] & self._get_sources(owner)

@@ -74,7 +74,8 @@ class WindowReadings:
     def add_batch(self, batch: Batch, graph: CompiledGraph) -> None:
         decoded, owners = decode_batch(batch, graph), self._owners
         sources = owners.select_permitted(batch, decoded.sources)
-        incomplete = sources & decoded.find_flagged(INCOMPLETE)
+        fenced = owners.find_fenced_sources(batch, batch.window * graph.window_ms * 10**6)
+        incomplete = sources & (decoded.find_flagged(INCOMPLETE) | fenced)
         complete = sources - incomplete
         has_changed = self._complete.add_rows(decoded, complete)
         if batch.raw is not None:
