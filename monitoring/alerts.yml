@@ -183,6 +183,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of the readings of {{ $labels.pipeline }}"
+      - alert: RidethroughMessagesDropped
+        expr: >-
+          sum by (job, instance, protocol, reason)
+          (increase(ridethrough_gateway_dropped_messages_total{reason!="duplicate"}[2m])) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps dropping {{ $labels.protocol }} messages: {{ $labels.reason }}"
       - alert: RidethroughGatewayCutOff
         expr: ridethrough_gateway_connected == 0
         for: 15s

@@ -259,6 +259,20 @@ tests:
           - exp_labels: {severity: critical, instance: a, topic: in, reason: unauthorized}
             exp_annotations: {summary: "a cannot read in: unauthorized"}
 
+  - name: dropped messages
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_gateway_dropped_messages_total{instance="a", protocol="kafka", reason="malformed"}', values: 0x9 0+1x20}
+      - {series: 'ridethrough_gateway_dropped_messages_total{instance="a", protocol="http", reason="duplicate"}', values: 0+9x30}
+      - {series: 'ridethrough_gateway_dropped_messages_total{instance="b", protocol="kafka", reason="malformed"}', values: 0x3 1x26}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: RidethroughMessagesDropped, exp_alerts: []}
+      - eval_time: 15m
+        alertname: RidethroughMessagesDropped
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, protocol: kafka, reason: malformed}
+            exp_annotations: {summary: "a keeps dropping kafka messages: malformed"}
+
   - name: gateway inputs and sinks
     interval: 1m
     input_series:

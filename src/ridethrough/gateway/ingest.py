@@ -64,7 +64,7 @@ class IngestReport(msgspec.Struct):
     hint: str | msgspec.UnsetType = msgspec.UNSET  # the likely cause of the refusals
 
 
-class Watermark(msgspec.Struct, forbid_unknown_fields=True):
+class Watermark(msgspec.Struct):
     timestamp_ns: TimestampNs
     sources: msgspec.Raw  # names; required, so that a sender cannot seal the windows of other senders by omission
 
@@ -129,6 +129,7 @@ class PipelineInput:
         self.streams = StreamTable(producer.record_gap, self.read_time_ns, self.max_lead_ns)
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value
         self.required_metrics: BoolArray = np.zeros((0, 0), np.bool_)  # by source and by metric of the schema
+        self.declared_counts: IntArray = np.zeros(0, np.int64)  # by source: readings per metric and window, or 0
         self._producer = producer
         self._context = context
         self._config = context.config
@@ -185,6 +186,8 @@ class PipelineInput:
         metrics = resolve_names(schema.metrics, view.graph.metrics)[0]
         self.source_values = np.zeros(len(names))
         self.source_values[sources] = view.catalog.source_values / view.catalog.source_values.sum()
+        self.declared_counts = np.zeros(len(names), np.int64)
+        self.declared_counts[sources] = view.catalog.declared_counts
         self.required_metrics = np.zeros((len(names), len(schema.metric_names)), np.bool_)
         mask = view.catalog.has_metrics
         self.required_metrics[np.ix_(sources, metrics)] = True if mask is None else mask.reshape(len(sources), -1)
@@ -302,12 +305,13 @@ class PipelineInput:
             except OSError as error:
                 raise HttpError(503, f"cannot record readings of a window that has not begun: {error}") from None
 
-    def submit_readings(self, parts: Sequence[tuple[InputStream, Readings]], protocol: str) -> None:
+    def submit_readings(self, parts: Sequence[tuple[InputStream, Readings]], protocol: str) -> IngestReport:
         """Apply readings whose sender gets no report."""
         report, _ = self._submit_parts(parts, protocol)
         if report.hint and protocol not in self._logged_hints:
             self._logged_hints.add(protocol)
             logger.warning("readings were refused", extra={"pipeline": self.name, "hint": report.hint})
+        return report
 
     def _submit_parts(
         self, parts: Sequence[tuple[InputStream, Readings]], protocol: str

@@ -141,5 +141,6 @@ class InputRegistry:
             properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
             for entry in self._config.kafka.inputs:
                 if entry.pipeline == name:
-                    run = partial(read_topic, entry, pipeline, properties, self._metrics)
+                    is_shared = sum(other.topic == entry.topic for other in self._config.kafka.inputs) > 1
+                    run = partial(read_topic, entry, pipeline, properties, self._metrics, is_shared)
                     yield "kafka", f"Kafka topic {entry.topic}", run

@@ -4,6 +4,7 @@ import numpy as np
 
 from ridethrough.client.producer import api
 from ridethrough.gateway.connectors.c37118 import receiver
+from ridethrough.gateway.connectors.kafka import binding
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
 from ridethrough.gateway.formats.line_parser import parse_lines
 from ridethrough.gateway.formats.readings import Schema, select_used_rows
@@ -18,5 +19,6 @@ def load_kernels() -> None:
         mark_skipped_lines(data, lines, Schema(is_shed=np.ones(1, np.bool_)), 0)
     select_used_rows(np.zeros(0, np.int32), schema.is_shed, np.zeros(0, np.int64))
     StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), np.zeros(0, np.int32), 0)
+    binding.load_kernels()
     receiver.load_kernels()
     api.load_kernels()

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import os
+import re
 import signal
 import time
 
@@ -68,7 +69,7 @@ def read_sums(kafka, topic):
 
 async def test_kafka_messages_become_kafka_results_despite_duplicates_and_invalid_messages(cluster, kafka, tmp_path):
     await deploy_pipeline(cluster, make_pipeline("kafka"))
-    for topic, partition_count in [("json", 2), ("arrow", 3), ("kafka", 1)]:
+    for topic, partition_count in [("json", 3), ("arrow", 3), ("kafka", 1)]:
         kafka.create_topic(topic, [[0]] * partition_count)
     inputs = tuple(KafkaInput(topic=topic, pipeline="kafka", format=topic) for topic in ("json", "arrow"))
     config, producer = replace(configure_output(kafka, "kafka"), inputs=inputs), kafka.create_producer()
@@ -82,9 +83,9 @@ async def test_kafka_messages_become_kafka_results_despite_duplicates_and_invali
             for invalid in (
                 encode_json(make_rows(time_ns, {"c": 1000})) + b'{"source": "c",',
                 b'"timestamp_ns": %d, "value": 1}' % time_ns,
-                None,
             ):
-                producer.produce("json", invalid, partition=1)
+                producer.produce("json", invalid, partition=2)
+            producer.produce("json", None, partition=1)
             producer.produce("json", encode_json(make_rows(time_ns, {"c": 4})).strip(), partition=1)
             headers = {"watermark_ns": str(time_ns + 1)}
             producer.produce("arrow", encode_arrow(make_rows(time_ns, {"d": 8 << index})), partition=2, headers=headers)
@@ -96,6 +97,86 @@ async def test_kafka_messages_become_kafka_results_despite_duplicates_and_invali
         assert await gateway.read_metric("dropped_messages_total", protocol="kafka", reason="malformed") == 12
     messages = [(message.key(), json.loads(message.value())) for message in kafka.read_messages("kafka")]
     assert messages == [(b"kafka/root", result) for result in results]
+
+
+@pytest.mark.parametrize("partition_count", [1, 2])
+async def test_a_dropped_message_is_a_gap_in_its_partition_s_group(cluster, kafka, tmp_path, partition_count):
+    """With two partitions, "a" is split, and its latest reading is in the other one. "b" has its own partition."""
+    await deploy_pipeline(cluster, replace(make_pipeline(name := f"gap{partition_count}", "ab"), deadline_ms=3000))
+    kafka.create_topic(name, [[0]] * 3)
+    producer, config = kafka.create_producer(), configure_input(kafka, name)
+    async with (
+        start_gateway(cluster, tmp_path, kafka=config, min_coverage=0) as gateway,
+        gateway.open_stream(name) as events,
+    ):
+        start_ns = get_next_window_ns() + 10 * WINDOW_NS
+        for index, partition in enumerate((partition_count - 1, 0)):
+            send_readings(producer, name, start_ns + index, {"a": 1}, start_ns, partition)
+            await gateway.wait_for_metric("readings_total", index + 1)
+        # The halves are valid when joined.
+        for half in (encode_json(make_rows(start_ns + 2, {"a": 900}))[:-2] + b', "tags": {}', b', "unit": "MW"}'):
+            producer.produce(name, half, partition=partition_count - 1)
+        await gateway.wait_for_metric("dropped_messages_total", 2)
+        send_readings(producer, name, start_ns + 3, {"a": 1}, start_ns + WINDOW_NS)
+        await gateway.wait_for_metric("readings_total", 3)
+        send_readings(producer, name, start_ns, {"b": 5}, start_ns + WINDOW_NS, 2)
+        assert summarize_metric((await anext(events))[2]) == (1, 5)
+        send_readings(producer, name, start_ns + WINDOW_NS, {"a": 7}, start_ns + 2 * WINDOW_NS)
+        assert summarize_metric((await anext(events))[2]) == (1, 7)
+
+
+async def test_a_split_source_waits_for_a_paused_broker_but_not_for_an_idle_partition(cluster, private_kafka, tmp_path):
+    """The idle partition ends with an aborted message and a transaction marker, which no poll returns."""
+    await deploy_pipeline(cluster, replace(make_pipeline("split", "ab"), deadline_ms=30_000))
+    (kafka := private_kafka).create_topic("split", [[0], [1], [0]])
+    producers = [
+        kafka.create_producer(),
+        kafka.create_producer(),
+        kafka.create_producer(**{"transactional.id": "idle"}),
+    ]
+    producers[2].init_transactions(TIMEOUT_S)
+    producers[2].begin_transaction()
+    send_readings(producers[2], "split", time.time_ns(), {"a": 900}, time.time_ns(), 2)
+    producers[2].abort_transaction(TIMEOUT_S)
+    config = configure_input(kafka, "split")
+    async with start_gateway(cluster, tmp_path, kafka=config) as gateway, gateway.open_stream("split") as events:
+        start_ns = get_next_window_ns()
+        for partition in (0, 1):
+            send_readings(producers[partition], "split", start_ns + partition, {"a": 1, "b": 1}, start_ns, partition)
+        await gateway.wait_for_metric("readings_total", 4)
+        kafka.processes[1].send_signal(signal.SIGSTOP)
+        producers[1].produce("split", encode_json(make_rows(start_ns + 2, {"a": 10})), partition=1)
+        send_readings(producers[0], "split", start_ns + 3, {"a": 100}, start_ns + WINDOW_NS)
+        send_readings(producers[0], "split", start_ns + 3, {"b": 100}, start_ns + WINDOW_NS)
+        await asyncio.sleep(0.6)
+        kafka.processes[1].send_signal(signal.SIGCONT)
+        assert summarize_metric((await anext(events))[2]) == (7, 214)
+
+
+@pytest.mark.parametrize(
+    ("name", "body", "expected"),
+    [
+        ("renamed", b'{"station": "a"}', r"malformed: line 1: .*`source`.*station"),
+        ("misnamed", encode_json(make_rows(1, {"typo": 1})), r"unknown: .*typo"),
+    ],
+)
+async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_path, name, body, expected):
+    async def send_messages(create_body):
+        while True:
+            producer.produce(name, create_body())
+            await asyncio.sleep(0.05)
+
+    await deploy_pipeline(cluster, make_pipeline(name, "ab"))
+    kafka.create_topic(name)
+    producer = kafka.create_producer()
+    async with start_gateway(cluster, tmp_path, kafka=configure_input(kafka, name)) as gateway:
+        for status, create_body in (503, lambda: body), (200, lambda: encode_json(make_rows(time.time_ns(), {"a": 1}))):
+            sending = asyncio.create_task(send_messages(create_body))
+            try:
+                health = await gateway.wait_for_health(status)
+            finally:
+                sending.cancel()
+            assert status == 200 or re.search(expected, health["error"])
 
 
 async def test_a_window_from_before_the_start_is_replayed_from_every_partition(cluster, kafka, tmp_path):
@@ -210,6 +291,20 @@ async def test_an_open_transaction_is_reported_and_blocks_only_its_partition(clu
         await gateway.wait_for_health(200)
         assert await gateway.read_metric("readings_total") == 1
     assert "transaction.timeout.ms" in (tmp_path / "gateway.log").read_text()
+
+
+async def test_a_transaction_that_is_open_for_less_than_the_deadline_is_healthy(cluster, kafka, tmp_path):
+    await deploy_pipeline(cluster, replace(make_pipeline("periodic", "ab"), deadline_ms=15_000))
+    kafka.create_topic("periodic")
+    producer = kafka.create_producer(**{"transactional.id": "periodic"})
+    producer.init_transactions(TIMEOUT_S)
+    producer.begin_transaction()
+    send_readings(producer, "periodic", time.time_ns(), {"a": 1}, time.time_ns())
+    async with start_gateway(cluster, tmp_path, kafka=configure_input(kafka, "periodic")) as gateway:
+        await asyncio.sleep(3.5)  # three of the library's reports
+        producer.commit_transaction(TIMEOUT_S)
+        await gateway.wait_for_metric("readings_total")
+    assert "open_transaction" not in (tmp_path / "gateway.log").read_text()
 
 
 async def test_a_denied_read_is_reported_as_unauthorized_until_it_is_granted(cluster, kafka, tmp_path):

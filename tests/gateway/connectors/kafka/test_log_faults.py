@@ -11,6 +11,7 @@ import time
 import zlib
 from functools import partial
 
+import numpy as np
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException
 from confluent_kafka.admin import NewPartitions
@@ -19,6 +20,7 @@ from ridethrough.gateway.config import KafkaConfig, KafkaInput
 from ridethrough.gateway.connectors.kafka.clients import build_properties
 from ridethrough.gateway.connectors.kafka.reader import read_topic
 from ridethrough.gateway.formats.readings import Schema
+from ridethrough.gateway.ingest import IngestReport
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import EncodedResult
@@ -40,6 +42,7 @@ class RecordingPipeline:
     """Replaces a `PipelineInput` whose windows of the last ten minutes are open."""
 
     name, start_ns, max_lead_ns, graph = "grid", 0, 5 * 10**9, make_pipeline("grid")
+    allowed_lateness_ms, declared_counts = 100, np.zeros(1, np.int64)
 
     def __init__(self):
         self.values, self.problems, self.read_time_ns = [], {}, time.time_ns
@@ -58,6 +61,7 @@ class RecordingPipeline:
 
     def submit_readings(self, parts, protocol):
         self.values += [value for _, readings in parts for value in readings.values.tolist()]
+        return IngestReport()
 
     def get_gap_end_ns(self):
         return max(stream.complete_since_ns for stream in self.streams.streams.values())
@@ -156,7 +160,7 @@ async def test_a_header_key_that_is_not_utf_8_is_ignored(kafka):
 async def test_a_message_with_a_future_timestamp_causes_no_replay_of_the_history_after_it(kafka, monkeypatch):
     monkeypatch.setattr("ridethrough.gateway.connectors.kafka.partitions._MAX_POLL_MESSAGES", 10)
     submit_readings = RecordingPipeline.submit_readings  # with this delay, reading the history would take 100 s
-    monkeypatch.setattr(RecordingPipeline, "submit_readings", lambda *call: (time.sleep(0.02), submit_readings(*call)))
+    monkeypatch.setattr(RecordingPipeline, "submit_readings", lambda *call: time.sleep(0.02) or submit_readings(*call))
     kafka.create_topic("future", config={"message.timestamp.after.max.ms": str(2**62)})
     now_ms = time.time_ns() // 10**6
     for values, time_ms in (

@@ -16,9 +16,11 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
 from confluent_kafka import KafkaError, KafkaException, Message, TopicPartition
 
 from ridethrough.gateway.config import KafkaInput
+from ridethrough.gateway.connectors.kafka.binding import SourceBinding
 from ridethrough.gateway.connectors.kafka.clients import (
     PROTOCOL,
     REQUEST_TIMEOUT_S,
@@ -27,6 +29,8 @@ from ridethrough.gateway.connectors.kafka.clients import (
     list_partitions,
 )
 from ridethrough.gateway.connectors.kafka.offsets import EARLIEST_TIMESTAMP, LATEST_TIMESTAMP, OffsetClient
+from ridethrough.gateway.connectors.kafka.probes import HighWatermarkProbe
+from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
 from ridethrough.gateway.connectors.kafka.topics import TopicMonitor
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -100,7 +104,10 @@ class PartitionSet:
         properties: dict[str, Any],
         metrics: GatewayMetrics,
     ) -> None:
-        self.assigned: dict[int, InputStream] = {}
+        self._progress = PartitionProgress()
+        self.binding = SourceBinding(self._progress)
+        self._assigned: set[int] = set()
+        self._leaders: dict[int, int] = {}  # the broker of each partition, or -1
         self._config = config
         self._pipeline = pipeline
         self._metrics = metrics
@@ -115,6 +122,7 @@ class PartitionSet:
         self._has_clients = False
         self._offset_clients: dict[int, OffsetClient] = {}  # by broker
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
+        self._probe = HighWatermarkProbe(config.topic, properties, self._executor, self._progress)
         self._needs_positions = asyncio.Event()
         self._positions: dict[int, tuple[_Cursor, int]] = {}  # to assign, each with the end of the gap before it
         self._cursors: dict[int, _Cursor] = {}
@@ -127,7 +135,7 @@ class PartitionSet:
         self._is_stalled = False
         self._poll_count = 1
         self._error_times: dict[int, float] = {}  # monotonic
-        self._unstable_offsets: dict[int, int] = {}
+        self._unstable_starts: dict[int, tuple[int, float]] = {}  # an open transaction's offset, and since when
         self._blocked: dict[int, str] = {}  # the reason, by partition; -1 stands for the whole topic
 
     async def open_clients(self) -> None:
@@ -151,7 +159,7 @@ class PartitionSet:
         if not self._has_clients:
             return
         closers = [self._consumer.close, self._query_client.close, self._topic_monitor.close]
-        closers += [client.close for client in self._offset_clients.values()]
+        closers += [client.close for client in self._offset_clients.values()] + self._probe.take_closers()
         # A closed client holds one of the process's 1,024 thread-local keys until it is deallocated. Its error callback
         # refers to this object, so that would otherwise wait for a full garbage collection.
         del self._consumer, self._query_client
@@ -162,7 +170,7 @@ class PartitionSet:
         """Return the next messages. Assignments change only between polls, so none is from an earlier position."""
         if self._topic_monitor.detect_recreation():
             for partition in self._cursors:
-                self._pipeline.streams.record_gap(self._open_stream(partition), self._pipeline.read_time_ns())
+                self.record_gap(partition, self._pipeline.read_time_ns())
             raise RidethroughError(f"Kafka topic {self._config.topic} was deleted and created again")
         if self._topic_monitor.has_unchecked_leader:
             raise RidethroughError(f"a leader of Kafka topic {self._config.topic} advertises a new host")
@@ -171,12 +179,13 @@ class PartitionSet:
         while self._positions:
             partition, (cursor, gap_end_ns) = self._positions.popitem()
             self._unassign_partition(partition)
-            self.assigned[partition], self._cursors[partition] = self._open_stream(partition), cursor
+            self._assigned.add(partition)
+            self._cursors[partition] = cursor
             if gap_end_ns:
-                self._pipeline.streams.record_gap(self.assigned[partition], gap_end_ns)
+                self.record_gap(partition, gap_end_ns)
             offset = cursor.offset - cursor.is_verifying
             self._consumer.incremental_assign([TopicPartition(self._config.topic, partition, offset)])
-        for partition in [partition for partition, stream in self.assigned.items() if stream.is_shed]:
+        for partition in [partition for partition in self._assigned if self.get_stream(partition).is_shed]:
             self.release_partition(partition)
             self._skip_offsets[partition] = _END_OFFSET
         # A bound method in a traceback would keep the consumer allocated after `close`.
@@ -195,29 +204,61 @@ class PartitionSet:
         self._verify_positions()
         return []
 
-    def accept_message(self, message: Message) -> InputStream | None:
-        """Return the stream of `message`, unless it is an error or may not continue the messages before it.
+    def accept_message(self, message: Message) -> bool:
+        """Return False if `message` is an error or may not continue the messages before it.
 
         A new or restarted leader may lack the log's tail and reuse its offsets, even within one leader epoch. So after
         a new epoch, a connection error or a pause of this process, the previous message is read again and compared.
         """
         if (error := message.error()) is not None:
             self._handle_error(message, error)
-            return None
-        if (stream := self.assigned.get(partition := message.partition() or 0)) is None:
-            return None
+            return False
+        if (partition := message.partition() or 0) not in self._assigned:
+            return False
         cursor, offset, epoch = self._cursors[partition], message.offset() or 0, message.leader_epoch() or 0
         if cursor.is_verifying:
             cursor.is_verifying = False
             if _identify_message(message) != _identify_message(cursor.previous):
                 self._handle_error(message, KafkaError(KafkaError._LOG_TRUNCATION))
-            return None
+            return False
         if epoch > cursor.max_epoch:
             cursor.max_epoch = epoch
             self._verify_position(partition)
-            return None
+            return False
         cursor.offset, cursor.previous = offset + 1, message
-        return stream
+        return True
+
+    def update_progress(self) -> None:
+        """Call this once the binding has the readings of every polled message."""
+        deadline_ns = self._pipeline.graph.deadline_ms * 10**6
+        self._probe.update_requests(self._leaders, self.binding.list_awaited_partitions(), deadline_ns)
+        partitions = self._assigned.intersection(self._progress.list_unreached_partitions())
+        requests = [TopicPartition(self._config.topic, partition) for partition in partitions]
+        # Unlike a cursor, the library's position also passes transaction markers and aborted messages.
+        for entry in self._consumer.position(requests) if requests else ():
+            if not (cursor := self._cursors[entry.partition]).is_verifying:
+                self._progress.record_position(entry.partition, max(cursor.offset, entry.offset), time.monotonic_ns())
+
+    def get_stream(self, partition: int) -> InputStream:
+        """Return the stream that the partitions of a group share, so that they have gaps and are shed together."""
+        return self._open_stream(self.binding.get_group(partition))
+
+    def merge_streams(self) -> None:
+        """Call this after the binding has merged groups."""
+        for partition in self._leaders:
+            if (own := self._open_stream(partition)).complete_since_ns > self.get_stream(partition).complete_since_ns:
+                self.record_gap(partition, own.complete_since_ns)
+
+    def record_gap(self, partition: int, until_ns: int) -> None:
+        """The partition's own stream keeps the gap for a restarted reader, which has no groups."""
+        for stream in {self._open_stream(partition), self.get_stream(partition)}:
+            self._pipeline.streams.record_gap(stream, until_ns)
+
+    def interrupt_sources(self, partition: int) -> None:
+        """A skipped reading may be ahead of the clock, so each source's gap lasts until its next reading."""
+        group, streams = self.binding.get_group(partition), self._pipeline.streams
+        members = [index for index in self._leaders if self.binding.get_group(index) == group]
+        streams.is_interrupted |= np.isin(streams.source_streams, [self._open_stream(index).index for index in members])
 
     def release_partition(self, partition: int) -> None:
         """Stop reading `partition`. Unless it has a skip offset, reading resumes at the start of the open windows."""
@@ -239,13 +280,14 @@ class PartitionSet:
 
     def record_clock_lag(self, partition: int, lag_ns: int) -> None:
         """A sender's message times are `lag_ns` behind its readings, so the seek may have skipped open windows."""
-        (sought_ns, seek_ns), stream = self._seek_times[partition], self.assigned.get(partition)
-        gap_end_ns = min(sought_ns + lag_ns, seek_ns)
-        if stream and lag_ns > self._pipeline.max_lead_ns and gap_end_ns > stream.complete_since_ns:
-            self._pipeline.streams.record_gap(stream, gap_end_ns)
+        if partition in self._assigned and lag_ns > self._pipeline.max_lead_ns:
+            sought_ns, seek_ns = self._seek_times[partition]
+            if (gap_end_ns := min(sought_ns + lag_ns, seek_ns)) > self._open_stream(partition).complete_since_ns:
+                self.record_gap(partition, gap_end_ns)
 
     def _unassign_partition(self, partition: int) -> bool:
-        if is_assigned := self.assigned.pop(partition, None) is not None:
+        if is_assigned := partition in self._assigned:
+            self._assigned.remove(partition)
             self._consumer.incremental_unassign([TopicPartition(self._config.topic, partition)])
         return is_assigned
 
@@ -258,7 +300,7 @@ class PartitionSet:
             cursor.is_verifying, self._positions[partition] = True, (cursor, 0)
 
     def _verify_positions(self) -> None:
-        for partition in list(self.assigned):
+        for partition in list(self._assigned):
             self._verify_position(partition)
 
     def _replace_consumer(self) -> None:
@@ -275,10 +317,10 @@ class PartitionSet:
         partition = -1 if (index := message.partition()) is None else index
         if error.code() not in _BATCH_ERRORS or partition < 0:
             self._report_error(partition, error)
-        elif partition in self.assigned:
+        elif partition in self._assigned:
             self._skip_batch(partition, message.offset() or 0, error)
-        for affected in self.assigned.keys() & ({partition} if partition >= 0 else self.assigned.keys()):
-            self._pipeline.streams.record_gap(self.assigned[affected], self._pipeline.read_time_ns())
+        for affected in self._assigned & ({partition} if partition >= 0 else self._assigned):
+            self.record_gap(affected, self._pipeline.read_time_ns())
             self.release_partition(affected)
 
     def _skip_batch(self, partition: int, offset: int, error: KafkaError) -> None:
@@ -299,7 +341,8 @@ class PartitionSet:
             while True:
                 self._needs_positions.clear()
                 try:
-                    leaders = await self._run_call(self._list_partitions)
+                    self._leaders = leaders = await self._run_call(self._list_partitions)
+                    self._progress.extend_partitions(max(leaders, default=-1) + 1)
                     self._update_blocked({index for index in leaders if leaders[index] < 0})
                     queries = {broker: task for broker, task in queries.items() if not task.done()}
                     for broker in set(leaders.values()) - {-1, *queries}:
@@ -331,7 +374,7 @@ class PartitionSet:
             ends = await self._run_call(client.find_offsets, partitions, LATEST_TIMESTAMP)
             if unread := unread & ends.keys():
                 await self._find_positions(client, {partition: ends[partition] for partition in unread})
-            for partition in ends.keys() & self.assigned.keys():
+            for partition in ends.keys() & self._assigned:
                 self._check_progress(partition, ends[partition].offset)
                 cursor = self._cursors[partition]
                 if cursor.is_expired and ends[partition].offset > cursor.offset + self._poll_count:
@@ -342,13 +385,13 @@ class PartitionSet:
                 self._report_error(partition, error.args[0])
 
     def _needs_position(self, partition: int) -> bool:
-        return not (partition in self.assigned or partition in self._positions or self._open_stream(partition).is_shed)
+        return not (partition in self._assigned or partition in self._positions or self.get_stream(partition).is_shed)
 
     def _check_progress(self, partition: int, end_offset: int) -> None:
         """Replace a consumer that fetches nothing, although the broker answers and has further messages."""
         offset, now = self._fetch_offsets.get(partition), time.monotonic()
         previous_offset, start_time = self._stall_starts.pop(partition, (offset, now))
-        if offset == end_offset or offset != previous_offset or partition in self._unstable_offsets:
+        if offset == end_offset or offset != previous_offset or partition in self._unstable_starts:
             return
         self._stall_starts[partition] = offset, start_time
         if now - start_time > _STALL_TIMEOUT_S:
@@ -366,8 +409,7 @@ class PartitionSet:
             self._seek_times[partition] = (start_ms * 10**6, now_ns) if offset > 0 else (0, 0)
             if partition in self._skip_offsets:  # a replay would renew the overload, or meet the unreadable batch
                 offset, gap_end_ns = min(self._skip_offsets.pop(partition), end.offset), now_ns
-                streams = self._pipeline.streams  # a skipped reading may be ahead of the clock
-                streams.is_interrupted |= streams.source_streams == self._open_stream(partition).index
+                self.interrupt_sources(partition)
             elif offset < 0:  # no message is recent, unless its sender's clock is behind
                 offset = end.offset
                 gap_end_ns = self._release_times.get(partition, self._pipeline.start_ns) if offset else 0
@@ -399,7 +441,7 @@ class PartitionSet:
             offset = await self._run_call(client.bisect_messages, partition, offsets, start_ms) - offsets.step
             time_ns = await self._run_call(client.read_message_time, partition, offset + offsets.step) * 10**6
             gap_end_ns = min(max(time_ns, gap_end_ns), now_ns)  # a message before `offset` was sent before that one
-        if offset > cursor.offset and self._cursors[partition] is cursor and partition in self.assigned:
+        if offset > cursor.offset and self._cursors[partition] is cursor and partition in self._assigned:
             self._seek_times[partition] = start_ms * 10**6, now_ns
             self._positions[partition] = self._create_cursor(offset, end), gap_end_ns
 
@@ -407,18 +449,17 @@ class PartitionSet:
         return self._pipeline.streams.open_stream((PROTOCOL, self._config.topic, partition), 0)
 
     def _find_open_transactions(self, report: str) -> None:
+        """A transaction blocks its partition once it has been open for a deadline. A shorter one may cost no window."""
         topic = msgspec.json.decode(report, type=_Statistics).topics.get(self._config.topic, _TopicStatistics({}))
         self._fetch_offsets = {partition: entry.next_offset for partition, entry in topic.partitions.items()}
-        previous, self._unstable_offsets = (
-            self._unstable_offsets,
-            {
-                partition: entry.ls_offset
-                for partition, entry in topic.partitions.items()
-                if partition in self.assigned and 0 <= entry.ls_offset < entry.hi_offset
-            },
-        )
+        previous, self._unstable_starts, now = self._unstable_starts, {}, time.monotonic()
+        for partition, entry in topic.partitions.items():
+            if partition in self._assigned and 0 <= entry.ls_offset < entry.hi_offset:
+                offset, start_time = previous.get(partition, (-1, now))
+                self._unstable_starts[partition] = entry.ls_offset, start_time if offset == entry.ls_offset else now
+        limit = now - self._pipeline.graph.deadline_ms / 1000
         blocked = {partition: reason for partition, reason in self._blocked.items() if reason != "open_transaction"}
-        stalled = {partition: "open_transaction" for partition, _ in previous.items() & self._unstable_offsets.items()}
+        stalled = {index: "open_transaction" for index, (_, since) in self._unstable_starts.items() if since < limit}
         self._set_blocked(blocked | stalled)
 
     def _update_blocked(self, leaderless: set[int]) -> None:

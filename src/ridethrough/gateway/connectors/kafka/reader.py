@@ -3,24 +3,27 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
 from operator import methodcaller
 from typing import Any
 
+import numpy as np
 from confluent_kafka import Message
 
 from ridethrough.gateway.config import MEBIBYTE, KafkaInput
+from ridethrough.gateway.connectors.kafka.binding import Instant, Timing
 from ridethrough.gateway.connectors.kafka.clients import PROTOCOL
 from ridethrough.gateway.connectors.kafka.partitions import PartitionSet
 from ridethrough.gateway.formats.json_lines import CHUNK_BYTES
-from ridethrough.gateway.formats.readings import Readings
-from ridethrough.gateway.ingest import FORMAT_COSTS, PipelineInput, load_decoder
+from ridethrough.gateway.formats.readings import Readings, concatenate_readings
+from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput, load_decoder
+from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.streams import InputStream
 from ridethrough.model.arrays import IndexArray
+from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
 
 logger = logging.getLogger(__name__)
@@ -31,6 +34,8 @@ _MIN_SKIPPED_MS = 1000  # a shorter expired backlog is read, because a new posit
 # readings after a start, which bounds the cost at high rates.
 _UNFILTERED_READING_COUNT = 2_000_000
 
+_REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
+_SAMPLE_BYTES = 100
 _OPENING_BRACE = ord("{")
 
 _Body = tuple[bytes, Message]
@@ -38,11 +43,15 @@ _call_headers = methodcaller("headers")
 
 
 async def read_topic(
-    config: KafkaInput, pipeline: PipelineInput, properties: dict[str, Any], metrics: GatewayMetrics
+    config: KafkaInput,
+    pipeline: PipelineInput,
+    properties: dict[str, Any],
+    metrics: GatewayMetrics,
+    is_shared: bool = False,
 ) -> None:
-    """Feed `pipeline` from `config.topic` until cancelled."""
+    """Feed `pipeline` from `config.topic` until cancelled. `is_shared` means that it also feeds another pipeline."""
     partitions = PartitionSet(config, pipeline, properties, metrics)
-    reader = _MessageReader(config, pipeline, partitions, metrics)
+    reader = _MessageReader(config, pipeline, partitions, metrics, is_shared)
     try:
         await partitions.open_clients()
         async with asyncio.TaskGroup() as tasks:
@@ -51,6 +60,9 @@ async def read_topic(
                 for batch in _split_messages(await partitions.poll_messages()):
                     await reader.submit_messages(batch)
                     await asyncio.sleep(0)
+                partitions.update_progress()
+                reader.release_rows()
+                reader.report_health()
     finally:
         await partitions.close()
 
@@ -101,48 +113,120 @@ def _group_json_bodies(bodies: list[_Body]) -> Iterator[list[_Body]]:
 
 class _MessageReader:
     def __init__(
-        self, config: KafkaInput, pipeline: PipelineInput, partitions: PartitionSet, metrics: GatewayMetrics
+        self,
+        config: KafkaInput,
+        pipeline: PipelineInput,
+        partitions: PartitionSet,
+        metrics: GatewayMetrics,
+        is_shared: bool,
     ) -> None:
         self._config = config
         self._pipeline = pipeline
         self._partitions = partitions
+        self._binding = partitions.binding
         self._metrics = metrics
+        self._is_shared = is_shared
         self._decode = load_decoder(config.format)
         self._log_time = 0.0
+        metrics.dropped_messages.labels(PROTOCOL, "malformed")  # an alert sees an increase only in an existing series
         self._reading_count = 0
+        self._version: tuple[Timing, int] | None = None  # of the pipeline that the binding has
+        self._dropped_counts: Counter[int] = Counter()  # by partition, among the current messages
+        self._message_health, self._reading_health = InputHealth("messages"), InputHealth("readings")
 
     async def submit_messages(self, messages: list[Message]) -> None:
-        groups: dict[tuple[InputStream, int | None], list[_Body]] = defaultdict(list)  # by watermark header
-        watermarks: list[tuple[int, IndexArray, InputStream]] = []
+        groups: dict[tuple[int, int | None], list[_Body]] = defaultdict(list)  # by partition and watermark header
+        watermarks: list[tuple[int, int, IndexArray]] = []  # each with its partition
         for message in messages:
-            if (stream := self._partitions.accept_message(message)) and (body := message.value()):
+            if self._partitions.accept_message(message) and (body := message.value()):
                 try:
-                    headers = _read_headers(message)
+                    headers, partition = _read_headers(message), message.partition() or 0
                     if headers.get("type") == b"watermark":
-                        watermarks.append((*self._pipeline.decode_watermark(body)[:2], stream))
+                        watermarks.append((partition, *self._pipeline.decode_watermark(body)[:2]))
                     else:
-                        groups[stream, self._parse_watermark_header(headers.get("watermark_ns"))].append(
-                            (body, message)
-                        )
+                        watermark_ns = self._parse_watermark_header(headers.get("watermark_ns"))
+                        groups[partition, watermark_ns].append((body, message))
                 except InvalidInputError as invalid:
-                    self._report_invalid_message(message, invalid)
-        parts = []
-        for (stream, watermark_ns), bodies in groups.items():
+                    self._drop_message(message, invalid)
+        parts, used_count = [], len(watermarks) + self._dropped_counts.total() + sum(map(len, groups.values()))
+        for (partition, watermark_ns), bodies in groups.items():
             decoded = []
             for group in _group_json_bodies(bodies) if self._config.format == "json" else ([body] for body in bodies):
                 decoded += await self._decode_bodies(group, watermark_ns)
-            parts += [(stream, readings) for readings in decoded]
+            parts += [(partition, readings) for readings in decoded]
             if watermark_ns is not None:
-                watermarks += [(watermark_ns, readings.sources, stream) for readings in decoded]
+                watermarks += [(partition, watermark_ns, readings.sources) for readings in decoded]
             if decoded:
                 reading_count = sum(len(readings.sources) for readings in decoded)
                 self._reading_count += reading_count
+                stream = self._partitions.get_stream(partition)
                 stream.record_messages(len(bodies), reading_count, FORMAT_COSTS[self._config.format])
                 self._check_message_time(bodies[-1][1], decoded[-1])
-        if parts:
-            self._pipeline.submit_readings(parts, PROTOCOL)
+        self._message_health.record_use(used_count - self._dropped_counts.total(), time.monotonic())
+        self._submit_rows(parts, watermarks)
+
+    def release_rows(self) -> None:
+        """Pass the rows that need not wait to the producer."""
+        self._update_binding()
+        batches = self._binding.release_rows(Instant(time.monotonic_ns(), self._pipeline.read_time_ns()))
+        get_stream = self._partitions.get_stream
+        if parts := [(get_stream(batch.partition), batch.rows) for batch in batches if not batch.is_watermark]:
+            self._record_outcomes(self._pipeline.submit_readings(parts, PROTOCOL), parts[-1][1])
+        for batch in batches:
+            if batch.is_watermark and len(sources := batch.rows.sources):
+                self._pipeline.advance_watermark(int(batch.rows.timestamps[0]), sources, get_stream(batch.partition))
+
+    def report_health(self) -> None:
+        now, label = time.monotonic(), f"the data of Kafka topic {self._config.topic}"
+        problem = self._message_health.describe_problem(now) or self._reading_health.describe_problem(now)
+        if problem and not self._pipeline.problems.get(label):
+            logger.error("a Kafka input is unusable", extra={"topic": self._config.topic, "problem": problem})
+        self._pipeline.problems[label] = problem
+
+    def _update_binding(self) -> None:
+        pipeline, schema = self._pipeline, self._pipeline.get_schema()
+        times_ms = pipeline.graph.window_ms, pipeline.graph.deadline_ms, pipeline.allowed_lateness_ms
+        timing = Timing._make([*(time_ms * 10**6 for time_ms in times_ms), pipeline.max_lead_ns])
+        if (timing, schema.version) != self._version:
+            self._version = timing, schema.version
+            self._binding.set_pipeline(timing, pipeline.declared_counts, len(schema.metric_names))
+
+    def _submit_rows(self, parts: list[tuple[int, Readings]], watermarks: list[tuple[int, int, IndexArray]]) -> None:
+        """A dropped message's readings may be of any source of its partition, and as late as the readings after it."""
+        self._update_binding()
+        arrival_ns, now_ns = time.monotonic_ns(), self._pipeline.read_time_ns()
+        for partition, readings in parts:
+            if self._binding.add_readings(partition, readings, arrival_ns):
+                self._partitions.merge_streams()
         for watermark in watermarks:
-            self._pipeline.advance_watermark(*watermark)
+            self._binding.add_watermark(*watermark, arrival_ns)
+        dropped, self._dropped_counts = self._dropped_counts, Counter()
+        for partition in dropped:
+            times = concatenate_readings([readings for index, readings in parts if index == partition]).timestamps
+            newest_ns = times.max(initial=now_ns, where=times <= now_ns + self._pipeline.max_lead_ns)
+            self._partitions.record_gap(partition, int(newest_ns) + 1)
+        self.release_rows()
+        for partition in dropped:
+            self._partitions.interrupt_sources(partition)
+
+    def _record_outcomes(self, report: IngestReport, readings: Readings) -> None:
+        """Shedding has its own alert. A shared topic is expected to have other pipelines' readings."""
+        now = time.monotonic()
+        self._reading_health.record_use(report.accepted + report.repeated + report.shed, now)
+        for cause in _REFUSAL_CAUSES:
+            if (count := getattr(report, cause, 0)) and not (cause == "unknown" and self._is_shared):
+                self._reading_health.record_refusal(cause, count, self._describe_sample(cause, report, readings), now)
+
+    def _describe_sample(self, cause: str, report: IngestReport, readings: Readings) -> str:
+        if cause == "unknown" and report.unknown_names:
+            return f"the pipeline lacks {quote_value(report.unknown_names[0])}"
+        if not len(readings.sources):
+            return "no sample"
+        # The first row that is the most extreme for `cause`.
+        keys = {"late": -readings.timestamps, "future": readings.timestamps}.get(cause, np.abs(readings.values))
+        row = int(keys.argmax())
+        sample = f"timestamp_ns {readings.timestamps[row]} at fleet time {self._pipeline.read_time_ns()}"
+        return f"{sample}, value {readings.values[row]}" + (f"; {report.hint}" if report.hint else "")
 
     async def _decode_bodies(self, bodies: list[_Body], watermark_ns: int | None) -> list[Readings]:
         """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
@@ -156,7 +240,7 @@ class _MessageReader:
             try:
                 decoded.append(await self._decode(body, schema))
             except InvalidInputError as error:
-                self._report_invalid_message(message, error)
+                self._drop_message(message, error)
         return decoded
 
     def _check_message_time(self, message: Message, readings: Readings) -> None:
@@ -170,8 +254,12 @@ class _MessageReader:
     def _parse_watermark_header(self, value: str | bytes | None) -> int | None:
         return self._pipeline.parse_watermark(value.decode(errors="replace")) if isinstance(value, bytes) else None
 
-    def _report_invalid_message(self, message: Message, error: InvalidInputError) -> None:
+    def _drop_message(self, message: Message, error: InvalidInputError) -> None:
         self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
+        self._dropped_counts[message.partition() or 0] += 1
+        sample = f"{error}, in partition {message.partition()} at offset {message.offset()}"
+        body = (message.value() or b"")[:_SAMPLE_BYTES].decode(errors="backslashreplace")
+        self._message_health.record_refusal("malformed", 1, f"{sample}: {body!r}", time.monotonic())
         if time.monotonic() - self._log_time >= 1:
             self._log_time = time.monotonic()
             location = {"topic": self._config.topic, "partition": message.partition(), "offset": message.offset()}
