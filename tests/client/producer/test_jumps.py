@@ -23,7 +23,8 @@ def run_sender(arrivals, deadline_ms=1000, watermarks=()):
         if wall_time >= sealer.clock_seal_time:
             sealer.advance_clock(wall_time)
         for sealed in sealer.collect_sealed(wall_time) if sealer.has_sealed_windows else ():
-            covered |= {sealed.window - START: (count, now_ms) for count in list_covered_counts(sealed)}
+            if counts := list_covered_counts(sealed):
+                covered[sealed.window - START] = counts[0], now_ms
     return covered
 
 
