@@ -19,6 +19,7 @@ from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import ClientConfig, Role
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch import Epoch, EpochRecord
+from ridethrough.model.epoch.owners import derive_owner
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.clock import FleetClock
@@ -49,8 +50,15 @@ class Client:
         pipeline: str,
         allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
+        redundant: bool = False,
+        id: str | None = None,
+        *,
+        owner: int | None = None,
     ) -> AsyncIterator[Producer]:
         """Open a producer. Leaving the block in any way calls `wait_until_received`, and discards unsealed readings.
+
+        `redundant` asserts that the producer gets every reading of its sources, as their other producers do. With an
+        `id`, closing keeps the sources for the next producer with that `id`. `owner` is for gateways.
 
         If the block has raised or was cancelled, a failed delivery is logged instead of raised.
         """
@@ -59,11 +67,19 @@ class Client:
                 f"allowed_lateness_ms ({allowed_lateness_ms}) must not be negative, and max_lead_ms ({max_lead_ms}) "
                 f"must be between 0 and {MAX_LEAD_MS // 2}"
             )
+        if not isinstance(redundant, bool):
+            raise InvalidInputError(f"redundant must be True or False, got {redundant!r:.80}")
+        if id is not None:
+            if not (isinstance(id, str) and id):
+                raise InvalidInputError(f"id must be a non-empty string or None, got {id!r:.80}")
+            owner = derive_owner(f"producer {id}")
         await asyncio.to_thread(load_kernels)
         from ridethrough.client.producer.core import ProducerCore  # deferred, because it imports Numba
 
         network = self.create_network(Role.PRODUCER)
-        core = ProducerCore(self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms)
+        core = ProducerCore(
+            self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms, owner, redundant
+        )
         core.follower.request_confirmation()  # the first version determines the source indices
         with self.create_driver(network, core, core.follower).run_node() as driver:
             await driver.wait_until_connected(lambda: core.follower.has_current_view)
@@ -73,12 +89,12 @@ class Client:
                 yield producer
             except BaseException:
                 try:
-                    await producer.end_input()
+                    await producer.end_input(keeps_sources=id is not None)
                 except RidethroughError as error:
                     producer.close_error = error
                     logger.error("closing a producer failed: %s", error)
                 raise
-            await producer.end_input()
+            await producer.end_input(keeps_sources=id is not None)
 
     async def subscribe(self, pipeline: str, output: str, min_coverage: float = 1.0) -> AsyncGenerator[Result]:
         """Yield at most one result per window: on reaching `min_coverage`, or else shortly before the deadline."""

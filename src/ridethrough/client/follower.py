@@ -39,9 +39,10 @@ class EpochFollower:
         self.relay_position = 0.5  # in [0, 1); selects the relay to watch within each part of the fleet
         self.feed = EpochFeed()
         self.on_epoch: Callable[[Epoch], None] = lambda _: None
+        self.on_placer_link: Callable[[Link], None] = lambda _: None
         self.view: PipelineView | None = None
         self.error: RidethroughError | None = None
-        self.placer_links = LinkPool(network, self.send_watch)
+        self.placer_links = LinkPool(network, self._watch_placer)
         self.relay_links = LinkPool(network, self._watch_relay)
         self.relay_addresses: set[str] = set()
         self._confirmation: EpochConfirmation | None = None
@@ -130,6 +131,10 @@ class EpochFollower:
                 None if confirmation.is_confirmed else confirmation,
             )
         return min(next_time, self.placer_links.advance(now.monotonic), self.relay_links.advance(now.monotonic))
+
+    def _watch_placer(self, address: str, link: Link) -> None:
+        self.send_watch(address, link)
+        self.on_placer_link(link)
 
     def _watch_relay(self, address: str, link: Link) -> None:
         self.send_watch(address, link)

@@ -108,9 +108,11 @@ class InputRegistry:
 
     async def _run_input(self, name: str) -> None:
         config, entry = self._config, self._entries[name]
-        time_limits = {"allowed_lateness_ms": config.allowed_lateness_ms, "max_lead_ms": config.max_lead_ms}
         entry.attempt_count += 1
-        async with self._client.producer(name, **time_limits) as producer, asyncio.TaskGroup() as tasks:
+        async with (
+            self._client.producer(name, config.allowed_lateness_ms, config.max_lead_ms) as producer,
+            asyncio.TaskGroup() as tasks,
+        ):
             entry.pipeline = pipeline = PipelineInput(name, producer, self._context, self._start_times[name])
             entry.opened.set()
             entry.failure_times.clear()

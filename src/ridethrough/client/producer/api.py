@@ -17,6 +17,7 @@ from ridethrough.client.producer.reports import ProducerCounters, SendReport, de
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
+from ridethrough.model.epoch.owners import InputKey
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.transport.tcp import TcpNetwork
 
@@ -30,6 +31,7 @@ BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
 # Seconds that calls wait for acknowledgements in total, after the producer opens or the caller has blocked the event
 # loop. It is short because a worker may be unreachable.
 IMPLICIT_FLUSH_BUDGET = 0.05
+RELEASE_TIMEOUT = 0.3
 
 _loading_lock = threading.Lock()
 
@@ -68,7 +70,7 @@ class Producer:
 
     def __init__(self, core: "ProducerCore", driver: ClientDriver, network: TcpNetwork) -> None:
         self.close_error: RidethroughError | None = None  # that closing did not raise, because the block had raised
-        self._core = core
+        self.core = core
         self._driver = driver
         self._network = network
         self._flush_budget = IMPLICIT_FLUSH_BUDGET
@@ -76,24 +78,32 @@ class Producer:
     @property
     def source_names(self) -> tuple[str, ...]:
         """The name of each source index. A pipeline update appends new sources and never renumbers."""
-        return tuple(self._core.source_indices)
+        return tuple(self.core.source_indices)
 
     @property
     def view(self) -> PipelineView:
         """The pipeline version and epoch by which the producer routes."""
-        return cast(PipelineView, self._core.view)
+        return cast(PipelineView, self.core.view)
+
+    @property
+    def owner(self) -> int:
+        return self.core.owner
+
+    @property
+    def catalog_indices(self) -> IntArray:
+        return self.core.catalog_indices
 
     @property
     def metrics(self) -> tuple[str, ...]:
-        return self._core.sealer.graph.metrics
+        return self.core.sealer.graph.metrics
 
     @property
     def window_ms(self) -> int:
-        return self._core.sealer.graph.window_ms
+        return self.core.sealer.graph.window_ms
 
     @property
     def counters(self) -> ProducerCounters:
-        return self._core.counters
+        return self.core.counters
 
     async def send(
         self, sources: Sources, timestamps: ArrayLike, values: ArrayLike, metric: str = "value"
@@ -101,7 +111,8 @@ class Producer:
         """Add readings: equal-length source names or indices, Unix nanoseconds, and floats.
 
         Late, repeated and otherwise invalid readings are refused individually and listed in the report. An unknown
-        source or metric raises `InvalidInputError`, and no reading of the call is accepted.
+        source or metric raises `InvalidInputError`, and no reading of the call is accepted. Nor is one if another
+        producer has superseded this one for a source, which raises `RidethroughError`.
         """
         self._driver.check_errors()
         if metric not in self.metrics:
@@ -116,9 +127,11 @@ class Producer:
                 f"sources, timestamps and values must have equal lengths, got {len(indices)}, {len(times)} and "
                 f"{len(numbers)}"
             )
-        report = self.add_readings(
-            indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers, is_forwarded=False
-        )
+        await self.acquire_sources(indices)
+        self._require_not_superseded(indices)
+        if metric not in self.metrics:
+            raise InvalidInputError(f"a pipeline update has removed the metric {metric!r}")
+        report = self.add_readings(indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers)
         await self._yield_to_network()
         return report
 
@@ -127,9 +140,26 @@ class Producer:
         self._driver.check_errors()
         if not isinstance(timestamp_ns, int | np.integer):
             raise InvalidInputError(f"timestamp_ns must be integer Unix nanoseconds, got {timestamp_ns!r}")
-        indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
+        indices = np.arange(len(self.core.source_indices)) if sources is None else self._resolve_sources(sources)
         self.set_watermark(operator.index(timestamp_ns), indices)
         await self._yield_to_network()
+
+    async def acquire_sources(self, sources: IndexArray, input: InputKey | None = None) -> None:
+        """Claim `sources`, and wait until `add_readings` accepts them, or their claim is refused or overdue."""
+        while not self.claim_sources(sources, input):
+            await asyncio.sleep(FLUSH_POLL_INTERVAL)
+
+    def claim_sources(self, sources: IndexArray, input: InputKey | None = None) -> bool:
+        """Like `acquire_sources`, but returns False instead of waiting."""
+        self._driver.check_errors()
+        is_decided = self.core.claim_sources(sources, self._network.read_clock(), input)
+        if self.core.claims.needs_advance:
+            self.schedule_advance()
+        return is_decided
+
+    def get_source_states(self, sources: IndexArray, input: InputKey | None = None) -> NDArray[np.int8]:
+        """Return the `SourceState` of each of `sources`."""
+        return self.core.get_source_states(sources, self._network.read_clock(), input)
 
     def add_readings(
         self,
@@ -137,32 +167,34 @@ class Producer:
         metrics: IndexArray | int,
         timestamps: IntArray,
         values: FloatArray,
-        is_forwarded: bool = True,
+        input: InputKey | None = None,
     ) -> SendReport:
         """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
         self._driver.check_errors()
-        sealer = self._core.sealer
+        sealer = self.core.sealer
         previous_seal_time = sealer.clock_seal_time
-        report = sealer.add_readings(
-            sources, timestamps, values, metrics, self._network.read_clock().wall, is_forwarded
-        )
-        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time:
-            self._network.schedule_advance()
+        report = self.core.add_readings(sources, metrics, timestamps, values, self._network.read_clock(), input)
+        if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or self.core.claims.needs_advance:
+            self.schedule_advance()
         return report
 
-    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray) -> None:
+    def set_watermark(self, timestamps: IntArray | int, sources: IndexArray, input: InputKey | None = None) -> None:
         """Like `advance_watermark`, for an adapter: takes valid indices and one timestamp, or one for each."""
         self._driver.check_errors()
-        self._core.sealer.advance_watermark(timestamps, sources, self._network.read_clock().wall)
-        if self._core.sealer.has_sealed_windows:
-            self._network.schedule_advance()
+        self.core.set_watermark(timestamps, sources, self._network.read_clock(), input)
+        if self.core.sealer.has_sealed_windows:
+            self.schedule_advance()
+
+    def schedule_advance(self) -> None:
+        """Call this after changing `core` directly."""
+        self._network.schedule_advance()
 
     def declare_gap(self, until_ns: IntArray | int | None = None, sources: Sources | None = None) -> None:
         """Declare that readings of `sources` (by default all) before `until_ns` (by default now) may be missing.
 
         Their unsealed windows that start earlier are reported as incomplete.
         """
-        indices = np.arange(len(self._core.source_indices)) if sources is None else self._resolve_sources(sources)
+        indices = np.arange(len(self.core.source_indices)) if sources is None else self._resolve_sources(sources)
         now_ns = self.get_time_ns()
         times = np.asarray(now_ns if until_ns is None else until_ns)
         if times.dtype.kind not in "iu" or times.shape not in ((), indices.shape):
@@ -178,9 +210,9 @@ class Producer:
                 )
         self.record_gap(times.astype(np.int64), indices)
 
-    def record_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
+    def record_gap(self, until_ns: IntArray | int, sources: IndexArray, input: InputKey | None = None) -> None:
         """Like `declare_gap`, for an adapter: takes valid indices and one time, or one for each."""
-        self._core.sealer.declare_gap(until_ns, sources, self._network.read_clock().wall)
+        self.core.record_gap(until_ns, sources, self._network.read_clock(), input)
 
     def get_time_ns(self) -> int:
         """Return the fleet's time, by which the producer judges timestamps."""
@@ -195,7 +227,7 @@ class Producer:
 
         Raise `RidethroughError` otherwise. Windows that were already due or shed are only counted, in `counters`.
         """
-        deadline_ms = self._core.sealer.graph.deadline_ms
+        deadline_ms = self.core.sealer.graph.deadline_ms
         if undelivered := await self._wait_for_delivery(deadline_ms / 1000):
             windows, counts = zip(*undelivered, strict=True)
             limit = "before the client was closed" if self._driver.is_stopped else f"within deadline_ms ({deadline_ms})"
@@ -204,17 +236,34 @@ class Producer:
                 f"{limit}; the first starts at {min(windows) * self.window_ms} ms"
             )
 
-    async def end_input(self) -> None:
-        """Called when the producer's block ends."""
-        await self.wait_until_received()
+    async def end_input(self, keeps_sources: bool = False) -> None:
+        """Called when the producer's block ends. If no leader confirms the release, the producer counts as crashed."""
+        try:
+            await self.wait_until_received()
+        finally:
+            if not self._driver.is_stopped:
+                self.core.claims.release_sources(keeps_sources, self._network.read_clock())
+                self.schedule_advance()
+                end_time = time.monotonic() + RELEASE_TIMEOUT
+                while not (self.core.claims.is_release_acknowledged or self._driver.is_stopped):
+                    if time.monotonic() >= end_time:
+                        break
+                    await asyncio.sleep(FLUSH_POLL_INTERVAL)
+
+    def _require_not_superseded(self, sources: IntArray) -> None:
+        if len(superseded := self.core.claims.list_superseded(sources)):
+            raise RidethroughError(
+                f"another producer has superseded this one for {len(superseded)} of the call's sources, such as "
+                f"{self.source_names[superseded[0]]!r}; open both with redundant=True if each gets every reading"
+            )
 
     async def _wait_for_delivery(self, timeout: float) -> list[tuple[int, int]]:
         """Return as `DeliveryCheck.list_undelivered` does."""
         start = now = self._network.read_clock()
-        check = self._core.check_delivery(now) if self._driver.is_stopped else self._core.flush_windows(now)
+        check = self.core.check_delivery(now) if self._driver.is_stopped else self.core.flush_windows(now)
         self._network.schedule_advance()
         while (undelivered := check.list_undelivered()) and not self._driver.is_stopped:
-            deadline = self._core.sealer.graph.get_deadline(max(undelivered)[0])
+            deadline = self.core.sealer.graph.get_deadline(max(undelivered)[0])
             if now.monotonic >= start.monotonic + timeout or now.wall >= deadline:
                 break
             now = self._network.read_clock()  # before the sleep, so that input is read after the timeout too
@@ -225,7 +274,7 @@ class Producer:
         """Run one loop iteration. A new connection needs several, so wait longer if the caller may block the loop."""
         if time.monotonic() - self._driver.advance_time > BLOCKED_LOOP_THRESHOLD:
             self._flush_budget = IMPLICIT_FLUSH_BUDGET
-        has_sealed_windows = self._core.sealer.has_sealed_windows
+        has_sealed_windows = self.core.sealer.has_sealed_windows
         await asyncio.sleep(0)
         if has_sealed_windows and self._flush_budget > 0:
             start = time.monotonic()
@@ -233,7 +282,7 @@ class Producer:
             self._flush_budget -= time.monotonic() - start
 
     def _resolve_sources(self, sources: Sources) -> IntArray:
-        known = self._core.source_indices
+        known = self.core.source_indices
         if isinstance(sources, str) or not hasattr(sources, "__len__"):
             raise InvalidInputError(f"sources must be a sequence of names or indices, got {sources!r:.80}")
         if isinstance(next(iter(sources), None), str):

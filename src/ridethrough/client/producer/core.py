@@ -1,27 +1,37 @@
 """The producer's state machine: seals readings into source-windows and routes them by epoch. Performs no I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from ridethrough.client.follower import EpochFollower
+from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
 from ridethrough.client.producer.gate import OutputGate
-from ridethrough.client.producer.reports import ProducerCounters
+from ridethrough.client.producer.leaf_fences import LeafFencer
+from ridethrough.client.producer.reports import ProducerCounters, SendReport
 from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
 from ridethrough.client.producer.router import Router
 from ridethrough.client.producer.sealer import WindowSealer
-from ridethrough.model.arrays import NO_INDICES, IntArray
+from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
-from ridethrough.model.data import ownership_check
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
-from ridethrough.model.epoch.owners import Fence
+from ridethrough.model.epoch.owners import Fence, InputKey, InputKind
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.peer import Frame
-from ridethrough.transport.messages import DeliveryMessage, Message
+from ridethrough.transport.messages import (
+    Claim,
+    ClaimAcknowledgement,
+    ClaimRefusal,
+    DeliveryMessage,
+    FenceRequest,
+    LeafFenceReply,
+    Message,
+)
 from ridethrough.transport.node import Instant, Link, Network
 
 SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their batches
@@ -53,6 +63,7 @@ class ProducerCore:
         allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
         owner: int | None = None,
+        is_redundant: bool = False,
     ) -> None:
         self.follower = EpochFollower(placer_addresses, pipeline, network)
         self.view: PipelineView | None = None
@@ -64,6 +75,11 @@ class ProducerCore:
         self.owner = owner or self._incarnation
         self.gate = OutputGate()
         self._router = Router(self._endpoint, self.gate, self._incarnation, self.owner)
+        self.input = InputKey(InputKind.PRODUCER, is_redundant)  # of the calls that name none
+        registration = Claim(self.owner, pipeline, b"", 0, self.input, BitMap(), int(max_lead_ms))
+        self.claims = ClaimTable(self, self.follower.placer_links, LeafFencer(self._endpoint), registration)
+        self.follower.on_placer_link = lambda link: link.send(self.claims.registration)
+        self.on_view: Callable[[], None] = lambda: None
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
         self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
         self._max_wall_time = self._sealer_start_time = -math.inf
@@ -76,9 +92,53 @@ class ProducerCore:
         """Number the sources as the current version does. Call this before the first reading."""
         if (view := self.view) is not None and tuple(self.source_indices) != view.catalog.source_names:
             self.view, self.source_indices = None, {}
+            self.claims.reset_sources()
             self.gate = OutputGate()
             self._router = Router(self._endpoint, self.gate, self._incarnation, self.owner)
             self._adopt_view(view, now)
+
+    @property
+    def catalog_indices(self) -> IntArray:
+        """The index of each source in the catalog of `view`, or -1 if an update has removed it."""
+        return self._pipeline_indices
+
+    def claim_sources(self, sources: IndexArray, now: Instant, input: InputKey | None = None) -> bool:
+        """Return False if `add_readings` would refuse one of `sources` now, but may accept it soon."""
+        is_refused = self.claims.claim_sources(sources, input or self.input, now)
+        return is_refused is None or not self.claims.is_waiting(sources[is_refused], input or self.input, now.monotonic)
+
+    def get_source_states(self, sources: IndexArray, now: Instant, input: InputKey | None = None) -> NDArray[np.int8]:
+        """Return the `SourceState` of each of `sources`."""
+        return self.claims.get_states(sources, input or self.input, now.monotonic)
+
+    def add_readings(
+        self,
+        sources: IndexArray,
+        metrics: IndexArray | int,
+        timestamps: IntArray,
+        values: FloatArray,
+        now: Instant,
+        input: InputKey | None = None,
+    ) -> SendReport:
+        """Claim `sources`, and accept the valid readings of those that need no grant or have one."""
+        is_refused = self.claims.claim_sources(sources, input or self.input, now)
+        report = self.sealer.add_readings(sources, timestamps, values, metrics, now.wall, input is not None, is_refused)
+        if is_refused is not None:
+            max_ns = int(now.wall * 1e9) + int(self._time_limits[1] * 10**6)
+            self.claims.record_refusals(sources[is_refused], np.minimum(timestamps[is_refused], max_ns))
+        return report
+
+    def set_watermark(
+        self, timestamps: IntArray | int, sources: IndexArray, now: Instant, input: InputKey | None = None
+    ) -> None:
+        """Ignore the `sources` that this producer has claimed for another input. Claim none."""
+        self.sealer.advance_watermark(*self._exclude_other_inputs(timestamps, sources, input), now.wall)
+
+    def record_gap(
+        self, until_ns: IntArray | int, sources: IndexArray, now: Instant, input: InputKey | None = None
+    ) -> None:
+        """Ignore the `sources` that this producer has claimed for another input."""
+        self.sealer.declare_gap(*self._exclude_other_inputs(until_ns, sources, input), now.wall)
 
     def flush_windows(self, now: Instant) -> DeliveryCheck:
         """Send the sealed windows at once, and return a check of their delivery. Call `advance` afterwards."""
@@ -115,7 +175,7 @@ class ProducerCore:
         return tuple(fence for fence in fences if fence.sources)
 
     def apply_fence(self, fence: Fence, now: Instant) -> None:
-        """Obey what a former owner has done. Rows that have already been sent stay as they are."""
+        """Obey what a former owner has done."""
         sources = self.convert_to_own(fence.sources)
         self._route_sealed(now)
         self.sealer.apply_fence(sources, fence.closed_ns, fence.start_ns)
@@ -130,6 +190,11 @@ class ProducerCore:
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, DeliveryMessage):
             self._endpoint.handle_message(link, message, now)
+        elif isinstance(message, LeafFenceReply):
+            self.claims.record_leaf_reply(message, self._endpoint.get_sender(link), now)
+        elif isinstance(message, ClaimAcknowledgement | ClaimRefusal | FenceRequest):
+            if self.follower.placer_links.get_address(link) is not None:  # a worker must not suspend a source
+                self.claims.handle_message(link, message, now)
         else:
             had_error = self.follower.error is not None
             self.follower.handle_message(link, message, now)
@@ -157,8 +222,15 @@ class ProducerCore:
         next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.graph, now))
         if now.monotonic >= self._next_silence_time:
             self._report_overdue_sources(self.view.graph, now)
-        next_time = min(next_time, self._router.send_windows(now))
+        next_time = min(next_time, self.claims.advance(now), self._router.send_windows(now))
         return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
+
+    def _exclude_other_inputs(
+        self, times: IntArray | int, sources: IndexArray, input: InputKey | None
+    ) -> tuple[IntArray | int, IndexArray]:
+        if not (is_other := self.claims.mark_other_inputs(sources, input or self.input)).any():
+            return times, sources
+        return times[~is_other] if isinstance(times, np.ndarray) and times.ndim else times, sources[~is_other]
 
     def _report_overdue_sources(self, graph: CompiledGraph, now: Instant) -> None:
         window_seconds, delay = graph.window_ms / 1000, SILENCE_SHARE * graph.deadline_ms / 1000
@@ -201,7 +273,7 @@ class ProducerCore:
         if is_far_behind:
             self._max_wall_time = now.wall
             self.counters.unsealed += self.sealer.count_buffered_readings()
-            self._replace_sealer(view, now, self.sealer, keeps_readings=False)
+            self._replace_sealer(view, now)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
         expiry_ns = graph.find_first_open_window(self._max_wall_time) * graph.window_ms * 10**6
@@ -211,22 +283,17 @@ class ProducerCore:
         self.sealer.discard_expired(now.wall)
         self._discard_windows(view.graph.find_first_open_window(now.wall), now)
         sources = self.sealer.list_observed_sources()
-        if ownership_check.ENFORCES_OWNERSHIP:
-            sources = np.union1d(sources, self.gate.list_owned_sources())
+        sources = np.union1d(sources, self.gate.list_owned_sources())
         if self._linked != (view, len(sources)):
             self._linked = (view, len(sources))
             self._router.update_links(sources, now)
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 
-    def _replace_sealer(
-        self, view: PipelineView, now: Instant, predecessor: WindowSealer | None, keeps_readings: bool
-    ) -> None:
+    def _replace_sealer(self, view: PipelineView, now: Instant, predecessor: WindowSealer | None = None) -> None:
         self.sealer = WindowSealer(view.graph, *self._time_limits, self.counters)
-        if predecessor is not None:
-            self.sealer.is_refused = predecessor.is_refused
-            if keeps_readings:
-                self.sealer.inherit_readings(predecessor)
+        if predecessor is not None and predecessor.graph.window_ms == view.graph.window_ms:
+            self.sealer.inherit_readings(predecessor)
         self._sealer_start_time = now.monotonic
         self.sealer.set_sources(view.graph, view.catalog, self._pipeline_indices, now.wall)
         self._discard_windows(math.inf, now)
@@ -243,10 +310,10 @@ class ProducerCore:
         if previous is not None and previous.graph.deadline_ms != graph.deadline_ms:
             self._next_silence_time = -math.inf
         if previous is None:
-            self._replace_sealer(view, now, None, keeps_readings=False)
+            self._replace_sealer(view, now)
         elif _get_row_format(previous.graph) != _get_row_format(graph):
             previous_sealer = self.sealer
-            self._replace_sealer(view, now, previous_sealer, previous.graph.window_ms == graph.window_ms)
+            self._replace_sealer(view, now, previous_sealer)
             self.counters.unsealed += previous_sealer.count_buffered_readings() - self.sealer.count_buffered_readings()
             self.sealer.inherit_windows(previous_sealer)
         elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
@@ -258,3 +325,5 @@ class ProducerCore:
         if previous is None or previous.record.placement_digest != view.record.placement_digest:
             self._endpoint.set_epoch(view.record.epoch, now.monotonic)
         self._router.set_view(view, self._pipeline_indices, now)
+        self.claims.set_view(view, len(self.source_indices), now)
+        self.on_view()

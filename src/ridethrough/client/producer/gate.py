@@ -1,6 +1,6 @@
 """Decides which sealed rows may leave a producer. Performs no I/O and reads no clock.
 
-A row waits while the producer does not own its source, while that source is held, and while its window ends after the
+A row waits while the producer does not own its source, and while its window ends after the
 source's release limit. The limit serves output commit: a backup must know that a window is closed before a leaf has it.
 """
 
@@ -17,18 +17,12 @@ class OutputGate:
     def __init__(self) -> None:
         self.may_have_opened = False  # since the router last reset it
         self._is_owned: BoolArray = np.zeros(0, dtype=np.bool_)
-        self._is_held = self._is_owned.copy()
         self._release_limits = NO_INDICES  # in nanoseconds
 
     def set_owned(self, is_owned: BoolArray) -> None:
         """`is_owned` has an element for each source, so it also sets their count, which may only grow."""
         self._is_owned, self.may_have_opened = is_owned, True
-        self._is_held = extend_array(self._is_held, len(is_owned))
         self._release_limits = extend_array(self._release_limits, len(is_owned), NEVER)
-
-    def set_held(self, sources: IndexArray, is_held: bool) -> None:
-        self._is_held[sources] = is_held
-        self.may_have_opened |= not is_held
 
     def set_release_limits(self, sources: IndexArray, limits_ns: IntArray | int) -> None:
         """A limit may rise or fall. NEVER, the default, delays no row."""
@@ -39,4 +33,4 @@ class OutputGate:
 
     def mark_open(self, sources: IndexArray, end_ns: int = 0) -> BoolArray:
         """Mark the `sources` whose rows of the window that ends at `end_ns` may leave."""
-        return self._is_owned[sources] & ~self._is_held[sources] & (self._release_limits[sources] >= end_ns)
+        return self._is_owned[sources] & (self._release_limits[sources] >= end_ns)

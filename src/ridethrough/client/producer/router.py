@@ -21,7 +21,6 @@ from ridethrough.client.producer.receivers import find_receivers
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
 from ridethrough.client.producer.sealer import SealedWindow
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray, compute_offsets, find_run_starts, take_ranges
-from ridethrough.model.data import ownership_check
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.operators.moments import (
@@ -72,7 +71,7 @@ class Router:
         is_owned[convert_bitmap(view.record.epoch.find_ownership(view.deployment.name).find_sources(self._owner))] = (
             True
         )
-        self._gate.set_owned(is_owned[pipeline_indices] | (not ownership_check.ENFORCES_OWNERSHIP))
+        self._gate.set_owned(is_owned[pipeline_indices])
         if self._schema_digest and view.record.placement_digest == self._view.record.placement_digest:
             self._view = view
             return

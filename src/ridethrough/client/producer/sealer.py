@@ -16,6 +16,7 @@ from ridethrough.client.producer.kernels import NEVER
 from ridethrough.client.producer.reading_log import ReadingLog, ReducedWindow, extend_array
 from ridethrough.client.producer.refusals import RefusalTable
 from ridethrough.client.producer.reports import (
+    Outcome,
     OutcomeArray,
     ProducerCounters,
     SendReport,
@@ -99,7 +100,6 @@ class WindowSealer:
         self._watermarks = NO_INDICES  # by source, in nanoseconds
         self._reported_ends = NO_INDICES  # by source: the window after the last that was collected, empty or not
         self._empty_sources: dict[int, list[IntArray]] = {}  # by window, until `take_empty_sources`
-        self.is_refused: BoolArray = np.zeros(0, dtype=np.bool_)  # by source: its readings are NOT_OWNER
         self._buffered_count = 0
         self._collected: list[SealedWindow] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, dtype=np.bool_)
@@ -126,11 +126,6 @@ class WindowSealer:
         np.maximum.at(self._gap_ends, restored, int(wall_time * 1e9))
         self._watermarks = extend_array(self._watermarks, source_count)
         self._reported_ends = extend_array(self._reported_ends, source_count)
-        self.is_refused = extend_array(self.is_refused, source_count)
-
-    def set_refused(self, sources: IndexArray, is_refused: bool) -> None:
-        """Refuse the readings of `sources` as NOT_OWNER, or accept them again. A refused reading leaves a gap."""
-        self.is_refused[sources] = is_refused
 
     def reorder_metrics(self, order: IntArray) -> None:
         """`order` has the previous index of each metric. Call this between `collect_sealed` and `set_sources`."""
@@ -198,8 +193,9 @@ class WindowSealer:
         metrics: IndexArray | int,
         wall_time: float,
         is_forwarded: bool = False,
+        is_refused: BoolArray | None = None,
     ) -> SendReport:
-        """Accept the valid readings. Lateness is judged against the state before this call."""
+        """Accept the valid readings, except those marked in `is_refused`. Lateness is judged as of before this call."""
         lengths = [len(sources), len(timestamps), len(values), *np.shape(metrics)]
         if min(lengths) != max(lengths):
             raise InvalidInputError(f"the columns must have equal lengths, got {', '.join(map(str, lengths))}")
@@ -209,15 +205,15 @@ class WindowSealer:
         # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
         observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
-        permitted = sources
-        if self.is_refused.any():  # the log takes an invalid index as UNKNOWN
-            permitted = np.where(self.is_refused.take(sources, mode="clip"), -1, sources)
+        permitted = sources if is_refused is None else np.where(is_refused, -1, sources)  # the log ignores that index
         outcomes = self._log.insert_readings(permitted, metrics, timestamps, values, time_limits)
         self._buffered_count += len(sources)
         if not np.count_nonzero(outcomes):
             self._counters.accepted += len(sources)
             return SendReport(len(sources), 0, 0, 0, NO_INDICES)
-        self._mark_excluded(outcomes, sources, np.minimum(timestamps, time_limits[3]))
+        self._mark_removed(outcomes, sources, np.minimum(timestamps, time_limits[3]))
+        if is_refused is not None:
+            outcomes[is_refused] = Outcome.NOT_OWNER
         series = sources.astype(np.int64) * len(self.graph.metrics) + metrics
         self._record_refusals(outcomes, series, timestamps, earliest, now_ns)
         late = (outcomes == kernels.LATE).nonzero()[0]
@@ -375,9 +371,9 @@ class WindowSealer:
             is_distant = timestamps[rows] - self._log.find_newest_times(sources[rows]) > self._lead_ns
             self._refusals.record_readings(series[rows], timestamps[rows], is_distant)
 
-    def _mark_excluded(self, outcomes: OutcomeArray, sources: IndexArray, timestamps: IntArray) -> None:
-        """A removed or refused source may return, and then has a gap where its readings were refused."""
+    def _mark_removed(self, outcomes: OutcomeArray, sources: IndexArray, timestamps: IntArray) -> None:
+        """A removed source may return, and then has a gap where its readings were refused."""
         rows = ((outcomes == kernels.UNKNOWN) & (sources >= 0) & (sources < len(self._is_removed))).nonzero()[0]
-        rows = rows[self._is_removed[sources[rows]] | self.is_refused[sources[rows]]]
-        outcomes[rows] = np.where(self._is_removed[sources[rows]], kernels.REMOVED, kernels.NOT_OWNER)
+        rows = rows[self._is_removed[sources[rows]]]
+        outcomes[rows] = kernels.REMOVED
         np.maximum.at(self._gap_ends, sources[rows], timestamps[rows] + 1)

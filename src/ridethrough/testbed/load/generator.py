@@ -88,7 +88,8 @@ async def _open_senders(
         await stack.enter_async_context(serve_concentrators(model, devices, config.device_address))
         return [ConcentratorSender([item for item in devices if item.group_index == key]) for key in range(len(groups))]
     client = await stack.enter_async_context(ridethrough.connect(config.client))
-    producer = await stack.enter_async_context(client.producer(pipeline.name))
+    context = client.producer(pipeline.name, redundant=config.is_redundant, id=config.producer_id)
+    producer = await stack.enter_async_context(context)
     deployed = (list(producer.source_names), tuple(producer.metrics), producer.window_ms)
     if deployed != (list(model.index.source_indices), pipeline.metrics, pipeline.window_ms):
         raise InvalidInputError(

@@ -4,7 +4,6 @@ from collections.abc import Collection, Mapping
 
 from pyroaring import BitMap
 
-from ridethrough.model.data import ownership_check
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.transport.messages import Batch
 
@@ -26,7 +25,7 @@ class SourceOwners:
 
     def select_permitted(self, batch: Batch, sources: BitMap) -> BitMap:
         """Return the `sources` that the sender of `batch` owns. One with a later epoch has checked that itself."""
-        if batch.epoch > self._epoch or not ownership_check.ENFORCES_OWNERSHIP:
+        if batch.epoch > self._epoch:
             return sources
         return sources & self._get_sources(batch.owner)
 
