@@ -57,6 +57,31 @@ async def run_command(cluster, *arguments):
     return process.returncode, (errors if process.returncode else output).decode()
 
 
+async def test_a_second_producer_supersedes_the_first_unless_both_are_redundant():
+    async with deploy_pipeline(make_pipeline()) as (_, client):
+        async with client.producer("grid") as first, client.producer("grid") as second:
+            await send_window(client, first, [0, 1], [1.0, 1.0])
+            result, report = await send_window(client, second, [0], [2.0])
+            assert (report.accepted, result.metrics["value"].sum) == (1, 2.0)
+            with pytest.raises(ridethrough.RidethroughError, match=r"superseded this one for 1 of .* 'sub-0'"):
+                await first.send([0, 1], [time.time_ns()] * 2, [1.0, 1.0])
+            assert first.counters.accepted == 2 and (await first.send([1], [time.time_ns()], [1.0])).accepted == 1
+        async with client.producer("grid", redundant=True) as first, client.producer("grid", redundant=True) as second:
+            outcomes = await asyncio.gather(*(send_window(client, item, [2], [3.0]) for item in (first, second)))
+            assert [(report.accepted, result.metrics["value"].sum) for result, report in outcomes] == [(1, 3.0)] * 2
+        async with client.producer("grid", id="feeder") as producer:
+            await send_window(client, producer, [3], [1.0])
+        epoch = await anext(client.watch_epochs())
+        groups = epoch.epoch.find_ownership("grid").groups
+        assert [(list(group.sources), group.owners) for group in groups] == [([3], (producer.owner,))]
+        async with client.producer("grid", id="feeder") as producer:
+            result, _ = await send_window(client, producer, [3], [4.0])
+            assert (result.metrics["value"].sum, result.epoch) == (4.0, epoch.epoch.number)
+        for options in ({"id": ""}, {"id": 7}, {"redundant": "yes"}):
+            with pytest.raises(ridethrough.InvalidInputError, match=f"{next(iter(options))} must be"):
+                await client.producer("grid", **options).__aenter__()
+
+
 async def test_a_result_names_its_missing_sources_and_their_reasons():
     async with deploy_pipeline(make_pipeline(3, rate=10)) as (_, client), client.producer("grid") as producer:
         names = ["sub-0"] * 10 + ["sub-1"] * 9 + ["sub-2"] * 8

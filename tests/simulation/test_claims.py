@@ -217,6 +217,17 @@ def test_without_placers_owned_sources_continue_and_new_ones_are_refused(cluster
     cluster.wait_until(lambda: cluster.list_owned_sources(producer) == ALL)
 
 
+def test_a_blocked_event_loop_makes_no_claim_overdue(cluster):
+    producer = cluster.open_producer()
+    producer.set_watermark(0)
+    producer.send(ALL, 4.0)
+    producer.host.pause_count += 1
+    cluster.run_for(CLAIM_TIMEOUT + 1)
+    producer.host.pause_count -= 1
+    producer.set_watermark(5)
+    assert cluster.get_result(4) == (ALL, 6.0)
+
+
 def test_a_producer_with_the_same_id_needs_no_commit(cluster):
     open_owner(cluster, owner=77).close(keeps_sources=True)
     cluster.run_for(0.5)

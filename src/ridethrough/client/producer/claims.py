@@ -35,6 +35,7 @@ from ridethrough.transport.pool import LinkPool
 CLAIM_TIMEOUT = 2.0  # seconds after which no call waits for a claim, and no reading is accepted without a grant
 CLAIM_INTERVAL = 0.02  # sources that appear within this time share a message
 RETRY_INTERVAL = 0.2  # of a message to the placers, which a new leader lacks
+MAX_IDLE_TIME = 0.5  # between calls of `advance`, unless the process has stalled
 REFUSAL_PERIOD = 1.0  # after which a refused source is claimed again
 
 NO_INPUT, SEVERAL_INPUTS = -1, -2
@@ -94,6 +95,7 @@ class ClaimTable:
         self._registration_epoch = math.inf  # from which every grant has been preceded by a request to this owner
         self._is_optimistic = self._has_superseded_sources = self._needs_leaf_requests = False
         self._release: Release | None = None
+        self._active_time = math.inf
         self._last_send_time = self._next_send_time = -math.inf
 
     def set_view(self, view: PipelineView, source_count: int, now: Instant) -> None:
@@ -206,6 +208,7 @@ class ClaimTable:
         """Return the time of the next call."""
         if self._view is None:
             return math.inf
+        self._discount_stall(now.monotonic)
         if self._needs_leaf_requests:
             self._needs_leaf_requests = False
             unconfirmed = np.flatnonzero(self._sources["unconfirmed_ns"] > self._sources["confirmed_ns"])
@@ -224,6 +227,13 @@ class ClaimTable:
     @property
     def _version(self) -> tuple[bytes, int]:
         return self.registration.catalog_digest, self.registration.generation
+
+    def _discount_stall(self, now: float) -> None:
+        """The time for which the caller has blocked the event loop makes no claim overdue."""
+        if now > self._active_time + MAX_IDLE_TIME:
+            wait_times = self._sources["wait_time"]
+            wait_times[wait_times < now] = np.minimum(wait_times[wait_times < now] + now - self._active_time, now)
+        self._active_time = now
 
     def _get_input_index(self, key: InputKey) -> int:
         if (index := self._input_indices.setdefault(key, len(self._inputs))) == len(self._inputs):
@@ -327,6 +337,7 @@ class ClaimTable:
 
     def _update_optimism(self, now: Instant) -> None:
         """An owner that the leader cannot ask must not acknowledge readings that another owner's copy lacks."""
+        self._discount_stall(now.monotonic)
         table = self._sources
         is_overdue = (table["wait_time"] + CLAIM_TIMEOUT <= now.monotonic) & ~_mark_granted(table)
         is_registered = self._view is not None and self._view.record.epoch.number >= self._registration_epoch
