@@ -197,6 +197,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot reach the cluster"
+      - alert: RidethroughGatewayDown
+        expr: >-
+          max by (job, gateway) (
+            ridethrough_member_gateway_state{state="down"} and on (job, instance) topk by (job) (1, ridethrough_epoch)
+          )
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.gateway }} is down"
       - alert: RidethroughGatewayOverloaded
         expr: ridethrough_gateway_shed_sources > 0
         for: 15s

@@ -106,6 +106,27 @@ def test_a_domain_with_a_placer_majority_is_reported(site):
     assert site.configure_hosts().quorum_risks == ["1", "power-1"]
 
 
+def test_gateways_are_members_with_unique_names_and_their_hosts_clusters(site):
+    (site.directory / "shared.toml").write_text('name = "ingest"\ncapacity = 7')
+    site.hosts_file["gateways"] = [
+        {"host": "127.0.1.2"},
+        {"host": "127.0.1.2", "settings_file": "shared.toml"},
+        {"host": "gateway.example", "settings_file": "shared.toml", "cluster": "2"},
+    ]
+    site.configure_hosts()
+    directories = ("127.0.1.2/gateway", "127.0.1.2/gateway-1", "gateway.example/gateway")
+    configs = [load_process_config(site, name, GatewayConfig) for name in directories]
+    assert [(item.name, item.cluster, item.peer_listen, item.advertised_host) for item in configs] == [
+        ("127.0.1.2:7480", "1", "127.0.1.2:7440", "127.0.1.2"),
+        ("ingest", "1", "127.0.1.2:7441", "127.0.1.2"),
+        ("gateway.example:7480", "2", "0.0.0.0:7440", "gateway.example"),
+    ]
+    assert all(item.joins_cluster for item in configs) and configs[2].capacity == 7
+    site.hosts_file["gateways"][0]["cluster"] = "9"
+    with pytest.raises(InvalidInputError, match=r'gateways\[0\]: the inventory has no cluster "9"'):
+        site.configure_hosts()
+
+
 def test_gateway_settings_are_merged_and_validated(site):
     site.hosts_file["gateways"][0]["settings_file"] = "gateway.toml"
     path = site.directory / "gateway.toml"

@@ -61,7 +61,7 @@ async def test_refused_changes_fail_the_wait_only_with_a_single_placer(placer_co
     admin = mock.AsyncMock()
     admin.get_health.return_value = placers
     admin.get_status.return_value = mock.Mock(
-        is_stale=False, placers=placers, clusters={}, unreplicated_operators=[], change_refusal="no relays"
+        is_stale=False, placers=placers, clusters={}, gateways={}, unreplicated_operators=[], change_refusal="no relays"
     )
     with pytest.raises(RidethroughError, match="no relays") if placer_count == 1 else contextlib.nullcontext():
         await wait_until_ready(admin, 0)

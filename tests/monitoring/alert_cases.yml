@@ -233,6 +233,20 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The store of a uses 90% of its quota"}
 
+  - name: a gateway that is down in the latest epoch
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_epoch{instance="a"}', values: 1x9 3x5}
+      - {series: 'ridethrough_epoch{instance="b"}', values: 2x14}
+      - {series: 'ridethrough_member_gateway_state{instance="a", gateway="g", state="down"}', values: 1x14}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: RidethroughGatewayDown, exp_alerts: []}
+      - eval_time: 12m
+        alertname: RidethroughGatewayDown
+        exp_alerts:
+          - exp_labels: {severity: warning, gateway: g}
+            exp_annotations: {summary: "Gateway g is down"}
+
   - name: a gateway that is cut off, overloaded or blocked
     interval: 1m
     input_series:

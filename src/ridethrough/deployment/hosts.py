@@ -34,10 +34,15 @@ class Ports(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     placer_http: Port = 7401
     etcd_client: Port = 7402  # Debian's own etcd service occupies 2379 and 2380
     etcd_peer: Port = 7403
-    gateway_peer: Port = 7440
     gateway: Port = 7480
+    gateway_peer: Port | None = None
     worker: Port = 7500
     worker_metrics: Port = 8500
+
+    def get_port(self, name: str) -> int:
+        """By default `gateway_peer` follows `gateway`, so sites that share hosts keep distinct ports."""
+        port: int | None = getattr(self, name)
+        return self.gateway - 40 if port is None else port
 
 
 class ClusterHosts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -130,9 +135,9 @@ def plan_processes(
         if kind == "placer" and ordinal:
             raise InvalidInputError(f"host {quote_value(host)} has another placer; each placer needs its own host")
         process_counts[host, kind] += 1
-        ports = {name: getattr(hosts_file.ports, name) + ordinal for name in _PORT_NAMES[kind]}
+        ports = {name: hosts_file.ports.get_port(name) + ordinal for name in _PORT_NAMES[kind]}
         for name, port in ports.items():
-            if port > 65535 or port_names.setdefault((host, port), name) != name:
+            if not 1024 <= port <= 65535 or port_names.setdefault((host, port), name) != name:
                 raise InvalidInputError(f"ports: {name} needs port {port} on {host}, which is taken or out of range")
         processes.append(Process(kind, host, ordinal, index, cluster, ports))
 

@@ -60,7 +60,7 @@ def _deny_ports(process: Process, ports: Ports) -> str:
     """A worker's certificate names its host, so on the port of a stopped placer or gateway it would receive tokens."""
     if process.kind != "worker":
         return ""
-    first, *_, last = sorted((ports.placer, ports.placer_http, ports.gateway, ports.gateway_peer))
+    first, *_, last = sorted(map(ports.get_port, ("placer", "placer_http", "gateway", "gateway_peer")))
     allowed = "".join(f"SocketBindAllow={port}\n" for port in process.ports.values() if first <= port <= last)
     return f"SocketBindDeny={first}-{last}\n{allowed}"
 

@@ -17,12 +17,13 @@ from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import AGGREGATE_KIND, Pipeline
 from ridethrough.solver import planner
 from ridethrough.solver.analysis.capacity import CapacityPlan, compute_capacity_plan
+from ridethrough.solver.analysis.gateways import create_equal_shards
 from ridethrough.solver.analysis.marginal import MachineGain, estimate_machine_gains
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.repair.context import FailureRepair, RepairContext
-from ridethrough.solver.what_if import StartupTimes, WhatIfRow, compute_what_if, count_placer_hosts, index_gateway_hosts
+from ridethrough.solver.what_if import StartupTimes, WhatIfRow, compute_what_if, count_placer_hosts
 
 
 class Evaluation(msgspec.Struct, frozen=True):
@@ -166,16 +167,13 @@ def evaluate_placement(
             raise InvalidInputError(f"start-up time of {quote_value(kind)} is {seconds}; expected at least 0 seconds")
     clusters, target = np.array(indices), pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
     hosts = count_placer_hosts(inventory, placers, len(placers)) if placers else None
-    gateway_hosts, capacities = (
-        index_gateway_hosts(inventory, gateways),
-        _compute_degraded_capacities(problem, placement),
-    )
+    shards, capacities = create_equal_shards(gateways), _compute_degraded_capacities(problem, placement)
     startup = StartupTimes(np.array([startup_seconds.get(kind, 0.0) for kind in kinds]), np.full_like(clusters, SHED))
     return Evaluation(
         expected_loss=compute_expected_loss(problem, clusters),
         expected_loss_is_estimate=not problem.is_loss_exact,
         target_coverage=target,
-        shortfall_probability=estimate_shortfall(problem, clusters, capacities, target, hosts, gateways=gateway_hosts),
+        shortfall_probability=estimate_shortfall(problem, clusters, capacities, target, hosts, gateways=shards),
         violations=find_violations(pipeline, inventory, indices),
         what_if=compute_what_if(
             problem,
@@ -183,7 +181,7 @@ def evaluate_placement(
             capacities,
             placers=hosts,
             includes_pairs=failures == 2,
-            gateways=gateway_hosts,
+            gateways=shards,
             startup=startup,
             context=_read_repair_context(problem, placement, clusters),
         ),

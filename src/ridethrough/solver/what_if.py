@@ -5,10 +5,12 @@ from itertools import combinations
 
 import msgspec
 import numpy as np
+from scipy.sparse import csr_array
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
+from ridethrough.solver.analysis.gateways import GatewayLosses, GatewayShard
 from ridethrough.solver.objective import compute_live_value
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.context import FailureRepair, RepairContext
@@ -29,13 +31,6 @@ def count_placer_hosts(inventory: Inventory, running: Sequence[str | None], plac
     return PlacerHosts(counts, len(running) - placer_count // 2 - 1)
 
 
-def index_gateway_hosts(inventory: Inventory, shards: Sequence[Sequence[str]]) -> BoolArray:
-    """Return, for each shard of gateways, the clusters of its copies. A copy outside the inventory never fails."""
-    names = [cluster.name for cluster in inventory.clusters]
-    rows = [np.isin(names, shard) for shard in shards if shard and set(shard) <= set(names)]
-    return np.array(rows + [np.zeros(len(names), bool)] * (len(shards) - len(rows)), bool).reshape(-1, len(names))
-
-
 class StartupTimes(msgspec.Struct, frozen=True):
     seconds: FloatArray  # that each operator takes to load
     warm_clusters: IntArray  # of its warm standby, which has loaded it, or SHED
@@ -50,7 +45,7 @@ class WhatIfRow(msgspec.Struct, frozen=True):
     shed_operator_count: int  # operators that run now, and that the repair sheds
     shed_share: float  # share of the output value that is still lost after the repair
     loses_placer_majority: bool = False  # then there is no repair
-    gateway_share: float = 0.0  # of the sources that lose all of their gateways; included in the other shares
+    gateway_share: float = 0.0  # of the sources that lose all of their owning gateways; included in `cut_share`
     startup_seconds: float = 0.0  # until the last displaced operator has loaded
     startup_coverage_seconds: float = 0.0  # lost meanwhile
 
@@ -73,13 +68,13 @@ def compute_what_if(
     *,
     placers: PlacerHosts | None = None,
     includes_pairs: bool = False,
-    gateways: BoolArray | None = None,
+    gateways: Sequence[GatewayShard] = (),
     startup: StartupTimes | None = None,
     context: RepairContext | None = None,
 ) -> list[WhatIfRow]:
     """Return one row for each cluster and failure domain, by descending `cut_share`, or only the first `limit`.
 
-    `gateways` is from `index_gateway_hosts`. Each shard is taken to carry an equal share of every leaf's value.
+    Each of `gateways` is taken to carry the same share of every leaf's value.
     """
     inventory = problem.inventory
     is_running = problem.find_runnable(clusters, capacities)
@@ -95,11 +90,11 @@ def compute_what_if(
         members.append(list(pair))
         risks.append((f"{first[0]}+{second[0]}", "pair", first[2] * second[2]))
 
+    losses = GatewayLosses(inventory, gateways, np.array([graph.pipeline.weight for graph in problem.graphs]))
+
     def apply_failure(risk: int) -> tuple[BoolArray, BoolArray, float]:
         is_failed = np.count_nonzero(np.isin(problem.cluster_risks, members[risk]), axis=1) > 0
-        share = 0.0
-        if gateways is not None and len(gateways):
-            share = float(np.mean(gateways.any(axis=1) & ~(gateways @ ~is_failed)))
+        share = losses.compute_cut_shares(csr_array(is_failed[None])).item() if gateways else 0.0
         return is_failed, is_running & ~is_failed[clusters], share
 
     def compute_lost_value(is_live: BoolArray, gateway_share: float) -> float:
@@ -117,6 +112,9 @@ def compute_what_if(
             is_repaired = is_survivor
         elif displaced_count:
             is_repaired = FailureRepair(problem, clusters, np.where(is_failed, 0, capacities), context).find_placed()
+        lasting_share = (
+            losses.compute_lasting_shares(csr_array(is_failed[None]), not loses_majority).item() if gateways else 0.0
+        )
         delays = np.zeros(len(clusters))
         if startup is not None:
             has_standby = problem.find_runnable(startup.warm_clusters, capacities * ~is_failed)
@@ -129,11 +127,11 @@ def compute_what_if(
                 operator_count=displaced_count,
                 cut_share=cut_shares[risk],
                 shed_operator_count=int(np.count_nonzero(is_running & ~is_repaired)),
-                shed_share=compute_lost_value(is_repaired, gateway_share),
+                shed_share=compute_lost_value(is_repaired, lasting_share),
                 loses_placer_majority=loses_majority,
                 gateway_share=gateway_share,
                 startup_seconds=float(delays.max(initial=0.0)),
-                startup_coverage_seconds=(1.0 - gateway_share) * _integrate_startup(problem, is_repaired, delays),
+                startup_coverage_seconds=(1.0 - lasting_share) * _integrate_startup(problem, is_repaired, delays),
             )
         )
     return sorted(rows, key=lambda row: (-round(row.cut_share, 12), -row.shed_share, -row.failure_probability))

@@ -183,6 +183,10 @@ def print_change_report(report: ChangeReport, dry_run: bool) -> None:
         print(
             f"Committed epoch {report.epoch}: {counts}." if report.committed else f"No change in epoch {report.epoch}."
         )
+    for name, count in report.moved_source_counts.items():
+        print(f"Gateway {name}: {count:,} sources move to other gateways")
+    for name, count in report.stranded_source_counts.items():
+        print(f"Gateway {name}: {count:,} sources have no other gateway, and are lost while it is stopped")
     for line in _format_measured_demands(report.measured_demands) if dry_run else ():
         print(line)
     for name, loss in report.expected_losses.items():

@@ -186,6 +186,9 @@ class ChangeReport(msgspec.Struct, frozen=True):
     rebalanced: list[str] = []  # in a dry run: the operators that the following rebalance moves
     is_repeat: bool = False  # the report is an earlier attempt's; once that has expired, only the first two fields
     measured_demands: list[MeasuredDemand] = []
+    # By the name of each gateway that starts to drain: the sources that move off it, and those that only it can ingest.
+    moved_source_counts: dict[str, int] = {}
+    stranded_source_counts: dict[str, int] = {}
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):

@@ -6,6 +6,7 @@ from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.reports.status import ChangeReport
 from ridethrough.placer.epochs.specification import Specification, decode_stored_pipeline
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.exposure import count_drained_sources
 
 
 def list_assignments(state: State) -> dict[str, dict[str, str | None]]:
@@ -61,6 +62,7 @@ def build_report(base: State, state: State, committed: bool) -> ChangeReport:
         }
         for item in (base, state)
     )
+    moved_counts, stranded_counts = count_drained_sources(base.epoch, state.epoch)
     return ChangeReport(
         epoch=state.epoch.number,
         committed=committed,
@@ -71,6 +73,8 @@ def build_report(base: State, state: State, committed: bool) -> ChangeReport:
         shed=[name for name, cluster in after.items() if cluster is None],
         previous_expected_losses=base.expected_losses,
         expected_losses=state.expected_losses,
+        moved_source_counts=moved_counts,
+        stranded_source_counts=stranded_counts,
     )
 
 

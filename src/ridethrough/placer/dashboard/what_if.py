@@ -16,17 +16,13 @@ from ridethrough.model.inventory import Inventory
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.specification import PipelineBlobs, decode_pipeline
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.exposure import list_gateway_shards
 from ridethrough.process.sidecars import SidecarClient
+from ridethrough.solver.analysis.gateways import GatewayShard, create_equal_shards
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.context import RepairContext
-from ridethrough.solver.what_if import (
-    PlacerHosts,
-    StartupTimes,
-    compute_what_if,
-    count_placer_hosts,
-    index_gateway_hosts,
-)
+from ridethrough.solver.what_if import PlacerHosts, StartupTimes, compute_what_if, count_placer_hosts
 from ridethrough.transport.http import create_json_response
 
 MAX_CACHED_RESPONSES = 8
@@ -41,7 +37,7 @@ class WhatIfRequest(msgspec.Struct, frozen=True):
     worker_counts: IntArray
     live_counts: IntArray
     placers: PlacerHosts
-    gateway_clusters: tuple[tuple[str, ...], ...]
+    gateways: tuple[GatewayShard, ...]
     startup: StartupTimes
     context: RepairContext
 
@@ -73,6 +69,11 @@ class WhatIfClient:
         seconds = self._controller.reports.get_measurements().compute_start_seconds(state.specification)
         return StartupTimes(seconds, state.warm_standbys)
 
+    def _list_gateway_shards(self, state: State) -> tuple[GatewayShard, ...]:
+        """The setting describes gateways that are no members."""
+        configured = self._core.config.settings.gateway_clusters
+        return create_equal_shards(configured, len(state.epoch.deployments)) or list_gateway_shards(state)
+
     async def _get_response(self, path: str) -> bytes:
         """The response is for an epoch that was current at or after the call."""
         requested_epoch = self._controller.get_state().epoch.number
@@ -93,7 +94,7 @@ class WhatIfClient:
                     np.diff(state.epoch.slot_offsets).astype(np.int64),
                     state.live_counts,
                     replace(hosts, repairs_failures=self._controller.settings.repair),
-                    self._core.config.settings.gateway_clusters,
+                    self._list_gateway_shards(state),
                     self._get_startup_times(state),
                     state.repair_context,
                 )
@@ -131,7 +132,7 @@ async def _compute_table(request: web.Request) -> web.Response:
             limit,
             placers=query.placers,
             includes_pairs=includes_pairs,
-            gateways=index_gateway_hosts(problem.inventory, query.gateway_clusters),
+            gateways=query.gateways,
             startup=query.startup,
             context=query.context,
         )
@@ -140,10 +141,10 @@ async def _compute_table(request: web.Request) -> web.Response:
 
 async def _compute_shortfalls(request: web.Request) -> web.Response:
     query, problem, capacities = await _read_problem(request)
-    shortfalls, gateways = {}, index_gateway_hosts(problem.inventory, query.gateway_clusters)
+    shortfalls = {}
     for index, graph in enumerate(problem.graphs):
         target = graph.pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
-        estimate = estimate_shortfall(problem, query.clusters, capacities, target, query.placers, index, gateways)
+        estimate = estimate_shortfall(problem, query.clusters, capacities, target, query.placers, index, query.gateways)
         shortfalls[graph.pipeline.name] = PipelineShortfall(estimate.until_repair, estimate.after_repair, target)
     return create_json_response(shortfalls)
 

@@ -1,5 +1,6 @@
 """The probability that the first output's quality is below a target."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -7,6 +8,7 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.solver.analysis.gateways import GatewayLosses, GatewayShard
 from ridethrough.solver.forest import build_forest
 from ridethrough.solver.jit import create_random_state
 from ridethrough.solver.objective import compute_live_value
@@ -112,26 +114,23 @@ def estimate_shortfall(
     target: float,
     placers: PlacerHosts | None = None,
     pipeline: int = 0,
-    gateways: BoolArray | None = None,
+    gateways: Sequence[GatewayShard] = (),
 ) -> ShortfallProbability:
     """Sample the failures of all clusters and domains. The result is deterministic."""
     first, risk_clusters = problem.isolate_first_outputs(np.array([pipeline])), _build_risk_clusters(problem)
     failures = _sample_failures(problem, _FAILURE_BUDGET)
     running = np.where(problem.find_runnable(clusters, capacities), clusters, SHED)
     targets = np.full(failures.shape[0], target)  # for the sources that still have a gateway
-    if gateways is not None and gateways.any():
-        hosts = np.flatnonzero(gateways.any(axis=0))
-        down_counts = (failures @ risk_clusters[:, hosts]).astype(np.int64) @ csr_array(
-            gateways[:, hosts].T.astype(np.int64)
+    losses = GatewayLosses(problem.inventory, gateways, np.eye(len(problem.graphs))[pipeline])
+    if gateways:
+        targets /= np.maximum(
+            1 - losses.compute_cut_shares(failures @ losses.select_owner_columns(risk_clusters)), 1e-12
         )
-        is_lost = down_counts.data == gateways.sum(axis=1)[down_counts.indices]
-        samples = np.arange(len(targets)).repeat(np.diff(down_counts.indptr))[is_lost]
-        targets /= np.maximum(1 - np.bincount(samples, minlength=len(targets)) / len(gateways), 1e-12)
     shortfalls = _find_shortfalls(_list_paths(first, running, risk_clusters), failures, targets)
 
     short_samples = np.flatnonzero(shortfalls)
     outages, weights = failures[short_samples] @ risk_clusters, shortfalls[short_samples]
-    targets = targets[short_samples]
+    targets = target / np.maximum(1 - losses.compute_lasting_shares(outages, has_placers=True), 1e-12)
     is_unrepaired = targets > 1 + 1e-12
     if placers is not None:
         is_unrepaired |= (outages @ placers.counts > placers.spare_count) | (not placers.repairs_failures)
