@@ -19,6 +19,7 @@ from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch.owners import InputKey
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.transport.node import Instant
 from ridethrough.transport.tcp import TcpNetwork
 
 if TYPE_CHECKING:
@@ -152,14 +153,14 @@ class Producer:
     def claim_sources(self, sources: IndexArray, input: InputKey | None = None) -> bool:
         """Like `acquire_sources`, but returns False instead of waiting."""
         self._driver.check_errors()
-        is_decided = self.core.claim_sources(sources, self._network.read_clock(), input)
+        is_decided = self.core.claim_sources(sources, self.read_clock(), input)
         if self.core.claims.needs_advance:
             self.schedule_advance()
         return is_decided
 
     def get_source_states(self, sources: IndexArray, input: InputKey | None = None) -> NDArray[np.int8]:
         """Return the `SourceState` of each of `sources`."""
-        return self.core.get_source_states(sources, self._network.read_clock(), input)
+        return self.core.get_source_states(sources, self.read_clock(), input)
 
     def add_readings(
         self,
@@ -173,7 +174,7 @@ class Producer:
         self._driver.check_errors()
         sealer = self.core.sealer
         previous_seal_time = sealer.clock_seal_time
-        report = self.core.add_readings(sources, metrics, timestamps, values, self._network.read_clock(), input)
+        report = self.core.add_readings(sources, metrics, timestamps, values, self.read_clock(), input)
         if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or self.core.claims.needs_advance:
             self.schedule_advance()
         return report
@@ -181,9 +182,12 @@ class Producer:
     def set_watermark(self, timestamps: IntArray | int, sources: IndexArray, input: InputKey | None = None) -> None:
         """Like `advance_watermark`, for an adapter: takes valid indices and one timestamp, or one for each."""
         self._driver.check_errors()
-        self.core.set_watermark(timestamps, sources, self._network.read_clock(), input)
+        self.core.set_watermark(timestamps, sources, self.read_clock(), input)
         if self.core.sealer.has_sealed_windows:
             self.schedule_advance()
+
+    def read_clock(self) -> Instant:
+        return self._network.read_clock()
 
     def schedule_advance(self) -> None:
         """Call this after changing `core` directly."""
@@ -212,11 +216,11 @@ class Producer:
 
     def record_gap(self, until_ns: IntArray | int, sources: IndexArray, input: InputKey | None = None) -> None:
         """Like `declare_gap`, for an adapter: takes valid indices and one time, or one for each."""
-        self.core.record_gap(until_ns, sources, self._network.read_clock(), input)
+        self.core.record_gap(until_ns, sources, self.read_clock(), input)
 
     def get_time_ns(self) -> int:
         """Return the fleet's time, by which the producer judges timestamps."""
-        return int(self._network.read_clock().wall * 1e9)
+        return int(self.read_clock().wall * 1e9)
 
     async def flush(self) -> None:
         """Like `wait_until_received`: only an acknowledgement shows that a window has left every buffer."""
@@ -242,7 +246,7 @@ class Producer:
             await self.wait_until_received()
         finally:
             if not self._driver.is_stopped:
-                self.core.claims.release_sources(keeps_sources, self._network.read_clock())
+                self.core.claims.release_sources(keeps_sources, self.read_clock())
                 self.schedule_advance()
                 end_time = time.monotonic() + RELEASE_TIMEOUT
                 while not (self.core.claims.is_release_acknowledged or self._driver.is_stopped):
@@ -259,14 +263,14 @@ class Producer:
 
     async def _wait_for_delivery(self, timeout: float) -> list[tuple[int, int]]:
         """Return as `DeliveryCheck.list_undelivered` does."""
-        start = now = self._network.read_clock()
+        start = now = self.read_clock()
         check = self.core.check_delivery(now) if self._driver.is_stopped else self.core.flush_windows(now)
         self._network.schedule_advance()
         while (undelivered := check.list_undelivered()) and not self._driver.is_stopped:
             deadline = self.core.sealer.graph.get_deadline(max(undelivered)[0])
             if now.monotonic >= start.monotonic + timeout or now.wall >= deadline:
                 break
-            now = self._network.read_clock()  # before the sleep, so that input is read after the timeout too
+            now = self.read_clock()  # before the sleep, so that input is read after the timeout too
             await asyncio.sleep(FLUSH_POLL_INTERVAL)
         return undelivered
 

@@ -131,13 +131,13 @@ class ProducerCore:
     def set_watermark(
         self, timestamps: IntArray | int, sources: IndexArray, now: Instant, input: InputKey | None = None
     ) -> None:
-        """Ignore the `sources` that this producer has claimed for another input. Claim none."""
+        """With an `input`, ignore the `sources` that this producer has claimed for another one. Claim none."""
         self.sealer.advance_watermark(*self._exclude_other_inputs(timestamps, sources, input), now.wall)
 
     def record_gap(
         self, until_ns: IntArray | int, sources: IndexArray, now: Instant, input: InputKey | None = None
     ) -> None:
-        """Ignore the `sources` that this producer has claimed for another input."""
+        """With an `input`, ignore the `sources` that this producer has claimed for another one."""
         self.sealer.declare_gap(*self._exclude_other_inputs(until_ns, sources, input), now.wall)
 
     def flush_windows(self, now: Instant) -> DeliveryCheck:
@@ -228,7 +228,7 @@ class ProducerCore:
     def _exclude_other_inputs(
         self, times: IntArray | int, sources: IndexArray, input: InputKey | None
     ) -> tuple[IntArray | int, IndexArray]:
-        if not (is_other := self.claims.mark_other_inputs(sources, input or self.input)).any():
+        if input is None or not (is_other := self.claims.mark_other_inputs(sources, input)).any():
             return times, sources
         return times[~is_other] if isinstance(times, np.ndarray) and times.ndim else times, sources[~is_other]
 
