@@ -19,6 +19,7 @@ from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker.core import PLACER_BACKOFF_PER_WORKER
 from ridethrough.worker.relay import Relay
 
+WORKER_HOST = "127.0.0.3"  # not the testbed's, to whose nodes a placer would send its preamble
 CLUSTERS_PER_HOST = 3
 HANDSHAKE_BATCH_SIZE = 4  # workers that start in one iteration of the event loop
 
@@ -44,6 +45,10 @@ class EmulatedWorker:
             link.send(messages.ProbeReply(message.sequence, self._fleet.feed.number))
         elif isinstance(message, messages.ReportAcknowledgement):
             self.relay.record_acknowledgement(link)
+        elif isinstance(message, messages.AcknowledgementRequest):  # of a placer's dashboard, which subscribes
+            link.send(messages.Acknowledgement(message.sequence))
+        elif isinstance(message, messages.Ping):
+            link.send(messages.Pong())
         elif isinstance(message, messages.PathProbeRequest):
             link.send(messages.PathProbeResult(message.target, has_passed=True))
         elif isinstance(message, messages.EpochUpdate) and (record := self._fleet.feed.receive_update(link, message)):
@@ -82,7 +87,10 @@ class EmulatedFleet:
         self.workers = [worker for cluster in self._clusters for worker in cluster]
 
     async def start_workers(self):
+        context = tcp.create_server_context(self.workers[0].network.config, WORKER_HOST)
         for index, worker in enumerate(self.workers):
+            with mock.patch.object(tcp, "create_server_context", return_value=context):
+                await worker.network.listen(worker.identity.address)
             worker.network.start(worker)
             if index % HANDSHAKE_BATCH_SIZE == 0:
                 await asyncio.sleep(0.001)

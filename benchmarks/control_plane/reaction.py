@@ -23,11 +23,12 @@ from collections import Counter
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 import ridethrough
-from benchmarks.control_plane.emulated_workers import Disturbances, run_workers
+from benchmarks.control_plane.emulated_workers import WORKER_HOST, Disturbances, run_workers
 from benchmarks.main_job import trials
-from ridethrough.deployment.credentials import ensure_credentials
+from ridethrough.deployment.credentials import Authority, ensure_credentials
 from ridethrough.model.epoch import CauseKind
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.hosting.configuration import FleetOptions
@@ -41,13 +42,13 @@ PHASE_TIMEOUT = 180.0
 SAMPLE_INTERVAL = 0.5
 
 
-def start_domain(cluster, domain, disturbances, seed):
+def start_domain(cluster, tls, domain, disturbances, seed):
     """Start and return the processes that emulate the workers of `domain`."""
     addresses = {item.name: [] for item in cluster.inventory.clusters if domain in item.domains}
     for node in cluster.topology.nodes:
         if node.kind == "worker" and node.cluster in addresses:
-            addresses[node.cluster].append(cluster.topology.get_address(node, "frames"))
-    config, clusters = NodeRunner(cluster.directory).config.worker_template, list(addresses.items())
+            addresses[node.cluster].append(f"{WORKER_HOST}:{node.ports['frames']}")
+    config, clusters = replace(NodeRunner(cluster.directory).config.worker_template, tls=tls), list(addresses.items())
     context, processes = multiprocessing.get_context("spawn"), []
     for start in range(0, len(clusters), CLUSTERS_PER_PROCESS):
         arguments = config, dict(clusters[start : start + CLUSTERS_PER_PROCESS]), disturbances, f"{seed}{domain}{start}"
@@ -175,10 +176,12 @@ async def measure_fault(cluster, meter, domains, restart_domain, signal_number):
 
 async def run_benchmark(directory, seed, arguments):
     pipeline, inventory = trials.write_workload(directory, seed, arguments.generator, scale=arguments.scale)
+    credentials = ensure_credentials(directory / "credentials")
+    tls = credentials.issue_certificate(Authority.CLUSTER, "emulated", [WORKER_HOST], directory)
     fleet = FleetOptions(
         hosts=("127.0.0.2", "127.0.0.1"),  # the first would run the workers
         host_index=1,
-        credentials_directory=ensure_credentials(directory / "credentials").directory,
+        credentials_directory=credentials.directory,
         start_time=math.inf,
         placer_host_count=1,
     )
@@ -187,7 +190,7 @@ async def run_benchmark(directory, seed, arguments):
     domains = {domain.name: [] for domain in inventory.failure_domains if domain.kind == "power"}
 
     def restart_domain(name):
-        domains[name] = start_domain(cluster, name, disturbances, seed)
+        domains[name] = start_domain(cluster, tls, name, disturbances, seed)
 
     async def start_workers():
         for name in domains:
