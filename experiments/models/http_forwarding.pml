@@ -1,20 +1,20 @@
 /* Forwarding of HTTP readings for one source, window and reading. See journal/http-forwarding.md.
  *
- * Three gateways adopt epochs late, and may skip some. The placer replaces owners arbitrarily, so a former owner may
+ * The gateways adopt epochs late, and may skip some. The placer replaces owners arbitrarily, so a former owner may
  * be crashed, paused, cut off or healthy. Any message may be lost or delayed, and a sender retries at any gateway.
  * A leaf may be stale, so it counts the first complete row from anyone.
  *
  * Property: a covered window has the reading exactly once if it was acknowledged.
  * Each NO_* macro removes one safeguard.
  */
-#define GATEWAYS 3
-#ifndef EPOCHS
-#define EPOCHS 3
+#ifndef GATEWAYS
+#define GATEWAYS 3  /* or 2 */
 #endif
+#define EPOCHS (6 - GATEWAYS)
 #define NONE 3
 
 typedef Shard { byte first; byte second; byte first_join; byte second_join; bool is_fenced };
-Shard shards[EPOCHS + 1];  /* by epoch; `is_fenced`: the window starts before `start_ns` */
+Shard shards[5];  /* by epoch; `is_fenced`: the window starts before `start_ns` */
 byte latest = 1;
 
 typedef Gateway {
@@ -41,10 +41,12 @@ bool is_covered;
 #define FRAME frames[id]
 #define PEER gateways[FRAME.receiver]
 #define IS_FIRST (VIEW.first == id)
+#define IS_OWNER(number) (shards[number].first == id || shards[number].second == id)
+#define MAY_ADOPT(number) (SELF.epoch < number && number <= latest && (IS_OWNER(number) || IS_OWNER(SELF.epoch)))
 
 /* A lease outlasts an epoch change by a bounded time, which a fence includes. So a stale owner can accept readings of
  * the window only if the window had begun, in the above sense, at the next epoch. */
-bool had_begun[EPOCHS + 1];
+bool had_begun[5];
 #ifdef NO_LEASE
 #define HAS_LEASE true
 #else
@@ -75,8 +77,17 @@ inline restart_session() {
     SELF.is_closure_confirmed = false
 }
 
+inline discard_readings() {
+#ifdef NO_DISCARD
+    skip
+#else
+    SELF.readings = 0
+#endif
+}
+
 inline fence_window() {
     SELF.has_gap = true;
+    discard_readings();
 #ifndef NO_CLOSURE_WITHOUT_SURVIVOR
     SELF.is_closed = true
 #endif
@@ -84,7 +95,9 @@ inline fence_window() {
 
 inline adopt_epoch() {
     if
-    :: IS_FIRST && shards[next].first != id -> SELF.has_gap = SELF.has_gap || SELF.readings || SELF.is_closed
+    :: IS_FIRST && shards[next].first != id ->
+        SELF.has_gap = SELF.has_gap || SELF.readings || SELF.is_closed;
+        discard_readings()
     :: else
     fi;
     SELF.epoch = next;
@@ -114,8 +127,12 @@ proctype run_gateway(byte id) {
     byte next;
 end:
     do
-    :: atomic { SELF.epoch < latest ->
-        next = SELF.epoch + 1; do :: next < latest -> next++ :: break od; adopt_epoch() }
+    :: d_step { MAY_ADOPT(1) -> next = 1; adopt_epoch() }
+    :: d_step { MAY_ADOPT(2) -> next = 2; adopt_epoch() }
+    :: d_step { MAY_ADOPT(3) -> next = 3; adopt_epoch() }
+#if EPOCHS > 3
+    :: d_step { MAY_ADOPT(4) -> next = 4; adopt_epoch() }
+#endif
     :: d_step { has_begun && IS_FIRST && HAS_LEASE && !SELF.is_closed -> apply_reading() }
     /* A later reading, a watermark or the clock seals the window. */
     :: d_step { has_begun && IS_FIRST && HAS_LEASE && !SELF.is_closed -> SELF.is_closed = true }
@@ -175,18 +192,19 @@ active proctype run_placer() {
         shards[0].first = NONE; shards[0].second = NONE;
         shards[1].first = 0; shards[1].second_join = 1;
         if :: shards[1].second = 1 :: shards[1].second = NONE fi;
-        run run_gateway(0); run run_gateway(1); run run_gateway(2)
+        run run_gateway(0); run run_gateway(1);
+        if :: GATEWAYS > 2 -> run run_gateway(2) :: else fi
     }
 end:
     do
     :: has_begun = true
     :: atomic { latest < EPOCHS ->
         latest++; had_begun[latest] = has_begun; NEW.is_fenced = OLD.is_fenced;
-        if :: NEW.first = 0 :: NEW.first = 1 :: NEW.first = 2 fi;
+        if :: NEW.first = 0 :: NEW.first = 1 :: GATEWAYS > 2 -> NEW.first = 2 fi;
         if
         :: NEW.first != 0 -> NEW.second = 0
         :: NEW.first != 1 -> NEW.second = 1
-        :: NEW.first != 2 -> NEW.second = 2
+        :: GATEWAYS > 2 && NEW.first != 2 -> NEW.second = 2
         :: NEW.second = NONE
         fi;
         if

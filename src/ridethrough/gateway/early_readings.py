@@ -8,6 +8,8 @@ longer than `max_lead_ms`.
 import contextlib
 import hashlib
 import os
+import secrets
+import socket
 import stat
 import tempfile
 import zlib
@@ -20,6 +22,7 @@ from ridethrough.client.producer.core import MAX_CLOCK_STEP
 from ridethrough.model.arrays import IntArray
 
 _SLOT_COUNT = 2**16  # sources that share a slot lose each other's windows after a restart, and nothing else
+_IDENTITY_BYTES = 16
 _FILE_SIZE = 8 * (_SLOT_COUNT + 1)
 
 
@@ -55,6 +58,19 @@ class EarlyReadingRecord:
         timestamps = self._read_file() if self._timestamps is None else self._timestamps
         latest_ns = _find_latest_time(timestamps, now_ns)
         return np.maximum(timestamps[slots], latest_ns if latest_ns > now_ns else 0)
+
+    def read_identity(self) -> str | None:
+        """Return a name that only the gateways share that share this record, or None if it cannot be stored."""
+        path = self._path.with_suffix(".id")
+        try:
+            self._path.parent.mkdir(mode=0o700, exist_ok=True)
+            self._check_directory()
+            if not path.exists():
+                path.write_text(secrets.token_hex(_IDENTITY_BYTES))
+            identity = path.read_text(errors="replace")
+        except OSError:
+            return None
+        return f"{socket.gethostname()}/{identity}" if len(identity) == 2 * _IDENTITY_BYTES else None
 
     def record_time(self, now_ns: int) -> None:
         with contextlib.suppress(OSError):

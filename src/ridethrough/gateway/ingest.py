@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from ridethrough.client.producer.api import Producer
-from ridethrough.client.producer.reports import describe_timestamp_unit
+from ridethrough.client.producer.reports import Outcome, OutcomeArray, describe_timestamp_unit
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.formats.json_lines import decode_json_lines
@@ -29,7 +29,6 @@ from ridethrough.gateway.formats.records import TimestampNs
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController
-from ridethrough.gateway.request_log import RequestLog
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
@@ -42,10 +41,9 @@ Decoder = Callable[[bytes, Schema], Awaitable[Readings]]
 InputFormat = Literal["json", "arrow"]
 # Nanoseconds of each message, and of each shed and used reading. See journal/bugs/H11-*.md.
 FORMAT_COSTS = {"json": InputCosts(3000, 140, 250), "arrow": InputCosts(100_000, 60, 110)}
-MAX_REFUSED_RANGES = 10_000
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
 _CACHED_LIST_COUNT = 16
-_OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "shed")
+_OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "not_owner", "shed")
 
 
 class IngestReport(msgspec.Struct):
@@ -56,8 +54,9 @@ class IngestReport(msgspec.Struct):
     out_of_range: int = 0
     repeated: int = 0  # the gateway already has a reading with the same source, metric and timestamp
     unknown: int = 0  # readings of a source or metric that the pipeline does not have
+    not_owner: int = 0  # the source has another input, or another gateway that is no member
     shed: int = 0
-    failed: int = 0  # always 0: a request is applied whole or fails whole
+    failed: int = 0  # always 0: a failure is an error status
     refused: msgspec.Raw = msgspec.Raw(b"[]")  # [start, stop) ranges of positions among the request's readings
     unknown_names: tuple[str, ...] = ()
     duplicate: bool = False  # the same body was already applied, and this is its report
@@ -87,16 +86,6 @@ def load_decoder(input_format: InputFormat) -> Decoder:
     return decode_arrow
 
 
-def _encode_refused_ranges(sources: IndexArray, refused: IntArray) -> msgspec.Raw:
-    """`refused` has positions among the rows that are not SHED or EXPIRED."""
-    padded = np.zeros(len(sources) + 2, np.bool_)
-    is_refused = np.less(sources, UNKNOWN, out=padded[1:-1])
-    if len(refused):
-        is_refused[(~is_refused).nonzero()[0][refused]] = True
-    boundaries = (padded[1:] != padded[:-1]).nonzero()[0][: 2 * MAX_REFUSED_RANGES]
-    return msgspec.Raw(msgspec.json.encode(boundaries.reshape(-1, 2).tolist()))
-
-
 def _resolve_source_list(schema: Schema, encoded: bytes) -> tuple[IndexArray, tuple[str, ...]]:
     try:
         return resolve_names(schema.sources, msgspec.json.decode(encoded, type=list[str]))
@@ -121,16 +110,16 @@ class PipelineInput:
     def __init__(self, name: str, producer: Producer, context: IngestContext, start_ns: int) -> None:
         self.name = name
         self.start_ns = start_ns  # every reading that has arrived since then has reached `producer`
-        self.is_closed = False
         self.problems: dict[str, str] = {}  # why each input is blocked; empty while it works
         self.max_lead_ns = context.config.max_lead_ms * 10**6
         self.allowed_lateness_ms = context.config.allowed_lateness_ms
-        self.declare_gap = producer.record_gap
-        self.streams = StreamTable(producer.record_gap, self.read_time_ns, self.max_lead_ns)
+        self.streams = StreamTable(self.declare_gap, self.read_time_ns, self.max_lead_ns)
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value
         self.required_metrics: BoolArray = np.zeros((0, 0), np.bool_)  # by source and by metric of the schema
         self.declared_counts: IntArray = np.zeros(0, np.int64)  # by source: readings per metric and window, or 0
-        self._producer = producer
+        self.producer = producer
+        self.metrics = context.metrics
+        self.on_shed: Callable[[IntArray], None] = lambda _: None  # gets the shed sources in each interval
         self._context = context
         self._config = context.config
         self._schema = Schema()
@@ -138,7 +127,6 @@ class PipelineInput:
         self._metric_indices: IndexArray | None = None  # the producer's for each of the schema's, if they differ
         self._early_slots = NO_INDICES
         self._newest_unknown_ns = 0  # among the readings that were refused with an unknown source or metric
-        self._request_log = RequestLog()
         self._logged_hints: set[str] = set()
         self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
         # A sender repeats its list in every window, and a name costs as much to resolve as a reading to use.
@@ -147,21 +135,25 @@ class PipelineInput:
 
     @property
     def graph(self) -> CompiledGraph:
-        return self._producer.view.graph
+        return self.producer.view.graph
 
     @property
     def close_error(self) -> RidethroughError | None:
-        return self._producer.close_error
+        return self.producer.close_error
 
     def read_time_ns(self) -> int:
         return int(self._context.read_time() * 1e9)
+
+    def declare_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
+        """No unsealed window of `sources` that starts before `until_ns` is covered, whichever input has them."""
+        self.producer.core.sealer.declare_gap(until_ns, sources, self._context.read_time())
 
     def compute_replay_start_ms(self) -> int:
         """Return the earliest time at which a reading of an open window can have been sent."""
         return self.get_schema().expiry_ms - self._config.max_lead_ms
 
     def get_schema(self) -> Schema:
-        deployment = self._producer.view.deployment
+        deployment = self.producer.view.deployment
         if (digests := (deployment.graph_digest, deployment.catalog_digest)) != self._digests:
             self._digests = digests
             self._update_schema()
@@ -174,7 +166,7 @@ class PipelineInput:
         return schema if (watermark_ns or 0) < schema.expiry_ms * 10**6 else replace(schema, expiry_ms=0)
 
     def _update_schema(self) -> None:
-        schema, view, names = self._schema, self._producer.view, self._producer.source_names
+        schema, view, names = self._schema, self.producer.view, self.producer.source_names
         was_required = self.required_metrics
         schema.update_names(names, view.graph.metrics, set(names).difference(view.catalog.source_names))
         self._resolve_source_list.cache_clear()
@@ -197,12 +189,12 @@ class PipelineInput:
             self._metric_indices[metrics] = np.arange(len(metrics))
         self._early_slots = compute_slots(self.name, names)
         if not len(was_required):
-            self._producer.record_gap(self._read_early_timestamps() + 1, np.arange(len(names)))
+            self.declare_gap(self._read_early_timestamps() + 1, np.arange(len(names)))
         else:  # readings with the added names were refused until now, possibly also of a window that has not begun
             is_added = self.required_metrics.copy()
             is_added[: was_required.shape[0], : was_required.shape[1]] &= ~was_required
             until_ns = max(self.read_time_ns(), self._newest_unknown_ns + 1)
-            self._producer.record_gap(until_ns, np.flatnonzero(is_added.any(axis=1)))
+            self.declare_gap(until_ns, np.flatnonzero(is_added.any(axis=1)))
 
     def _read_early_timestamps(self) -> IntArray | int:
         """Return the latest timestamp, by source, that a predecessor can have acknowledged."""
@@ -240,24 +232,29 @@ class PipelineInput:
         sources, unknown_names = self._resolve_source_list(bytes(watermark.sources))
         return self.parse_watermark(str(watermark.timestamp_ns)), sources, unknown_names
 
-    def advance_watermark(self, timestamp_ns: int, sources: IndexArray, stream: InputStream) -> None:
+    def list_distinct_sources(self, sources: IndexArray) -> IntArray:
         """`sources` may contain repeats and negative indices."""
         is_selected = np.zeros(len(self.source_values) - EXPIRED, np.bool_)  # the last entries absorb negative indices
         is_selected[sources] = True
-        selected = is_selected[:EXPIRED].nonzero()[0]
-        self.streams.record_rows(stream, selected.astype(np.int32), timestamp_ns)
-        self.set_watermarks(np.full(len(selected), timestamp_ns), selected)
+        return is_selected[:EXPIRED].nonzero()[0]
 
-    def set_watermarks(self, timestamps: IntArray, sources: IntArray) -> None:
+    def advance_watermark(self, timestamp_ns: int, sources: IndexArray, stream: InputStream) -> None:
+        """`sources` may contain repeats and negative indices."""
+        selected = self.list_distinct_sources(sources)
+        self.streams.record_rows(stream, selected.astype(np.int32), timestamp_ns)
+        self.set_watermarks(np.full(len(selected), timestamp_ns), selected, stream)
+
+    def set_watermarks(self, timestamps: IntArray, sources: IntArray, stream: InputStream) -> None:
         if len(is_shed := self._schema.is_shed):
             timestamps, sources = timestamps[~is_shed[sources]], sources[~is_shed[sources]]
         if len(sources):
-            self._producer.set_watermark(timestamps, sources)
+            self.producer.set_watermark(timestamps, sources, input=stream.input)
 
     def set_shed_sources(self, is_shed: BoolArray) -> None:
         """Drop the readings of these sources from now on. Call this again in each interval while any is shed."""
         is_affected = is_shed | self._schema.is_shed if len(self._schema.is_shed) else is_shed
-        self.streams.record_shed_sources(is_affected.nonzero()[0])
+        self.streams.record_shed_sources(affected := is_affected.nonzero()[0])
+        self.on_shed(affected)
         self._schema.is_shed = is_shed if is_shed.any() else is_shed[:0]
         source_streams = self.streams.source_streams
         used, admitted = (np.bincount(part + 1).nonzero()[0] - 1 for part in (source_streams, source_streams[~is_shed]))
@@ -266,82 +263,75 @@ class PipelineInput:
             if stream.is_shed:  # it may have had sources that are not known yet
                 stream.complete_since_ns = self.read_time_ns()
             stream.is_shed = stream.index in shed_streams
-        self._context.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
+        self.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
 
-    def submit_request(
-        self, readings: Readings, watermark_ns: int | None, stream: InputStream, body_digest: bytes
-    ) -> IngestReport:
-        """Apply an HTTP request, whose sender will not send the accepted readings again."""
-        if self.is_closed:
-            raise HttpError(503, f"the input of {quote_value(self.name)} has restarted; the request was not applied")
-        encoded = self._request_log.get_report(body_digest)
-        first = None if encoded is None else msgspec.json.decode(encoded, type=IngestReport)
-        report = IngestReport()
-        if first is None or first.future or first.shed or first.unknown:  # those readings may be valid by now
-            self._record_early_readings(readings)
-            report, refused = self._submit_parts([(stream, readings)], "http")
-            if report.accepted < len(readings.sources):
-                report.refused = _encode_refused_ranges(readings.sources, refused)
-        if first is not None and not report.accepted:
-            self._context.metrics.dropped_messages.labels("http", "duplicate").inc()
-            report = msgspec.structs.replace(first, duplicate=True)
-        elif report.accepted or report.repeated:
-            self._request_log.add_report(body_digest, msgspec.json.encode(report))
-        if watermark_ns is not None:
-            self.advance_watermark(watermark_ns, readings.sources, stream)
-        return report
-
-    def _record_early_readings(self, readings: Readings) -> None:
-        now_ns, window_ns, timestamps = self.read_time_ns(), self.graph.window_ms * 10**6, readings.timestamps
+    def record_early_readings(self, sources: IndexArray, timestamps: IntArray) -> None:
+        """Call this before readings are applied whose sender will not send them again."""
+        now_ns, window_ns = self.read_time_ns(), self.graph.window_ms * 10**6
         self._context.early_readings.record_time(now_ns)
         if timestamps.max(initial=0) >= (next_window_ns := (now_ns // window_ns + 1) * window_ns):
             max_timestamp_ns = now_ns + (self._config.max_lead_ms + 1000) * 10**6  # the producer reads the clock later
-            is_early = (timestamps >= next_window_ns) & (timestamps <= max_timestamp_ns) & (readings.sources >= 0)
+            is_early = (timestamps >= next_window_ns) & (timestamps <= max_timestamp_ns) & (sources >= 0)
             if not is_early.any():
                 return
             try:
-                slots = self._early_slots[readings.sources[is_early]]
+                slots = self._early_slots[sources[is_early]]
                 self._context.early_readings.record_timestamps(slots, timestamps[is_early])
             except OSError as error:
                 raise HttpError(503, f"cannot record readings of a window that has not begun: {error}") from None
 
     def submit_readings(self, parts: Sequence[tuple[InputStream, Readings]], protocol: str) -> IngestReport:
-        """Apply readings whose sender gets no report."""
-        report, _ = self._submit_parts(parts, protocol)
+        """Apply readings whose sender gets no report. The streams of `parts` have one input."""
+        report = IngestReport()
+        if not parts:
+            return report
+        kept_parts = [self.prepare_readings(stream, part, report) for stream, part in parts]
+        for (stream, _), part in zip(parts, kept_parts, strict=True):
+            self.streams.record_rows(stream, part.sources, part.timestamps)
+        kept = concatenate_readings(kept_parts)
+        self.record_outcomes(kept, self.producer.add_readings(*kept[:4], input=parts[0][0].input).outcomes, report)
+        self.count_report(protocol, report)
         if report.hint and protocol not in self._logged_hints:
             self._logged_hints.add(protocol)
             logger.warning("readings were refused", extra={"pipeline": self.name, "hint": report.hint})
         return report
 
-    def _submit_parts(
-        self, parts: Sequence[tuple[InputStream, Readings]], protocol: str
-    ) -> tuple[IngestReport, IntArray]:
-        """Return the report, and the refused rows among those that are not SHED or EXPIRED."""
+    def prepare_readings(self, stream: InputStream, readings: Readings, report: IngestReport) -> Readings:
+        """Return the rows that are not SHED or EXPIRED, with the producer's metric indices. Count the others."""
         self.get_schema()
-        report, kept_parts = IngestReport(), []
-        for stream, part in parts:
-            kept_parts.append(kept := self._remove_skipped_rows(part, report))
-            self.streams.record_rows(stream, kept.sources, kept.timestamps)
-            stream.newest_ns = max(stream.newest_ns, newest_ns := self._find_newest_time(part.timestamps))
-            if newest_ns > stream.complete_since_ns:  # an earlier backlog, as of a readmitted stream, is no overload
-                self.record_lag(stream, len(part.sources), newest_ns)
-        sources, metrics, timestamps, values, report.unknown_names = concatenate_readings(kept_parts)
-        if self._metric_indices is not None:
-            metrics = self._metric_indices[metrics]
-        sent = self._producer.add_readings(sources, metrics, timestamps, values)
-        for outcome in _OUTCOMES[:-1]:
-            setattr(report, outcome, getattr(report, outcome) + getattr(sent, outcome))
-        report.unknown, report.hint = report.unknown + sent.removed, sent.hint or msgspec.UNSET
+        self.record_arrival(stream, readings.timestamps)
+        kept = self._remove_skipped_rows(readings, report)
+        return kept if self._metric_indices is None else kept._replace(metrics=self._metric_indices[kept.metrics])
+
+    def record_arrival(self, stream: InputStream, timestamps: IntArray) -> None:
+        stream.newest_ns = max(stream.newest_ns, newest_ns := self._find_newest_time(timestamps))
+        if newest_ns > stream.complete_since_ns:  # an earlier backlog, as of a readmitted stream, is no overload
+            self.record_lag(stream, len(timestamps), newest_ns)
+
+    def record_outcomes(self, readings: Readings, outcomes: OutcomeArray, report: IngestReport) -> None:
+        """Add the outcomes of prepared `readings` to `report`."""
+        report.unknown_names = readings.unknown_names
+        if not len(outcomes):
+            report.accepted += len(readings.sources)
+            return
+        totals = np.bincount(outcomes, minlength=len(Outcome)).tolist()
+        for name in _OUTCOMES[:-1]:
+            setattr(report, name, getattr(report, name) + totals[Outcome[name.upper()]])
+        report.unknown, report.repeated = report.unknown + totals[Outcome.REMOVED], totals[Outcome.DUPLICATE]
+        if totals[Outcome.LATE]:
+            oldest_ns = int(readings.timestamps[outcomes == Outcome.LATE].min())
+            report.hint = describe_timestamp_unit(oldest_ns, self.read_time_ns()) or msgspec.UNSET
         if report.unknown:
-            self._newest_unknown_ns = max(self._newest_unknown_ns, self._find_newest_time(timestamps[sent.refused]))
-        if sent.removed:  # by an update since the readings were decoded
-            all_names = self._producer.source_names
-            names = [all_names[index] for index in np.unique(sources[sent.refused]).tolist() if index >= 0]
-            report.unknown_names += resolve_names(self._schema.sources, names)[1]
-        report.repeated = sent.duplicate
+            newest_ns = self._find_newest_time(readings.timestamps[outcomes > 0])
+            self._newest_unknown_ns = max(self._newest_unknown_ns, newest_ns)
+        if totals[Outcome.REMOVED]:  # by an update since the readings were decoded
+            all_names, removed = self.producer.source_names, np.unique(readings.sources[outcomes == Outcome.REMOVED])
+            names = [all_names[index] for index in removed.tolist()]
+            report.unknown_names += resolve_names(self.get_schema().sources, names)[1]
+
+    def count_report(self, protocol: str, report: IngestReport) -> None:
         counts = {outcome: getattr(report, outcome) for outcome in _OUTCOMES}
-        self.count_readings(protocol, counts | {"duplicate": sent.duplicate})
-        return report, sent.refused
+        self.count_readings(protocol, counts | {"duplicate": report.repeated})
 
     def record_lag(self, stream: InputStream, reading_count: int, newest_ns: int) -> None:
         lag_s = (self.read_time_ns() - newest_ns) / 1e9 + stream.poll_duration_s

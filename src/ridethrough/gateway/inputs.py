@@ -11,17 +11,24 @@ from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.connectors.c37118.adapter import receive_pmu_streams
 from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
+from ridethrough.gateway.connectors.http.forwarder import Forwarder
+from ridethrough.gateway.connectors.http.submission import HttpInput
 from ridethrough.gateway.early_readings import EarlyReadingRecord, find_default_path
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
+from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_busy_seconds
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.shedding import Shedder
+from ridethrough.model.config import split_address
 from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.epoch.owners import derive_owner
+from ridethrough.transport.tcp import TcpNetwork
 
 OPEN_TIMEOUT_S = 5.0
 _CHECK_INTERVAL_S = 1.0
+_REGISTRATION_POLL_INTERVAL_S, _MAX_REGISTRATION_POLL_COUNT = 0.005, 100
 _RECOVERY_TIME_S = 2.0  # an adapter that runs for this long has recovered from its failures
 
 
@@ -29,9 +36,9 @@ _RECOVERY_TIME_S = 2.0  # an adapter that runs for this long has recovered from 
 class _Entry:
     task: asyncio.Task[None]
     opened: asyncio.Event = field(default_factory=asyncio.Event)
-    pipeline: PipelineInput | None = None
+    http: HttpInput | None = None
     start_time: float = field(default_factory=time.monotonic)
-    attempt_count: int = 0  # to open `pipeline`
+    attempt_count: int = 0  # to open `http`
     failure_times: dict[str, float] = field(default_factory=dict)  # since when each adapter keeps failing
 
     async def run_adapter(self, label: str, run: Callable[[], Awaitable[None]]) -> None:
@@ -44,12 +51,26 @@ class _Entry:
 
 
 class InputRegistry:
-    def __init__(self, client: Client, config: GatewayConfig, metrics: GatewayMetrics) -> None:
+    def __init__(
+        self,
+        client: Client,
+        config: GatewayConfig,
+        metrics: GatewayMetrics,
+        membership: Membership,
+        network: TcpNetwork,
+    ) -> None:
+        """`network` drives `membership`."""
         self._client = client
+        self._membership, self._network = membership, network
+        membership.forwarder = self._forwarder = Forwarder(membership) if membership.is_enabled else None
         self._config = config
         self._metrics = metrics
         self._start_times: dict[str, int] = {}  # of the deployed pipelines; see `PipelineInput.start_ns`
         early_readings = EarlyReadingRecord(find_default_path(config.listen))
+        self._owner = membership.owner
+        has_fixed_port = split_address(config.listen)[1] != 0
+        if not membership.is_enabled and has_fixed_port and (identity := early_readings.read_identity()):
+            self._owner = derive_owner(identity)  # so that a restart keeps the sources, and needs no placer
         overload = OverloadController(read_busy_seconds(), time.monotonic())
         self._context = IngestContext(config, metrics, client.read_time, early_readings, overload)
         self._entries: dict[str, _Entry] = {}
@@ -63,20 +84,20 @@ class InputRegistry:
         tasks = [self._entries.pop(name).task for name in self._entries.keys() - deployed_names]
         for task in tasks:
             task.cancel()
-        for name in self._configured_names & deployed_names:
+        for name in filter(self._is_required, deployed_names):
             self._start_input(name)
         return tasks
 
-    async def open_input(self, name: str) -> PipelineInput:
+    async def open_input(self, name: str) -> HttpInput:
         if name not in self._start_times:
             raise HttpError(404, f"pipeline {quote_value(name)} is not deployed")
         entry = self._start_input(name)
-        if entry.pipeline is None:
+        if entry.http is None:
             with suppress(TimeoutError):
                 await asyncio.wait_for(entry.opened.wait(), OPEN_TIMEOUT_S)
-        if entry.pipeline is None:
+        if entry.http is None:
             raise HttpError(503, f"no placer sent the source list of {quote_value(name)} within {OPEN_TIMEOUT_S:g} s")
-        return entry.pipeline
+        return entry.http
 
     async def control_overload(self) -> None:
         """Adjust the shed sources of all pipelines to the load, until cancelled."""
@@ -87,18 +108,22 @@ class InputRegistry:
             shedder.apply_budget(self.list_pipelines(), controller.budget)
 
     def list_pipelines(self) -> list[PipelineInput]:
-        return [entry.pipeline for entry in self._entries.values() if entry.pipeline]
+        return [entry.http.pipeline for entry in self._entries.values() if entry.http]
 
     def list_problems(self) -> list[str]:
         """Describe each input that is blocked, cannot open or keeps failing."""
         problems, limit = [], time.monotonic() - OPEN_TIMEOUT_S
         for name, entry in self._entries.items():
-            if entry.pipeline is not None:
-                problems += [f"{label}: {text}" for label, text in entry.pipeline.problems.items() if text]
+            if entry.http is not None:
+                problems += [f"{label}: {text}" for label, text in entry.http.pipeline.problems.items() if text]
                 problems += [f"{label}: keeps failing" for label, since in entry.failure_times.items() if since < limit]
-            elif name in self._configured_names and (entry.attempt_count > 1 or entry.start_time < limit):
+            elif self._is_required(name) and (entry.attempt_count > 1 or entry.start_time < limit):
                 problems.append(f"pipeline {quote_value(name)}: its producer cannot open")
         return problems
+
+    def _is_required(self, name: str) -> bool:
+        """A member can own a shard of any pipeline. Another gateway opens an HTTP input at its first request."""
+        return self._membership.is_enabled or name in self._configured_names
 
     def _start_input(self, name: str) -> _Entry:
         if name not in self._entries:
@@ -108,22 +133,26 @@ class InputRegistry:
 
     async def _run_input(self, name: str) -> None:
         config, entry = self._config, self._entries[name]
+        opening = self._client.producer(name, config.allowed_lateness_ms, config.max_lead_ms, owner=self._owner)
         entry.attempt_count += 1
-        async with (
-            self._client.producer(name, config.allowed_lateness_ms, config.max_lead_ms) as producer,
-            asyncio.TaskGroup() as tasks,
-        ):
-            entry.pipeline = pipeline = PipelineInput(name, producer, self._context, self._start_times[name])
+        async with opening as producer, asyncio.TaskGroup() as tasks:
+            for _ in range(_MAX_REGISTRATION_POLL_COUNT):  # until then, first readings would be `not_owner`
+                if producer.core.claims.is_optimistic:
+                    break
+                await asyncio.sleep(_REGISTRATION_POLL_INTERVAL_S)
+            pipeline = PipelineInput(name, producer, self._context, self._start_times[name])
+            entry.http = http = HttpInput(pipeline, self._membership, self._forwarder, self._network)
             entry.opened.set()
             entry.failure_times.clear()
-            for adapter, label, run in self._create_adapters(name, entry.pipeline):
+            for adapter, label, run in self._create_adapters(name, pipeline):
                 tasks.create_task(run_with_retries(adapter, partial(entry.run_adapter, label, run), self._metrics))
             try:
                 while True:
                     await asyncio.sleep(_CHECK_INTERVAL_S)
                     await producer.advance_watermark(0, [])  # changes nothing, but raises if the producer has failed
             finally:
-                entry.pipeline, pipeline.is_closed = None, True
+                entry.http = None
+                http.close()
                 if name in self._start_times:  # the unsealed readings are lost
                     self._start_times[name] = pipeline.read_time_ns()
                 entry.opened.clear()
@@ -133,8 +162,8 @@ class InputRegistry:
     ) -> Iterator[tuple[str, str, Callable[[], Awaitable[None]]]]:
         """Yield each adapter's metric label, its description and its function."""
         if pmus := [pmu for pmu in self._config.pmus if pmu.pipeline == name]:
-            client = self._client
-            standby = StandbyMonitor(pipeline, client.subscribe, lambda: not client.is_cut_off, self._metrics)
+            probe = self._membership.probe
+            standby = StandbyMonitor(pipeline, self._client.subscribe, lambda: probe.reaches_majority, self._metrics)
             yield "c37118", "C37.118.2", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
         if self._config.kafka is not None:
             from ridethrough.gateway.connectors.kafka.clients import build_properties

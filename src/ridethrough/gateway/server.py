@@ -49,7 +49,7 @@ class Gateway:
         self._membership = membership
         self._network = network
         self._metrics = metrics
-        self._inputs = InputRegistry(client, config, self._metrics)
+        self._inputs = InputRegistry(client, config, metrics, membership, network)
         self._outputs = outputs
         self._metrics.connected.set_function(lambda: bool(self._epoch_number) and membership.probe.reaches_majority)
         self._epoch_number = 0

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.model.epoch.owners import REDUNDANT_HTTP, InputKey
 from ridethrough.solver.jit import compile_kernel
 
 NO_STREAM = -1
@@ -26,6 +27,7 @@ class InputCosts(NamedTuple):
 class InputStream:
     index: int
     complete_since_ns: int  # readings before this time may be missing
+    input: InputKey = REDUNDANT_HTTP  # with which its sources are claimed
     fixed_cost: float = 0.0  # the share of a reading's cost that remains if its source is shed but its stream is read
     poll_duration_s: float = 0.0  # for which a reading may wait, although each read returns the newest one
     is_shed: bool = False  # the adapter should not read or decode it
@@ -58,10 +60,10 @@ class StreamTable:
         self._read_time_ns = read_time_ns
         self._max_lead_ns = max_lead_ns
 
-    def open_stream(self, key: Hashable, complete_since_ns: int) -> InputStream:
-        """Return the stream that `key` identifies. `complete_since_ns` applies if it is new."""
+    def open_stream(self, key: Hashable, complete_since_ns: int, input: InputKey = REDUNDANT_HTTP) -> InputStream:
+        """Return the stream that `key` identifies. The other arguments apply if it is new."""
         if key not in self.streams:
-            self.streams[key] = InputStream(len(self.streams), complete_since_ns)
+            self.streams[key] = InputStream(len(self.streams), complete_since_ns, input)
         return self.streams[key]
 
     def extend_sources(self, source_count: int) -> None:

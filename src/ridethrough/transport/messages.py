@@ -364,28 +364,32 @@ class ForwardedReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metrics: bytes  # int32, or empty if the pipeline has one metric
     timestamps: bytes  # int64
     values: bytes  # float64
-    watermark_ns: int | None = None
-    watermark_sources: BitMap | None = None
+    watermark_ns: int
+    watermark_sources: BitMap | None
+    digest: bytes  # of the request's body
 
 
 class Forward(Message, frozen=True):
-    """HTTP readings between gateways: to the first owner of their shard, or from that owner to the next."""
+    """HTTP readings between gateways: to the primary of their shards, or from a primary to a backup.
+
+    The receiver handles it once it has `epoch`.
+    """
 
     sequence: int
     pipeline: str
-    catalog_digest: bytes
-    owners: tuple[int, ...]  # of the shard; a receiver with a later `generation` refuses it
-    generation: int
+    schema_digest: bytes
+    epoch: int
     readings: ForwardedReadings
-    is_ordered: bool = False  # the first owner has applied it
-    fences: tuple[Fence, ...] = ()  # from the first owner: what the receiver lacks
+    generation: int = 0  # of the shards, from their primary; 0 from any other gateway
+    fences: tuple[Fence, ...] = ()  # from the primary: what it has sealed, and what the backup lacks
+    is_snapshot: bool = False  # the first frame of a session, whose `fences` name all of its sources
 
 
 class ForwardReply(Message, frozen=True):
     sequence: int
+    pipeline: str
     outcomes: bytes = b""  # uint8 for each reading, or empty if all were accepted
-    refusal: str | None = None
-    epoch: int = 0
+    refusal_epoch: int = 0  # the receiver's epoch, if the frame's owners or pipeline version are outdated in it
 
 
 class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):

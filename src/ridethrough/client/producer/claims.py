@@ -221,6 +221,11 @@ class ClaimTable:
         return min(self._next_send_time, self._leaves.send_requests(now.monotonic))
 
     @property
+    def is_optimistic(self) -> bool:
+        """Whether the readings of an unowned source are accepted before its grant."""
+        return self._is_optimistic
+
+    @property
     def needs_advance(self) -> bool:
         return self._needs_leaf_requests or self._next_send_time <= self._last_send_time + CLAIM_INTERVAL
 

@@ -227,7 +227,7 @@ class WindowSealer:
             lead_ns = timestamp_ns - int(wall_time * 1e9)
             if hint := describe_timestamp_unit(timestamp_ns, int(wall_time * 1e9)):
                 raise InvalidInputError(f"the watermark's {hint}")
-            if lead_ns > self._lead_ns + self._window_ns or timestamp_ns < 0:
+            if timestamp_ns > self.find_watermark_limit(wall_time) or timestamp_ns < 0:
                 raise InvalidInputError(
                     f"timestamp_ns {timestamp_ns} is {lead_ns / 1e9:.1f} s from the fleet's time; a watermark may "
                     f"lead it by max_lead_ms plus one window ({(self._lead_ns + self._window_ns) / 1e9:g} s)"
@@ -250,6 +250,17 @@ class WindowSealer:
         """Close the windows of `sources` before `closed_ns`. No uncollected one before either time is whole."""
         np.maximum.at(self._gap_ends, sources, max(closed_ns, start_ns))
         self._log.seal_until(sources, closed_ns + self._window_ns - 1)
+
+    def record_observation(self, sources: IndexArray, timestamps: IntArray) -> None:
+        """A predecessor, whose readings this sealer gets, has observed `sources` since `timestamps`."""
+        self._log.record_observation(sources, timestamps)
+
+    def seal_until(self, sources: IndexArray, timestamps: IntArray) -> None:
+        """Seal what that predecessor has sealed. Unlike a watermark, this says nothing about a jump."""
+        self._log.seal_until(sources, timestamps)
+
+    def find_watermark_limit(self, wall_time: float) -> int:
+        return int(wall_time * 1e9) + self._lead_ns + self._window_ns
 
     def restart_observation(self, sources: IndexArray) -> None:
         """Cover no uncollected window of `sources` that has a reading, and observe them anew."""

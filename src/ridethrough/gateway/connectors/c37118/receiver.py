@@ -22,6 +22,7 @@ from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets
+from ridethrough.model.epoch.owners import InputKey, InputKind
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +34,7 @@ _READS_PER_SECOND = 20_000  # above this, the poll interval grows
 _SOCKETS_PER_BATCH = 2000
 _REQUEST_INTERVAL_S = 0.1  # between the configuration requests of one connection
 _PROBE_INTERVAL_S = 1.0
+_INPUT = InputKey(InputKind.C37118, is_redundant=True)  # every gateway that has a station's stream is its replica
 _FIXED_COST = 0.7  # see `InputStream.fixed_cost`, and journal/bugs/H11-*.md for its measurement
 
 
@@ -52,7 +54,7 @@ class FrameReceiver:
         self._configs = configs
         self._metrics = metrics
         self._poller = SocketPoller(len(configs), self.decoder)
-        self._stream = pipeline.streams.open_stream(PROTOCOL, 0)  # each connection's first frame declares its gap
+        self._stream = pipeline.streams.open_stream(PROTOCOL, 0, _INPUT)  # a connection's first frame declares its gap
         self._stream.fixed_cost = _FIXED_COST
         self._connections: dict[int, Connection] = {}  # by device
         self._configurations: dict[int, Configuration] = {}  # that `decoder` has
@@ -153,7 +155,7 @@ class FrameReceiver:
         if parts:
             self._pipeline.submit_readings([(self._stream, part.readings) for part in parts], PROTOCOL)
             sources, boundaries = np.concatenate([part.watermarks for part in parts]).T.copy()
-            self._pipeline.set_watermarks(boundaries, sources)
+            self._pipeline.set_watermarks(boundaries, sources, self._stream)
         return count
 
     def _decode_remainder(self, device: int, start: int, end: int) -> list[DecodedFrames]:

@@ -15,12 +15,11 @@ from aiohttp import web
 
 from ridethrough.gateway.config import IngestLimits
 from ridethrough.gateway.connectors.http.limits import ExpiringMap, TokenBucket
+from ridethrough.gateway.connectors.http.request_log import compute_body_digest
 from ridethrough.gateway.formats.readings import UNKNOWN
 from ridethrough.gateway.http_errors import HttpError, parse_query
-from ridethrough.gateway.ingest import FORMAT_COSTS, InputFormat, PipelineInput, load_decoder
+from ridethrough.gateway.ingest import FORMAT_COSTS, InputFormat, load_decoder
 from ridethrough.gateway.inputs import InputRegistry
-from ridethrough.gateway.request_log import compute_body_digest
-from ridethrough.gateway.streams import InputStream
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.reports.status import ErrorResponse
@@ -32,7 +31,11 @@ _CLIENT_LIFETIME_S = 300.0
 _REQUEST_COSTS = {name: costs._replace(message=costs.message + 200_000) for name, costs in FORMAT_COSTS.items()}
 
 
-class ReadingParameters(msgspec.Struct, forbid_unknown_fields=True):
+class WatermarkParameters(msgspec.Struct, forbid_unknown_fields=True):
+    redundant: bool = False  # this gateway gets every reading of the request's sources
+
+
+class ReadingParameters(WatermarkParameters):
     watermark_ns: str | None = None
 
 
@@ -55,26 +58,29 @@ class IngestHandlers:
         parameters = parse_query(request, ReadingParameters)
         input_format: InputFormat = "arrow" if request.content_type in _ARROW_CONTENT_TYPES else "json"
         decode = load_decoder(input_format)
-        if _open_stream(await self._inputs.open_input(request.match_info["pipeline"]), request).is_shed:
+        http = await self._inputs.open_input(request.match_info["pipeline"])
+        if http.is_client_shed(http.open_stream(_get_client_key(request), parameters.redundant)):
             message = "the gateway is overloaded and has shed this client's sources; the request was not applied"
             raise _build_limit_error(message, 1, web.HTTPServiceUnavailable)
         async with self._read_body(request, usage, self._limits.max_request_bytes) as body:
-            pipeline = await self._inputs.open_input(request.match_info["pipeline"])
-            watermark_ns = (
-                None if parameters.watermark_ns is None else pipeline.parse_watermark(parameters.watermark_ns)
-            )
-            stream = _open_stream(pipeline, request)
+            http = await self._inputs.open_input(request.match_info["pipeline"])
+            pipeline, text = http.pipeline, parameters.watermark_ns
+            watermark_ns = None if text is None else pipeline.parse_watermark(text)
             digest = await compute_body_digest(body)
             readings = await decode(body, pipeline.get_request_schema(watermark_ns))
+            stream = http.open_stream(_get_client_key(request), parameters.redundant)
             stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
-            return create_json_response(pipeline.submit_request(readings, watermark_ns, stream, digest))
+            return create_json_response(await http.submit_readings(readings, watermark_ns, stream, digest))
 
     async def post_watermark(self, request: web.Request) -> web.Response:
         usage = self._admit_request(request)
+        parameters = parse_query(request, WatermarkParameters)
         async with self._read_body(request, usage, self._limits.max_request_bytes) as body:
-            pipeline = await self._inputs.open_input(request.match_info["pipeline"])
-            timestamp_ns, sources, unknown_names = pipeline.decode_watermark(body)
-        pipeline.advance_watermark(timestamp_ns, sources, _open_stream(pipeline, request))
+            http = await self._inputs.open_input(request.match_info["pipeline"])
+            timestamp_ns, sources, unknown_names = http.pipeline.decode_watermark(body)
+        await http.submit_watermark(
+            timestamp_ns, sources, http.open_stream(_get_client_key(request), parameters.redundant)
+        )
         return create_json_response({"unknown": int((sources == UNKNOWN).sum()), "unknown_names": unknown_names})
 
     def _admit_request(self, request: web.Request) -> _ClientUsage:
@@ -121,10 +127,6 @@ class IngestHandlers:
 
 def _get_client_key(request: web.Request) -> tuple[str | None, str]:
     return request.remote, request.headers["Authorization"].split()[-1]
-
-
-def _open_stream(pipeline: PipelineInput, request: web.Request) -> InputStream:
-    return pipeline.streams.open_stream(_get_client_key(request), pipeline.start_ns)
 
 
 async def _receive_body(request: web.Request, timeout_s: float, reserve_bytes: Callable[[int], None]) -> bytes:

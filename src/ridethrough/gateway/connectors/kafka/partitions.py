@@ -35,6 +35,7 @@ from ridethrough.gateway.connectors.kafka.topics import TopicMonitor
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.streams import InputStream
+from ridethrough.model.epoch.owners import InputKey, InputKind
 from ridethrough.model.errors import RidethroughError
 
 logger = logging.getLogger(__name__)
@@ -446,7 +447,8 @@ class PartitionSet:
             self._positions[partition] = self._create_cursor(offset, end), gap_end_ns
 
     def _open_stream(self, partition: int) -> InputStream:
-        return self._pipeline.streams.open_stream((PROTOCOL, self._config.topic, partition), 0)
+        key = InputKey(InputKind.KAFKA, is_redundant=True, name=self._config.topic)
+        return self._pipeline.streams.open_stream((PROTOCOL, self._config.topic, partition), 0, key)
 
     def _find_open_transactions(self, report: str) -> None:
         """A transaction blocks its partition once it has been open for a deadline. A shorter one may cost no window."""

@@ -1,0 +1,285 @@
+"""The `Node` that carries HTTP readings to the owners of their shards. Performs no I/O and reads no clock.
+
+Any gateway dispatches a request to the *primaries*, the shards' first owners. A primary decides the outcomes and seals
+the windows. Its *backup*, the second owner, logs the accepted readings, and replays them if an epoch promotes it.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+
+import numpy as np
+
+from ridethrough.client.producer.reports import NO_OUTCOMES, OutcomeArray
+from ridethrough.gateway.connectors.http.backup import Backup
+from ridethrough.gateway.connectors.http.dispatcher import Dispatcher
+from ridethrough.gateway.connectors.http.operations import NO_READINGS, Completion, Operation
+from ridethrough.gateway.connectors.http.primary import Primary
+from ridethrough.gateway.connectors.http.reordering import ReorderBuffer
+from ridethrough.gateway.connectors.http.shard_map import ShardMap
+from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.gateway.membership import Membership
+from ridethrough.model.arrays import BoolArray, IndexArray
+from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.epoch.membership import LEASE_MS
+from ridethrough.transport.messages import Forward, ForwardReply, Message
+from ridethrough.transport.node import Instant, Link, ProtocolError
+from ridethrough.transport.pool import LinkPool
+
+logger = logging.getLogger(__name__)
+
+CUT_OFF_REASON = "the gateway is cut off: neither most placers nor most relays have confirmed its epoch"
+HOLD_TIMEOUT = 2.0  # seconds for which a frame may wait for an epoch or a lease; this bounds their memory
+UNREACHABLE_TIMEOUT = 1.0  # seconds without a backup's answer, after which the placers are asked to replace it
+LEASE_GRACE_PERIOD = 0.5  # seconds for which requests wait for a lease that a stall has let expire
+BACKLOG_END = 0  # the `sequence` of an empty frame that follows the operations that waited for an epoch
+CLOCK_SEAL_INTERVAL = 0.005  # between the checks for windows that the producer's timer has sealed
+
+
+class PipelineForwarder:
+    def __init__(
+        self,
+        producer: ShardProducer,
+        membership: Membership,
+        find_link: Callable[[int], Link | None],
+        sequences: "count[int]",
+        now: Instant,
+    ) -> None:
+        self.map = producer.create_map()
+        self.dispatcher = Dispatcher(self.map, self._send_part, sequences)
+        self.primary = Primary(producer, self.map, sequences)
+        self.backup = Backup()
+        self._producer = producer
+        self._membership = membership
+        self._find_link = find_link
+        self._incoming = ReorderBuffer()
+        self._has_new_primaries = False  # which wait for the end of this gateway's backlog
+        self._sealer = producer.sealer
+        self._compared: tuple[EpochRecord | None, ShardMap | None, bool] = (None, None, False)
+        self._adopt_map(None, now)
+
+    def update_map(self, now: Instant) -> None:
+        """Follow the producer's view. Every entry point calls this first."""
+        if self._producer.view is not self.map.view or self._producer.sealer is not self._sealer:
+            if self._producer.sealer is not self._sealer:
+                self._sealer = self._producer.sealer
+                self.primary.restart_sessions()
+            previous, self.map = self.map, self._producer.create_map()
+            self._adopt_map(previous, now)
+
+    def may_accept(self, now: float) -> bool:
+        """Whether the lease holds for the shards of `map`, which may be of an earlier epoch than the lease."""
+        record = self._membership.record
+        if record is None or not self._membership.has_lease(now):
+            return False
+        if record.epoch.number <= self.map.epoch_number:
+            return True
+        if self._compared[0] is not record or self._compared[1] is not self.map:
+            shards = record.epoch.find_ownership(self.map.view.deployment.name).shards
+            self._compared = record, self.map, shards == self.map.shards
+        return self._compared[2]
+
+    def handle_frame(self, link: Link, frame: Forward, now: Instant) -> None:
+        """`map` has at least the frame's epoch."""
+        reply = partial(self._send_reply, link, frame.sequence)
+        if frame.sequence == BACKLOG_END:
+            self._incoming.record_backlog_end(link, frame.epoch)
+        elif frame.schema_digest != self.map.schema_digest:
+            reply(None)
+        elif frame.generation:
+            reply(NO_OUTCOMES if self.backup.apply_frame(frame, self.map) else None)
+        else:
+            self._incoming.add_operation(self.map.decode_operation(frame.readings), reply)
+
+    def advance(self, now: Instant) -> float:
+        if not self._membership.has_lease(now.monotonic - LEASE_GRACE_PERIOD):
+            self.dispatcher.fail_requests(CUT_OFF_REASON)
+        elif self.may_accept(now.monotonic):
+            self.dispatcher.send_parts()
+            if self._has_new_primaries:
+                self._has_new_primaries = False
+                for link in filter(None, map(self._find_link, self.map.peers)):
+                    link.send(self.map.create_frame(BACKLOG_END, NO_READINGS))
+            for operation, reply in self._incoming.take_operations(now.monotonic):
+                self.primary.apply_operation(operation, reply, now)
+        self.primary.send_frames(self._find_link, now.monotonic)
+        self.primary.collect_commits(now.monotonic)
+        next_time = self.dispatcher.expire_requests(now.monotonic)
+        if self._incoming.timeout_time > now.monotonic:  # otherwise it waits for the lease
+            next_time = min(next_time, self._incoming.timeout_time)
+        if self.map.peers:
+            for backup in self.primary.list_stalled_backups(now.monotonic - UNREACHABLE_TIMEOUT):
+                self._membership.report_unreachable(backup, now.monotonic)
+            seal_delay = max(self._producer.sealer.clock_seal_time - now.wall, CLOCK_SEAL_INTERVAL)
+            next_time = min(next_time, now.monotonic + seal_delay)
+        graph = self.map.view.graph
+        expiry_ns = graph.find_first_open_window(now.wall) * graph.window_ms * 10**6
+        self.primary.log.remove_expired(expiry_ns)
+        self.backup.log.remove_expired(expiry_ns)
+        return next_time
+
+    def _send_part(self, primary: int, sequence: int, operation: Operation) -> bool:
+        if primary == self._producer.core.owner:
+            self._incoming.add_operation(operation, partial(self._record_local_reply, sequence))
+        elif (link := self._find_link(primary)) is not None:
+            link.send(self.map.create_frame(sequence, operation))
+        else:
+            return False
+        return True
+
+    def _send_reply(self, link: Link, sequence: int, outcomes: OutcomeArray | None) -> None:
+        result = (b"", self.map.epoch_number) if outcomes is None else (outcomes.tobytes(), 0)
+        link.send(ForwardReply(sequence, self.map.view.deployment.name, *result))
+
+    def _record_local_reply(self, sequence: int, outcomes: OutcomeArray | None) -> None:
+        result = (NO_OUTCOMES, self.map.epoch_number) if outcomes is None else (outcomes, 0)
+        self.dispatcher.handle_reply(sequence, *result)
+
+    def _adopt_map(self, previous: ShardMap | None, now: Instant) -> None:
+        shard_map, backup = self.map, self.backup
+        backup.set_map(shard_map)
+        was_primary, previous_starts = np.zeros(shard_map.source_count, np.bool_), shard_map.start_times.copy()
+        metric_indices: IndexArray | None = None
+        if previous is not None:
+            was_primary[: previous.source_count] = previous.is_primary
+            created_ns = previous.view.record.epoch.created_ms * 10**6  # a merge can raise a start time that has passed
+            previous_starts[: previous.source_count] = np.maximum(previous.start_times, created_ns)
+            if (old := previous.view.graph.metrics) != (new := shard_map.view.graph.metrics):
+                metric_indices = np.array([*(new.index(name) if name in new else -1 for name in old), -1], np.int32)
+                backup.log.remap_metrics(metric_indices)
+                self._incoming.remap_metrics(metric_indices)
+        # This gateway may have skipped the epochs in which others had a source.
+        is_continuous = (backup.synced_epochs >= shard_map.join_epochs) & (shard_map.start_times <= previous_starts)
+        is_kept = was_primary & shard_map.is_primary & is_continuous
+        is_lost = was_primary & ~is_kept
+        self._producer.abandon_sources((is_lost & shard_map.is_forwarded).nonzero()[0], now)
+        self.primary.set_map(shard_map, is_lost, metric_indices)
+        if (is_gained := shard_map.is_primary & ~is_kept).any():
+            self._take_over_sources(is_gained & shard_map.is_forwarded, now)
+            backup.log.remove_sources(is_gained)
+            if previous is not None and previous.shards != shard_map.shards:
+                self._incoming.wait_for_backlogs(shard_map.epoch_number, len(shard_map.peers), now.monotonic)
+        self._has_new_primaries |= previous is None or previous.shards != shard_map.shards
+        backup.synced_epochs[shard_map.is_primary] = shard_map.epoch_number
+        self._producer.record_map(shard_map)
+        self.dispatcher.set_map(shard_map, metric_indices)
+
+    def _take_over_sources(self, is_gained: BoolArray, now: Instant) -> None:
+        shard_map, backup, epoch = self.map, self.backup, self.map.view.record.epoch
+        has_log = is_gained & (shard_map.join_epochs > 0) & (backup.synced_epochs >= shard_map.join_epochs)
+        operations = backup.log.list_operations(has_log)
+        self._producer.replay_log(backup, has_log.nonzero()[0], operations, now)
+        for operation in operations:
+            self.primary.log.add_operation(operation)
+        # A predecessor that is cut off accepts readings until its lease ends, and they may lead the clock.
+        now_ns, start_times = int(now.wall * 1e9), shard_map.start_times
+        bound_ns = now_ns + (LEASE_MS + max((item.max_lead_ms for item in epoch.gateways), default=0)) * 10**6
+        delay_ns = max(now_ns - epoch.created_ms * 10**6, 0) * (start_times > (epoch.created_ms + LEASE_MS) * 10**6)
+        is_unknown = is_gained & ~has_log & (shard_map.join_epochs > 0)
+        until_ns = np.where(is_unknown, np.maximum(start_times, bound_ns), start_times + delay_ns)
+        self._producer.close_windows(until_ns[is_gained], is_gained.nonzero()[0], now)
+
+
+class Forwarder:
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._links = LinkPool(membership.network, lambda *_: None)
+        self._addresses: dict[int, str] = {}  # of the other gateways, by incarnation
+        self._record: EpochRecord | None = None
+        self._sequences = count(1)
+        self._pipelines: dict[str, PipelineForwarder] = {}
+        # By link, pipeline, and whether they are a primary's: the frames that wait, each with its expiry time.
+        self._held: dict[tuple[Link, str, bool], deque[tuple[float, Forward]]] = {}
+
+    def open_pipeline(self, name: str, producer: ShardProducer, now: Instant) -> PipelineForwarder:
+        """Call `advance` afterwards, and after each change of the producer's view."""
+        self._pipelines[name] = PipelineForwarder(producer, self._membership, self._find_link, self._sequences, now)
+        return self._pipelines[name]
+
+    def close_pipeline(self, name: str, pipeline: PipelineForwarder) -> None:
+        if self._pipelines.get(name) is pipeline:
+            del self._pipelines[name]
+        pipeline.dispatcher.fail_requests(f"the input of pipeline {name!r} has closed")
+
+    def submit_request(
+        self, name: str, operation: Operation, now: Instant, on_done: Callable[[Completion], None]
+    ) -> None:
+        """Call `advance` afterwards, unless `on_done` has been called. `on_done` must not call back."""
+        pipeline = self._pipelines[name]
+        pipeline.update_map(now)
+        pipeline.dispatcher.submit_request(operation, now.monotonic, on_done)
+        if not pipeline.map.peers:  # saves an iteration of the event loop
+            pipeline.advance(now)
+
+    def handle_message(self, link: Link, message: Message, now: Instant) -> None:
+        if isinstance(message, Forward):
+            frames = self._held.setdefault(key := (link, message.pipeline, message.generation > 0), deque())
+            frames.append((now.monotonic + HOLD_TIMEOUT, message))
+            self._handle_frames(key, now)
+        elif isinstance(message, ForwardReply) and (pipeline := self._pipelines.get(message.pipeline)):
+            pipeline.update_map(now)
+            outcomes = np.frombuffer(message.outcomes, np.uint8)
+            pipeline.dispatcher.handle_reply(message.sequence, outcomes, message.refusal_epoch)
+            pipeline.primary.handle_reply(link, message)
+
+    def handle_close(self, link: Link, now: Instant) -> None:
+        self._held = {key: frames for key, frames in self._held.items() if key[0] is not link}
+        if (address := self._links.handle_close(link, now.monotonic)) is not None:
+            self._record_disconnection(next(key for key, item in self._addresses.items() if item == address), link)
+
+    def advance(self, now: Instant) -> float:
+        if (record := self._membership.record) is not self._record and record is not None:
+            self._update_links(record, now)
+        next_time = self._links.advance(now.monotonic)
+        for key in list(self._held):
+            try:
+                self._handle_frames(key, now)
+            except ProtocolError:
+                logger.exception("closed the link of a gateway that sent a malformed frame")
+                self._close_link(key[0], now)
+            if (frames := self._held.get(key)) and frames[0][0] <= now.monotonic:
+                self._close_link(key[0], now)
+        for pipeline in self._pipelines.values():
+            pipeline.update_map(now)
+            next_time = min(next_time, pipeline.advance(now))
+        return next_time
+
+    def _handle_frames(self, key: tuple[Link, str, bool], now: Instant) -> None:
+        link, name, is_from_primary = key
+        if (pipeline := self._pipelines.get(name)) is None or (frames := self._held.get(key)) is None:
+            return
+        pipeline.update_map(now)
+        if is_from_primary or pipeline.may_accept(now.monotonic):
+            while frames and frames[0][1].epoch <= pipeline.map.epoch_number:
+                pipeline.handle_frame(link, frames.popleft()[1], now)
+        if not frames:
+            del self._held[key]
+
+    def _close_link(self, link: Link, now: Instant) -> None:
+        """Dropping only some of a link's frames would leave a hole in a session."""
+        link.close()
+        self.handle_close(link, now)
+
+    def _update_links(self, record: EpochRecord, now: Instant) -> None:
+        """While no gateway is up, the shards keep owners that the placers take to be down."""
+        owners = {owner for item in record.epoch.ownerships for shard in item.shards for owner in shard.owners}
+        members = (item for item in record.epoch.gateways if item.incarnation or item.last_incarnation in owners)
+        addresses = {item.incarnation or item.last_incarnation: item.address for item in members}
+        addresses.pop(self._membership.owner, None)
+        for owner, address in self._addresses.items():
+            if addresses.get(owner) != address:
+                self._record_disconnection(owner, self._links.get_link(address))
+        self._links.retain_addresses({address for _, address in addresses.items() & self._addresses.items()})
+        self._record, self._addresses = record, addresses
+        self._links.set_addresses(set(addresses.values()), now.monotonic)
+
+    def _record_disconnection(self, owner: int, link: Link | None) -> None:
+        if link is not None:
+            for pipeline in self._pipelines.values():
+                pipeline.dispatcher.handle_disconnection(owner)
+                pipeline.primary.handle_close(link)
+
+    def _find_link(self, owner: int) -> Link | None:
+        return self._links.get_link(self._addresses.get(owner, ""))

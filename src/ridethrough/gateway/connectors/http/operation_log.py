@@ -1,0 +1,83 @@
+"""The accepted readings of the windows that are not due, as both owners of a shard keep them. Reads no clock."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
+
+MAX_LOGGED_READINGS = 2**24  # 24 bytes each
+_ENTRY_OVERHEAD = 64  # the memory of an entry's objects, in readings
+
+
+@dataclass(eq=False, slots=True)
+class _Entry:
+    operation: Operation
+    newest_ns: int
+
+
+class OperationLog:
+    def __init__(self, on_overflow: Callable[[Operation], None]) -> None:
+        """`on_overflow` gets the oldest readings when they are removed before they are due."""
+        self.max_size = MAX_LOGGED_READINGS
+        self.expiry_ns = 0  # earlier readings may have been removed
+        self._on_overflow = on_overflow
+        self._entries: deque[_Entry] = deque()
+        self._by_digest: dict[bytes, list[_Entry]] = {}
+        self._size = 0
+
+    def add_operation(self, operation: Operation) -> None:
+        if len(operation.sources):
+            self._entries.append(entry := _Entry(operation, int(operation.timestamps.max())))
+            self._by_digest.setdefault(operation.digest, []).append(entry)
+            self._size += len(operation.sources) + _ENTRY_OVERHEAD
+        while self._size > self.max_size:
+            self._on_overflow(self._remove_oldest())
+
+    def remove_expired(self, expiry_ns: int) -> None:
+        self.expiry_ns = max(self.expiry_ns, expiry_ns)
+        while self._entries and self._entries[0].newest_ns < expiry_ns:
+            self._remove_oldest()
+
+    def remove_sources(self, is_removed: BoolArray) -> None:
+        self._rewrite_entries(lambda operation: _select_sources(operation, ~is_removed))
+
+    def remap_metrics(self, new_indices: IndexArray) -> None:
+        self._rewrite_entries(lambda operation: operation.remap_metrics(new_indices))
+
+    def list_operations(self, is_selected: BoolArray) -> list[Operation]:
+        return [_select_sources(entry.operation, is_selected) for entry in self._entries]
+
+    def find_replayed_rows(self, operation: Operation, metric_count: int) -> IntArray:
+        """Return the rows of `operation` that an operation with the same digest has added."""
+        if not operation.digest or not (entries := self._by_digest.get(operation.digest)):
+            return NO_INDICES
+        if any(all(map(np.array_equal, entry.operation[:3], operation[:3])) for entry in entries):
+            return np.arange(len(operation.sources))
+        logged = concatenate_operations([entry.operation for entry in entries])
+        both = concatenate_operations([operation, logged])
+        time_ranks = np.unique(both.timestamps, return_inverse=True)[1]
+        keys = (both.sources.astype(np.int64) * (metric_count + 1) + both.metrics) * len(time_ranks) + time_ranks
+        row_count = len(operation.sources)
+        return np.intersect1d(keys[:row_count], keys[row_count:], return_indices=True)[1].astype(np.int64)
+
+    def _remove_oldest(self) -> Operation:
+        operation = self._entries.popleft().operation
+        (entries := self._by_digest[operation.digest]).pop(0)
+        if not entries:
+            del self._by_digest[operation.digest]
+        self._size -= len(operation.sources) + _ENTRY_OVERHEAD
+        return operation
+
+    def _rewrite_entries(self, rewrite: Callable[[Operation], Operation]) -> None:
+        entries, self._entries, self._by_digest, self._size = self._entries, deque(), {}, 0
+        for entry in entries:
+            self.add_operation(rewrite(entry.operation))
+
+
+def _select_sources(operation: Operation, is_selected: BoolArray) -> Operation:
+    mask = is_selected.take(operation.sources)
+    return operation if mask.all() else operation.select_rows(mask.nonzero()[0])

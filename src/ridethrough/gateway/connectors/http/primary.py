@@ -1,0 +1,263 @@
+"""A shard's first owner: applies operations, replicates them, and commits them. Reads no clock.
+
+An operation is answered once the backups of its sources have everything that preceded the answer. A sealed row leaves
+once the backup knows that its window is closed. A *session* with a backup starts with a snapshot, which has no readings
+but fences the windows that the backup lacks. So nothing is ever sent twice: after any loss, a new session starts.
+experiments/models/http_forwarding.pml checks these rules.
+"""
+
+import logging
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import count
+from typing import NamedTuple
+
+import numpy as np
+
+from ridethrough.client.producer.kernels import NEVER
+from ridethrough.client.producer.reports import Outcome, OutcomeArray
+from ridethrough.gateway.connectors.http.dispatcher import MAX_REQUEST_TIMEOUT
+from ridethrough.gateway.connectors.http.operation_log import OperationLog
+from ridethrough.gateway.connectors.http.operations import (
+    FAILED,
+    NO_READINGS,
+    REPLAYED,
+    Operation,
+    list_labels,
+    split_operation,
+)
+from ridethrough.gateway.connectors.http.reordering import Reply
+from ridethrough.gateway.connectors.http.shard_map import NO_OWNER, Route, ShardMap
+from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
+from ridethrough.model.compiled_graph import MAX_LEAD_MS
+from ridethrough.model.epoch.owners import Fence
+from ridethrough.model.errors import RidethroughError
+from ridethrough.transport.messages import ForwardReply
+from ridethrough.transport.node import Instant, Link
+
+logger = logging.getLogger(__name__)
+
+
+class _SentFrame(NamedTuple):
+    sequence: int
+    sources: IntArray  # of its fences
+    closed_times: IntArray
+    send_time: float
+
+
+@dataclass(eq=False)
+class _Session:
+    route: Route
+    sources: IntArray
+    link: Link | None = None  # on which the snapshot was sent
+    min_epoch: int = 0  # of the latest refusal
+    unsent: list[Operation] = field(default_factory=list)
+    unacknowledged: deque[_SentFrame] = field(default_factory=deque)
+    acknowledged_sequence: int = 0
+    stall_time: float = math.inf  # since which the backup owes an answer
+
+    def restart(self) -> None:
+        self.link = None
+        self.unacknowledged.clear()
+
+
+@dataclass(eq=False, slots=True)
+class _Commit:
+    operation: Operation
+    outcomes: OutcomeArray
+    reply: Reply
+    expiry_time: float
+    route_labels: list[int]
+    required: list[tuple[_Session, int]] | None = None  # sequences; None until its frames are sent
+
+
+class Primary:
+    """Arrays are by the producer's own source index."""
+
+    def __init__(self, producer: ShardProducer, shard_map: ShardMap, sequences: "count[int]") -> None:
+        self.log = OperationLog(lambda _: None)  # identifies the readings of a repeated request
+        self._producer = producer
+        self._map = shard_map
+        self._sequences = sequences
+        self._sessions: dict[int, _Session] = {}  # by route label
+        self._commits: deque[_Commit] = deque()
+        self._confirmed_times = NO_INDICES  # a backup knows that the windows before this time are closed
+        self._backup_gaps = NO_INDICES  # bind only a backup, which lacks the producer's record of refused readings
+        self._sent_closed_times = self._sent_gaps = NO_INDICES  # NEVER for a source that is not replicated
+
+    def set_map(self, shard_map: ShardMap, is_lost: BoolArray, new_metric_indices: IndexArray | None) -> None:
+        """`is_lost` marks the sources that another gateway may have led since the previous map."""
+        self._map, previous = shard_map, {session.route: session for session in self._sessions.values()}
+        self._confirmed_times, self._backup_gaps, self._sent_closed_times, self._sent_gaps = (
+            np.pad(array, (0, shard_map.source_count - len(array)))
+            for array in (self._confirmed_times, self._backup_gaps, self._sent_closed_times, self._sent_gaps)
+        )
+        if new_metric_indices is not None:
+            self.log.remap_metrics(new_metric_indices)
+        if is_lost.any():  # the other gateway may have covered a window without the unconfirmed readings
+            self.log.remove_sources(is_lost)
+        self._sessions, is_replicated = {}, np.zeros(shard_map.source_count, np.bool_)
+        for label in list_labels(shard_map.route_labels[:-1][shard_map.is_primary]):
+            if (route := shard_map.routes[label]).backup != NO_OWNER:
+                sources = (shard_map.route_labels == label).nonzero()[0]
+                session = self._sessions[label] = previous.get(route) or _Session(route, NO_INDICES)
+                if not np.array_equal(session.sources, sources) or is_lost[sources].any():
+                    session.sources = sources
+                    session.restart()
+                is_replicated[sources] = True
+        is_tracked = is_replicated & shard_map.is_forwarded
+        for sent in (self._sent_closed_times, self._sent_gaps):
+            sent[:] = np.where(is_tracked, np.where(sent == NEVER, 0, sent), NEVER)
+        is_open = ~shard_map.is_forwarded | (shard_map.is_primary & ~is_replicated)
+        limits = np.where(is_open, NEVER, self._confirmed_times)
+        self._producer.set_release_limits(np.arange(shard_map.source_count), limits)
+        commits, self._commits = self._commits, deque()
+        for commit in commits:
+            if is_lost[commit.operation.sources].any() or is_lost[commit.operation.watermark_sources].any():
+                commit.reply(None)
+            else:
+                commit.route_labels, commit.required = self._list_routes(commit.operation), None
+                self._commits.append(commit)
+
+    def apply_operation(self, operation: Operation, reply: Reply, now: Instant) -> None:
+        """Call `send_frames` and `collect_commits` afterwards."""
+        shard_map, labels = self._map, self._list_routes(operation)
+        if any(shard_map.routes[label].primary != self._producer.core.owner for label in labels):
+            reply(None)
+            return
+        replayed = self.log.find_replayed_rows(operation, len(shard_map.view.graph.metrics))
+        outcomes = np.full(len(replayed), REPLAYED, np.uint8)
+        if len(replayed) < len(operation.sources):
+            try:
+                outcomes = self._producer.add_readings(operation, now)
+            except RidethroughError as error:
+                logger.error("cannot apply readings: %s", error)
+                reply(np.full(len(operation.sources), FAILED, np.uint8))
+                return
+            if shard_map.peers:
+                self._replicate_readings(operation, outcomes, labels, now)
+            if len(outcomes):
+                outcomes[replayed] = REPLAYED
+        if len(operation.watermark_sources):
+            self._producer.apply_watermark(operation, now)
+        self._commits.append(_Commit(operation, outcomes, reply, now.monotonic + MAX_REQUEST_TIMEOUT, labels))
+
+    def record_backup_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
+        np.maximum.at(self._backup_gaps, sources, until_ns)
+
+    def send_frames(self, find_link: Callable[[int], Link | None], now: float) -> None:
+        changed = NO_INDICES
+        if self._sessions:
+            gaps = np.maximum(self._producer.sealer.gap_ends, self._backup_gaps)
+            changed = (
+                (self._producer.sealer.sealed_until > self._sent_closed_times) | (gaps > self._sent_gaps)
+            ).nonzero()[0]
+        for label, session in self._sessions.items():
+            operations, session.unsent = session.unsent, []
+            if session.link is None:
+                session.stall_time = min(session.stall_time, now)
+                if session.min_epoch <= self._map.epoch_number and (link := find_link(session.route.backup)):
+                    session.link = link
+                    self._send_frame(session, NO_READINGS, session.sources, now, is_snapshot=True)
+                continue
+            fenced = changed[self._map.route_labels[changed] == label] if len(changed) else changed
+            for operation in operations[:-1]:
+                self._send_frame(session, operation, NO_INDICES, now)
+            if operations or len(fenced):
+                self._send_frame(session, operations[-1] if operations else NO_READINGS, fenced, now)
+        for commit in reversed(self._commits):
+            if commit.required is not None:
+                break
+            sessions = filter(None, map(self._sessions.get, commit.route_labels))
+            commit.required = [(session, self._find_required_sequence(session)) for session in sessions]
+
+    def collect_commits(self, now: float) -> None:
+        """Answer the operations that their backups have. One backup's delay does not hold up another's."""
+        commits, self._commits = self._commits, deque()
+        for commit in commits:
+            if all(session.acknowledged_sequence >= sequence for session, sequence in commit.required or ()):
+                commit.reply(commit.outcomes)
+            elif now < commit.expiry_time:  # later, its sender has given up
+                self._commits.append(commit)
+
+    def handle_reply(self, link: Link, reply: ForwardReply) -> None:
+        for session in self._sessions.values():
+            if session.link is link and session.unacknowledged and session.unacknowledged[0].sequence == reply.sequence:
+                frame = session.unacknowledged.popleft()
+                if reply.refusal_epoch:
+                    session.restart()
+                    session.min_epoch = reply.refusal_epoch
+                    return
+                session.acknowledged_sequence = frame.sequence
+                session.stall_time = session.unacknowledged[0].send_time if session.unacknowledged else math.inf
+                if len(frame.sources):
+                    self._confirmed_times[frame.sources] = frame.closed_times
+                    is_forwarded = self._map.is_forwarded[frame.sources]
+                    self._producer.set_release_limits(frame.sources[is_forwarded], frame.closed_times[is_forwarded])
+
+    def handle_close(self, link: Link) -> None:
+        for session in self._sessions.values():
+            if session.link is link:
+                session.restart()
+
+    def restart_sessions(self) -> None:
+        """Call this when the producer has replaced its sealer, whose times may be earlier than the confirmed ones."""
+        self._confirmed_times[:] = 0
+        for session in self._sessions.values():
+            session.restart()
+
+    def list_stalled_backups(self, since: float) -> set[int]:
+        return {session.route.backup for session in self._sessions.values() if session.stall_time < since}
+
+    def _list_routes(self, operation: Operation) -> list[int]:
+        labels = self._map.route_labels
+        return [*{*list_labels(labels.take(operation.sources)), *list_labels(labels.take(operation.watermark_sources))}]
+
+    def _replicate_readings(
+        self, operation: Operation, outcomes: OutcomeArray, labels: list[int], now: Instant
+    ) -> None:
+        accepted = operation._replace(watermark_sources=NO_INDICES, origin=None)
+        if len(outcomes):
+            accepted = accepted.select_rows((outcomes == Outcome.ACCEPTED).nonzero()[0])
+            is_future = (outcomes == Outcome.FUTURE) & (operation.timestamps < now.wall * 1e9 + MAX_LEAD_MS * 1e6)
+            self.record_backup_gap(operation.timestamps[is_future] + 1, operation.sources[is_future])
+        self.log.add_operation(accepted)
+        if len(accepted.sources) and self._sessions:
+            is_whole = len(labels) == 1
+            parts = [(labels[0], None, accepted)] if is_whole else split_operation(accepted, self._map.route_labels)
+            for label, _, part in parts:
+                if session := self._sessions.get(label):
+                    session.unsent.append(part)
+
+    def _find_required_sequence(self, session: _Session) -> int:
+        """Without a link, that is any later one, because the next frame is a snapshot."""
+        if session.link is None:
+            return next(self._sequences)
+        return session.unacknowledged[-1].sequence if session.unacknowledged else 0
+
+    def _send_frame(
+        self, session: _Session, operation: Operation, fenced: IntArray, now: float, is_snapshot: bool = False
+    ) -> None:
+        assert session.link is not None
+        shard_map, closed_times = self._map, NO_INDICES
+        fences: tuple[Fence, ...] = ()
+        if len(fenced):
+            closed_times = self._producer.sealer.sealed_until[fenced]
+            gaps = np.maximum(self._producer.sealer.gap_ends[fenced], self._backup_gaps[fenced])
+            is_tracked = shard_map.is_forwarded[fenced]
+            self._sent_closed_times[fenced] = np.where(is_tracked, closed_times, NEVER)
+            self._sent_gaps[fenced] = np.where(is_tracked, gaps, NEVER)
+            starts = np.maximum(
+                gaps, np.minimum(self._producer.sealer.find_observation_starts(fenced), closed_times + 1)
+            )
+            if is_snapshot:
+                starts = np.maximum(starts, self._producer.sealer.find_fence_times(fenced)[1])
+            window_ns = shard_map.view.graph.window_ms * 10**6
+            fences = shard_map.encode_fences(fenced, closed_times, -(-starts // window_ns) * window_ns)
+        frame = shard_map.create_frame(next(self._sequences), operation, session.route.generation, fences, is_snapshot)
+        session.link.send(frame)
+        session.unacknowledged.append(_SentFrame(frame.sequence, fenced, closed_times, now))
+        session.stall_time = min(session.stall_time, now)

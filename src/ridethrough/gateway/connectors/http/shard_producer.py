@@ -1,0 +1,80 @@
+"""What a shard's primary needs of its gateway's producer. Performs no I/O and reads no clock."""
+
+from collections.abc import Callable
+from typing import cast
+
+import numpy as np
+
+from ridethrough.client.producer.core import ProducerCore
+from ridethrough.client.producer.reports import OutcomeArray
+from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.gateway.connectors.http.backup import Backup
+from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations
+from ridethrough.gateway.connectors.http.shard_map import ShardMap
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.data.result import PipelineView
+from ridethrough.model.epoch.owners import SHARDED_HTTP
+from ridethrough.transport.node import Instant
+
+
+class ShardProducer:
+    """A gateway overrides the first three methods, to shed readings and to account for them."""
+
+    def __init__(self, core: ProducerCore, wake: Callable[[], None]) -> None:
+        """`wake` makes the driver of `core` call its `advance`."""
+        self.core = core
+        self._wake = wake
+
+    def add_readings(self, operation: Operation, now: Instant) -> OutcomeArray:
+        """Raise `RidethroughError` if none can be applied."""
+        self._wake()
+        return self.core.add_readings(*operation[:4], now, SHARDED_HTTP).outcomes
+
+    def apply_watermark(self, operation: Operation, now: Instant) -> None:
+        self._wake()
+        self.core.set_watermark(self.limit_watermark(operation, now), operation.watermark_sources, now, SHARDED_HTTP)
+
+    def record_map(self, shard_map: ShardMap) -> None:
+        """Called once the primary has adopted `shard_map`."""
+
+    @property
+    def view(self) -> PipelineView:
+        return cast(PipelineView, self.core.view)
+
+    @property
+    def sealer(self) -> WindowSealer:
+        return self.core.sealer
+
+    def limit_watermark(self, operation: Operation, now: Instant) -> int:
+        """The gateway that validated the watermark may have another `max_lead_ms`."""
+        return min(operation.watermark_ns, self.sealer.find_watermark_limit(now.wall))
+
+    def create_map(self) -> ShardMap:
+        return ShardMap(self.view, self.core.catalog_indices, self.core.owner)
+
+    def set_release_limits(self, sources: IntArray, limits_ns: IntArray) -> None:
+        self.core.gate.set_release_limits(sources, limits_ns)
+        self._wake()
+
+    def abandon_sources(self, sources: IntArray, now: Instant) -> None:
+        """Another gateway continues the open windows of `sources`, so the readings here are only a part."""
+        if len(sources):
+            self.core.drop_sources(sources, now)
+
+    def close_windows(self, until_ns: IntArray, sources: IntArray, now: Instant) -> None:
+        """Cover no window that starts before `until_ns`, and refuse its readings: a predecessor may have covered it."""
+        for time_ns in np.unique(until_ns[until_ns > 0]).tolist():
+            self.sealer.apply_fence(sources[until_ns == time_ns], time_ns, time_ns)
+        self._wake()
+
+    def replay_log(self, backup: Backup, sources: IntArray, operations: list[Operation], now: Instant) -> None:
+        """Continue `sources` from their previous primary, whose readings `operations` has."""
+        closed_times, start_times = backup.closed_times[sources], backup.start_times[sources]
+        is_observed = start_times <= closed_times  # otherwise the first of the readings tells
+        self.sealer.record_observation(sources[is_observed], start_times[is_observed])
+        self.sealer.declare_gap(np.maximum(start_times, backup.log.expiry_ns), sources, now.wall)
+        if len((readings := concatenate_operations(operations)).sources):
+            # In one call, none is late because of another. None is shed, because they have been acknowledged.
+            ShardProducer.add_readings(self, readings, now)
+        self.sealer.seal_until(sources, closed_times)
+        self._wake()

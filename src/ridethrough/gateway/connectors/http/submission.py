@@ -1,0 +1,208 @@
+"""Applies a pipeline's HTTP requests, here or at the owners of their shards, and builds their reports."""
+
+import asyncio
+from collections.abc import Hashable
+
+import msgspec
+import numpy as np
+
+from ridethrough.client.producer.api import Producer
+from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
+from ridethrough.gateway.connectors.http.forwarder import CUT_OFF_REASON, Forwarder, PipelineForwarder
+from ridethrough.gateway.connectors.http.operations import FAILED, NO_READINGS, REPLAYED, SHED, Completion, Operation
+from ridethrough.gateway.connectors.http.request_log import RequestLog
+from ridethrough.gateway.connectors.http.shard_map import ShardMap
+from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.gateway.formats.readings import UNKNOWN, Readings
+from ridethrough.gateway.http_errors import HttpError
+from ridethrough.gateway.ingest import IngestReport, PipelineInput
+from ridethrough.gateway.membership import Membership
+from ridethrough.gateway.overload import INTERVAL_S
+from ridethrough.gateway.streams import NO_STREAM, InputStream
+from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARDED_HTTP
+from ridethrough.transport.node import Instant
+from ridethrough.transport.tcp import TcpNetwork
+
+PROTOCOL = "http"
+MAX_REFUSED_RANGES = 10_000
+_LEASE_POLL_INTERVAL_S, _MAX_LEASE_POLL_COUNT = 0.01, 20  # after a stall, the lease takes a round trip to renew
+
+
+def _encode_refused_ranges(sources: IndexArray, refused: IntArray) -> msgspec.Raw:
+    """`refused` has positions among the rows that are not SHED or EXPIRED."""
+    padded = np.zeros(len(sources) + 2, np.bool_)
+    is_refused = np.less(sources, UNKNOWN, out=padded[1:-1])
+    if len(refused):
+        is_refused[(~is_refused).nonzero()[0][refused]] = True
+    boundaries = (padded[1:] != padded[:-1]).nonzero()[0][: 2 * MAX_REFUSED_RANGES]
+    return msgspec.Raw(msgspec.json.encode(boundaries.reshape(-1, 2).tolist()))
+
+
+def _apply_readings(pipeline: PipelineInput, stream: InputStream, operation: Operation) -> OutcomeArray:
+    """Raise `HttpError` if none can be applied."""
+    pipeline.record_early_readings(operation.sources, operation.timestamps)
+    pipeline.streams.record_rows(stream, operation.sources, operation.timestamps)
+    return pipeline.producer.add_readings(*operation[:4], input=stream.input).outcomes
+
+
+class _PrimaryInput(ShardProducer):
+    """The readings of all gateways form one stream, unless this is the only gateway."""
+
+    def __init__(self, pipeline: PipelineInput) -> None:
+        super().__init__(pipeline.producer.core, pipeline.producer.schedule_advance)
+        self.shared_stream = pipeline.streams.open_stream(SHARDED_HTTP, pipeline.start_ns, SHARDED_HTTP)
+        self._pipeline = pipeline
+
+    def add_readings(self, operation: Operation, now: Instant) -> OutcomeArray:
+        pipeline, is_shed = self._pipeline, self._pipeline.get_schema().is_shed
+        if operation.origin is None:
+            pipeline.record_arrival(self.shared_stream, operation.timestamps)
+        if not len(is_shed):
+            return _apply_readings(pipeline, self._get_stream(operation), operation)
+        rows = (~is_shed.take(operation.sources)).nonzero()[0]
+        outcomes = np.full(len(operation.sources), SHED, np.uint8)
+        applied = _apply_readings(pipeline, self._get_stream(operation), operation.select_rows(rows))
+        outcomes[rows] = applied if len(applied) else Outcome.ACCEPTED
+        return outcomes
+
+    def apply_watermark(self, operation: Operation, now: Instant) -> None:
+        self._pipeline.get_schema()
+        timestamp_ns = self.limit_watermark(operation, now)
+        self._pipeline.advance_watermark(timestamp_ns, operation.watermark_sources, self._get_stream(operation))
+
+    def record_map(self, shard_map: ShardMap) -> None:
+        """Only its primary may shed a source, because no other gateway could declare the gap in time."""
+        is_shed, table = self._pipeline.get_schema().is_shed, self._pipeline.streams
+        streams = [stream for stream in table.streams.values() if stream.input == SHARDED_HTTP]
+        is_remote = ~shard_map.is_primary & np.isin(table.source_streams, [stream.index for stream in streams])
+        table.source_streams[is_remote] = NO_STREAM
+        if len(is_shed):
+            self._pipeline.set_shed_sources(is_shed & ~is_remote)
+
+    def _get_stream(self, operation: Operation) -> InputStream:
+        return operation.origin if isinstance(operation.origin, InputStream) else self.shared_stream
+
+
+class HttpInput:
+    def __init__(
+        self, pipeline: PipelineInput, membership: Membership, forwarder: Forwarder | None, network: TcpNetwork
+    ) -> None:
+        """Only a member has a `forwarder`. `network` drives it and `membership`."""
+        self.pipeline = pipeline
+        self.request_log = RequestLog()
+        self._producer: Producer = pipeline.producer
+        self._membership = membership
+        self._forwarder = forwarder
+        self._network = network
+        self._is_closed = False
+        self._shards: PipelineForwarder | None = None
+        if forwarder is not None:
+            self._primary_input = _PrimaryInput(pipeline)
+            self._shards = forwarder.open_pipeline(pipeline.name, self._primary_input, self._network.read_clock())
+            self._producer.core.on_view, pipeline.on_shed = network.schedule_advance, self._record_shed_sources
+            network.schedule_advance()
+
+    def close(self) -> None:
+        self._is_closed = True
+        if self._forwarder is not None and self._shards is not None:
+            self._forwarder.close_pipeline(self.pipeline.name, self._shards)
+
+    def open_stream(self, client_key: Hashable, is_redundant: bool) -> InputStream:
+        if not is_redundant and self._shards is not None and self._shards.map.peers:
+            return self._primary_input.shared_stream
+        key = REDUNDANT_HTTP if is_redundant else EXCLUSIVE_HTTP if self._shards is None else SHARDED_HTTP
+        return self.pipeline.streams.open_stream((client_key, key), self.pipeline.start_ns, key)
+
+    def is_client_shed(self, stream: InputStream) -> bool:
+        """The shared stream also has the sources of other primaries."""
+        return stream.is_shed and (self._shards is None or stream is not self._primary_input.shared_stream)
+
+    async def submit_readings(
+        self, readings: Readings, watermark_ns: int | None, stream: InputStream, body_digest: bytes
+    ) -> IngestReport:
+        """Apply a request whose sender will not send the accepted readings again."""
+        pipeline, key = self.pipeline, body_digest + bytes([stream.input.is_redundant])
+        if stream.input != SHARDED_HTTP:
+            await self._acquire_sources(readings.sources, stream)
+        encoded = self.request_log.get_report(key)
+        first = None if encoded is None else msgspec.json.decode(encoded, type=IngestReport)
+        report, operation = IngestReport(), NO_READINGS
+        is_new = first is None or first.future or first.shed or first.unknown or first.not_owner  # may be valid by now
+        if is_new:
+            kept = pipeline.prepare_readings(stream, readings, report)
+            operation = Operation(*kept[:4])
+        watermark_sources = NO_INDICES if watermark_ns is None else pipeline.list_distinct_sources(readings.sources)
+        operation = Operation(*operation[:4], watermark_ns or 0, watermark_sources, body_digest, stream)
+        outcomes, replayed_count = await self._apply_operation(operation, stream), 0
+        if is_new:
+            if len(outcomes):
+                replayed_count = int(np.count_nonzero(is_replayed := outcomes == REPLAYED)) * (first is None)
+                outcomes = np.where(is_replayed, np.uint8(Outcome.DUPLICATE if first else Outcome.ACCEPTED), outcomes)
+                report.shed += int(np.count_nonzero(outcomes == SHED))
+            pipeline.record_outcomes(kept, outcomes, report)
+            if report.accepted < len(readings.sources):
+                report.refused = _encode_refused_ranges(readings.sources, outcomes.nonzero()[0])
+            report.duplicate = 0 < replayed_count == report.accepted
+        if first is not None and not report.accepted:
+            report = msgspec.structs.replace(first, duplicate=True)
+        elif report.accepted or report.repeated:
+            self.request_log.add_report(key, msgspec.json.encode(report))
+        if report.duplicate:
+            pipeline.metrics.dropped_messages.labels(PROTOCOL, "duplicate").inc()
+        else:
+            pipeline.count_report(PROTOCOL, report)
+        return report
+
+    async def submit_watermark(self, timestamp_ns: int, sources: IndexArray, stream: InputStream) -> None:
+        distinct = self.pipeline.list_distinct_sources(sources)
+        await self._apply_operation(Operation(*NO_READINGS[:4], timestamp_ns, distinct, b"", stream), stream)
+
+    async def _acquire_sources(self, sources: IndexArray, stream: InputStream) -> None:
+        """A gateway that is no member must not accept a source that the placers may have given to another."""
+        self._check_open()
+        await self._producer.acquire_sources(sources, stream.input)
+        if stream.input == EXCLUSIVE_HTTP:
+            for _ in range(_MAX_LEASE_POLL_COUNT):
+                if self._has_lease():
+                    return
+                await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
+            raise HttpError(503, f"{CUT_OFF_REASON}; the request was not applied")
+
+    def _has_lease(self) -> bool:
+        return self._membership.has_lease(self._network.read_clock().monotonic)
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            name = quote_value(self.pipeline.name)
+            raise HttpError(503, f"the input of {name} has restarted; the request was not applied")
+
+    async def _apply_operation(self, operation: Operation, stream: InputStream) -> OutcomeArray:
+        self._check_open()
+        if stream.input != SHARDED_HTTP:
+            outcomes = _apply_readings(self.pipeline, stream, operation) if len(operation.sources) else NO_OUTCOMES
+            if len(operation.watermark_sources):
+                self.pipeline.advance_watermark(operation.watermark_ns, operation.watermark_sources, stream)
+            return outcomes
+        assert self._forwarder is not None
+        future: asyncio.Future[Completion] = asyncio.get_running_loop().create_future()
+        self._forwarder.submit_request(self.pipeline.name, operation, self._network.read_clock(), future.set_result)
+        if not future.done():
+            self._network.schedule_advance()
+        outcomes, error, is_uncertain = future.result() if future.done() else await asyncio.shield(future)
+        if len(outcomes) and (is_failed := outcomes == FAILED).any():
+            error, is_uncertain = "an owner cannot store these readings; see its log", not is_failed.all()
+        if error and is_uncertain:
+            raise HttpError(504, f"{error}; any of the readings may have been applied, so send them again")
+        if error:
+            raise HttpError(503, f"{error}; the request was not applied")
+        return outcomes
+
+    def _record_shed_sources(self, sources: IntArray) -> None:
+        """A backup does not learn when shedding ends, nor how far the shed readings led the clock."""
+        assert self._shards is not None
+        until_ns = self.pipeline.read_time_ns() + int(2 * INTERVAL_S * 1e9) + self.pipeline.max_lead_ns
+        self._shards.update_map(self._network.read_clock())
+        self._shards.primary.record_backup_gap(until_ns, sources)
+        self._network.schedule_advance()

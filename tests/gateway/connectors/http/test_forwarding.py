@@ -1,0 +1,232 @@
+"""Forwarding, replication and failover of HTTP readings, on the sans-I/O cores."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.client.producer.reports import Outcome
+from ridethrough.gateway.connectors.http import dispatcher
+from ridethrough.gateway.connectors.http.operations import REPLAYED
+from ridethrough.transport.messages import Forward
+from ridethrough.transport.node import ProtocolError
+from tests.epochs import RecordingLink
+from tests.gateway.connectors.http.gateways import MAX_LEAD_MS, SOURCE_COUNT, Cluster, make_operation
+from tests.pipelines import make_pipeline
+
+SOURCES = range(SOURCE_COUNT)
+WHOLE = {(10, 1023)}
+
+
+@pytest.fixture
+def cluster():
+    return Cluster(3)
+
+
+def post_readings(cluster, end_ms, gateways=None, sources=SOURCES):
+    """Post a reading of each source every 100 ms, to the gateways in turn. Return each request's completions."""
+    requests = []
+    while cluster.time_ms < end_ms:
+        targets = gateways or [gateway for gateway in cluster.gateways if gateway.is_running]
+        gateway = targets[cluster.time_ms // 100 % len(targets)]
+        requests.append(gateway.submit_request(make_operation(sources, [cluster.time_ms])))
+        cluster.run_for(100)
+    return requests
+
+
+def list_whole_windows(cluster, source=0):
+    assert all(rows == WHOLE for rows in cluster.rows.values())
+    return sorted(window for window, name in cluster.rows if name == f"sub-{source}")
+
+
+def is_accepted(completions):
+    return len(completions) == 1 and not completions[0].error and not completions[0].outcomes.any()
+
+
+def test_balanced_requests_count_once_with_one_frame_for_each_peer(cluster):
+    assert len({cluster.list_owners(source)[0] for source in SOURCES}) == 3
+    assert all(map(is_accepted, post_readings(cluster, 2500)))
+    assert all(list_whole_windows(cluster, source) == [0, 1] for source in SOURCES)
+    cluster.gateways[0].submit_request(make_operation(SOURCES, [2500]))
+    cluster.gateways[0].forwarder.advance(cluster.now)
+    assert sum(not frame.generation for link in cluster.links for frame in link.queue) == 2
+
+
+def test_outcomes_return_to_the_positions_of_their_readings(cluster, monkeypatch):
+    monkeypatch.setattr(dispatcher, "MAX_FRAME_READINGS", 7)
+    operation = make_operation([11, 0, 6, -1], [-5000, 0, 0, 9000])
+    completions = cluster.gateways[0].submit_request(operation._replace(digest=b""))
+    cluster.deliver_events()
+    expected = [Outcome.LATE, Outcome.ACCEPTED, Outcome.DUPLICATE, Outcome.FUTURE] * 3 + [Outcome.UNKNOWN] * 4
+    assert completions[0].outcomes.tolist() == expected
+
+
+@pytest.mark.parametrize("position", [0, 1])
+@pytest.mark.parametrize("fault", ["is_crashed", "is_paused", "is_cut_off"])
+@pytest.mark.parametrize("fault_ms", [1100, 1500, 1900])
+def test_the_loss_of_an_owner_delays_answers_and_costs_no_window(cluster, position, fault, fault_ms):
+    post_readings(cluster, fault_ms)
+    lost = cluster.list_owners(0)[position]
+    setattr(lost, fault, True)
+    lost.is_running = fault == "is_cut_off"
+    others = [gateway for gateway in cluster.gateways if gateway is not lost]
+    requests = post_readings(cluster, fault_ms + 400, others[:1])
+    assert not any(requests)
+    cluster.commit(failed=[lost.owner])
+    requests += post_readings(cluster, 4500, others)
+    assert all(map(is_accepted, requests))
+    assert all(list_whole_windows(cluster, source) == [0, 1, 2, 3] for source in SOURCES)
+
+
+def test_a_promoted_backup_seals_what_the_primary_had_sealed_but_not_delivered(cluster):
+    primary, backup = cluster.list_owners(0)
+    primary.core.advance = lambda now: None
+    completions = backup.submit_request(make_operation([0], range(0, 500, 100), watermark_ms=1000))
+    cluster.run_for(100)
+    assert is_accepted(completions) and not cluster.rows
+    cluster.crash_gateway(primary)
+    cluster.commit(failed=[primary.owner])
+    completions = backup.submit_request(make_operation([0], [550]))
+    cluster.run_for(100)
+    assert (completions[0].outcomes.tolist(), cluster.rows) == ([Outcome.LATE], {(0, "sub-0"): {(5, 31)}})
+
+
+def test_a_replaced_primary_neither_acknowledges_nor_releases_a_row(cluster):
+    post_readings(cluster, 1500)
+    primary, backup = cluster.list_owners(0)
+    cluster.is_delayed = lambda item: item is primary
+    cluster.commit(failed=[primary.owner])
+    cluster.deliver_events()
+    stale = primary.submit_request(make_operation([0], [1500], watermark_ms=2000))
+    cluster.run_for(100)
+    assert all(map(is_accepted, post_readings(cluster, 3000, [backup], [0])))
+    assert stale[0].is_uncertain and cluster.rows[1, "sub-0"] == {(9, 1023 - 32)}
+
+
+def test_a_retry_at_another_gateway_gets_the_first_outcomes_after_a_failover(cluster):
+    primary, backup = cluster.list_owners(0)
+    operation = make_operation([0], [-5000, 0, 0, 100], watermark_ms=1000)
+    primary.submit_request(operation)
+    cluster.run_for(100)
+    cluster.crash_gateway(primary)
+    cluster.commit(failed=[primary.owner])
+    cluster.deliver_events()
+    completions = backup.submit_request(operation)
+    cluster.deliver_events()
+    assert completions[0].outcomes.tolist() == [Outcome.LATE, REPLAYED, Outcome.LATE, REPLAYED]
+
+
+def test_a_lost_reply_is_invisible_to_the_sender(cluster):
+    primary, backup = cluster.list_owners(0)
+    [entry] = set(cluster.gateways) - {primary, backup}
+    cluster.is_delayed = lambda item: getattr(item, "receiver", None) is entry
+    completions = entry.submit_request(make_operation([0], [0, 100], watermark_ms=1000))
+    cluster.run_for(100)
+    assert cluster.rows and not completions
+    for link in [link for link in cluster.links if link.receiver is entry]:
+        cluster.reset_link(link)
+    cluster.is_delayed = lambda item: False
+    cluster.run_for(200)
+    assert is_accepted(completions)
+
+
+def test_a_new_backup_covers_no_window_that_began_before_its_snapshot(cluster):
+    post_readings(cluster, 1300)
+    for end_ms in (1600, 3500):
+        cluster.crash_gateway(primary := cluster.list_owners(0)[0])
+        cluster.commit(failed=[primary.owner])
+        assert all(map(is_accepted, post_readings(cluster, end_ms)))
+    assert list_whole_windows(cluster) == [0, 2]
+
+
+@pytest.mark.parametrize("is_simultaneous", [True, False])
+def test_without_a_surviving_copy_readings_are_late_until_none_can_have_been_accepted(cluster, is_simultaneous):
+    post_readings(cluster, 1600)
+    owners = cluster.list_owners(0)
+    for owner in owners:
+        cluster.crash_gateway(owner)
+    for failed in [owners] if is_simultaneous else [owners[:1], owners[1:]]:
+        cluster.commit(failed=[owner.owner for owner in failed])
+    requests = post_readings(cluster, 5500, sources=[0])
+    assert 3000 < 1600 + 1000 + MAX_LEAD_MS <= 4000
+    assert [item[0].outcomes.tolist() for item in requests] == [[Outcome.LATE]] * 24 + [[]] * 15
+    assert list_whole_windows(cluster) == [0, 4]
+
+
+def test_a_backup_whose_log_has_overflowed_covers_only_later_windows(cluster):
+    primary, backup = cluster.list_owners(0)
+    backup.pipeline.backup.log.max_size = 300
+    post_readings(cluster, 1800, sources=[0])
+    cluster.crash_gateway(primary)
+    cluster.commit(failed=[primary.owner])
+    post_readings(cluster, 3500, sources=[0])
+    assert list_whole_windows(cluster) == [0, 2]
+
+
+def test_a_window_with_a_refused_early_reading_stays_uncovered_after_a_failover(cluster):
+    post_readings(cluster, 500)
+    primary, backup = cluster.list_owners(0)
+    completions = backup.submit_request(make_operation([0], [1450]))
+    post_readings(cluster, 1200)
+    assert completions[0].outcomes.tolist() == [Outcome.FUTURE]
+    cluster.crash_gateway(primary)
+    cluster.commit(failed=[primary.owner])
+    post_readings(cluster, 3500)
+    assert list_whole_windows(cluster) == [0, 2]
+
+
+def test_an_error_says_whether_readings_may_have_been_applied(cluster):
+    primary, backup = cluster.list_owners(0)
+    backup.is_running = False
+    uncertain = primary.submit_request(make_operation([0], [0]))
+    cluster.run_for(1100)
+    assert "unreachable" in uncertain[0].error and uncertain[0].is_uncertain and primary.unreachable == {backup.owner}
+    primary.is_cut_off = True
+    cluster.run_for(1600)
+    refused = primary.submit_request(make_operation([0], [2700]))
+    cluster.deliver_events()
+    assert "cut off" in refused[0].error and not refused[0].is_uncertain
+    assert primary.core.counters.accepted == 1
+
+
+def test_waiting_readings_are_bounded(cluster, monkeypatch):
+    monkeypatch.setattr(dispatcher, "MAX_PENDING_READINGS", 3)
+    primary, backup = cluster.list_owners(0)
+    primary.is_running = False
+    requests = post_readings(cluster, 600, [backup], [0])
+    assert [bool(item) and not item[0].is_uncertain for item in requests] == [False] * 4 + [True] * 2
+    primary.is_running = True
+    cluster.deliver_events()
+    assert all(map(is_accepted, requests[:4] + post_readings(cluster, 900, [backup], [0])))
+
+
+def test_requests_in_progress_follow_an_update_of_the_sources_and_metrics():
+    cluster = Cluster(3, metrics=("power", "volts"))
+    entry = cluster.gateways[0]
+    cluster.is_delayed = lambda item: item not in cluster.gateways
+    completions = entry.submit_request(make_operation(SOURCES, [0], metric=1))
+    cluster.deliver_events()
+    pipeline = make_pipeline(leaf_size=SOURCE_COUNT // 2, metrics=("volts", "power"))
+    leaves = (replace(pipeline.operators[0], sources=pipeline.operators[0].sources[1:]), *pipeline.operators[1:])
+    cluster.commit(replace(pipeline, sources=pipeline.sources[:0:-1], operators=leaves))
+    cluster.is_delayed = lambda item: False
+    cluster.run_for(100)
+    repeats = [
+        entry.submit_request(make_operation(SOURCES, [0], metric=metric)._replace(digest=b"")) for metric in (0, 1)
+    ]
+    cluster.deliver_events()
+    assert not completions[0].outcomes[1:].any()
+    assert repeats[0][0].outcomes.tolist() == [Outcome.REMOVED] + [Outcome.DUPLICATE] * 11
+    assert repeats[1][0].outcomes.tolist() == [Outcome.REMOVED] + [Outcome.ACCEPTED] * 11
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"sources": b"\1"}, {"values": b""}, {"sources": np.int32(-1).tobytes()}, {"metrics": np.int32(1).tobytes()}],
+)
+def test_a_malformed_frame_is_a_protocol_error(cluster, fields):
+    gateway = cluster.list_owners(0)[0]
+    frame: Forward = gateway.pipeline.map.create_frame(1, make_operation([0], [0]))
+    with pytest.raises(ProtocolError):
+        frame = replace(frame, readings=replace(frame.readings, **fields))
+        gateway.forwarder.handle_message(RecordingLink(), frame, cluster.now)
+    assert not gateway.core.counters.accepted
