@@ -1,5 +1,7 @@
-"""Joins producer and worker cores in memory, under epochs that a test constructs."""
+"""Joins producer and worker cores in memory, under placements that a test constructs. Claims are real."""
 
+import contextlib
+import math
 from collections import deque
 
 import numpy as np
@@ -7,9 +9,12 @@ import numpy as np
 from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.config import Role
+from ridethrough.model.epoch import CauseKind
 from ridethrough.operators.moments import SourceWindows, reduce_sources
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
+from ridethrough.placer.ownership.coordinator import ClaimCoordinator
+from ridethrough.placer.ownership.transition import build_ownership_fields
 from ridethrough.transport import messages
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
@@ -20,13 +25,14 @@ from tests.pipelines import make_inventory
 
 WINDOW = 1_800_000_000  # of 1 s, and so also its start in Unix seconds
 ROOT_SUBSCRIBER = 10**6  # an incarnation
+PLACER_ADDRESS = "placer:0"
 
 
 def make_batch(graph, window, sources, values):
-    """Return a batch with one reading for each source."""
+    """Return a batch with one reading for each source, from an owner whose epoch no worker has yet."""
     counts, readings = np.ones((len(sources), 1), int), np.array(values, float)[:, None]
     rows = reduce_sources(SourceWindows(np.array(sources), counts, np.zeros(len(sources), bool), readings))
-    return messages.Batch(1, graph.schema_digest, window, rows.tobytes())
+    return messages.Batch(1, graph.schema_digest, window, rows.tobytes(), owner=1, epoch=2**62)
 
 
 class MemoryLink:
@@ -54,13 +60,58 @@ class RootSubscriber:
             self.messages.append(message)
 
 
+class MemoryPlacer:
+    """A leader's `ClaimCoordinator`. It is also that coordinator's controller and task runner, and commits at once."""
+
+    highest_seen_epoch = 0
+
+    def __init__(self, plane):
+        self.is_running, self.coordinator, self._plane = True, ClaimCoordinator(self, self), plane
+        self.coordinator.is_leader = True
+
+    @property
+    def state(self):
+        if self._plane.state.record is not self._plane.record:
+            self._plane.state = self._plane.state.replace_record(self._plane.record)
+        return self._plane.state
+
+    def get_state(self):
+        return self.state
+
+    def is_ready(self, name, now):
+        return True
+
+    def start_task(self, name, work, now):
+        with contextlib.suppress(StopIteration):
+            work().send(None)
+
+    async def commit_ownership(self, base, change, updated):
+        number, wall_time = base.epoch.number + 1, self._plane.now.wall
+        self._plane.publish_epoch(
+            cause_kind=CauseKind.OWNERSHIP,
+            created_ms=int(wall_time * 1000),
+            inherited_placement=base.epoch.placement,
+            inherited_digest=base.record.placement_digest,
+            **build_ownership_fields(base, base.specification, change, number, wall_time, updated),
+        )
+
+    def handle_message(self, link, message, now):
+        if self.is_running and isinstance(message, messages.Claim | messages.Release | messages.FenceReply):
+            self.coordinator.handle_message(link, message, now)
+
+    def advance(self, now):
+        self.coordinator.advance(self.is_running, now)
+        return math.inf
+
+
 class MemoryNetwork:
     def __init__(self, plane, keychain):
         self.keychain = keychain
         self._plane, self.node, self.links = plane, None, {}
 
     def connect(self, address):
-        link = MemoryLink(self._plane.queue, self._plane.workers.get(address))
+        receiver = self._plane.placer if address == PLACER_ADDRESS else self._plane.workers.get(address)
+        link = MemoryLink(self._plane.queue, receiver)
         link.reverse = MemoryLink(self._plane.queue, self.node)
         link.reverse.reverse = link
         self.links[link] = address
@@ -68,9 +119,12 @@ class MemoryNetwork:
 
 
 class DataPlane:
-    """`filter_message(message)` returns the message to deliver instead, or None to drop it."""
+    """`filter_message(message)` returns the message to deliver instead, or None to drop it.
 
-    def __init__(self, pipeline, worker_count, producer_count=1, filter_message=lambda message: message):
+    It does not see the placer's messages. A producer that is removed from `producers` is paused.
+    """
+
+    def __init__(self, pipeline, worker_count, producer_count=1, filter_message=lambda message: message, **options):
         self.state = make_state(pipeline, make_inventory(worker_count, 1, capacity=10**6))
         self.record, self.now = self.state.record, Instant(0, WINDOW)
         self.clock_step = 0.0  # of fleet time
@@ -78,6 +132,7 @@ class DataPlane:
         self._subscribers, self._networks, self._replies = [], {}, []
         self._undelivered = []  # to producers that have been removed from `producers`, and so acknowledge nothing
         self._filter_message, self._subscriber = filter_message, RootSubscriber()
+        self.placer = MemoryPlacer(self)
         for identity in list_identities(self.state.specification.inventory):
             self.workers[identity.address] = worker = self._create_node(WorkerCore, identity, [])
             link = MemoryLink(self.queue, self._subscriber)
@@ -85,23 +140,45 @@ class DataPlane:
             link.reverse.reverse = link
             for message in (messages.Attach(ROOT_SUBSCRIBER), messages.Subscribe(1, pipeline.name, ("root",))):
                 worker.handle_message(link, message, self.now)
-        self.producers = [self._create_node(ProducerCore, ["placer:0"], pipeline.name) for _ in range(producer_count)]
+        self.producers = []
+        for _ in range(producer_count):
+            self.add_producer(**options)
         self._catalog = messages.CatalogReply(self.state.specification.pipelines[pipeline.name].catalog_blob.data)
 
-    def add_producer(self, allowed_lateness_ms):
+    def add_producer(self, **options):
         name = self.record.epoch.deployments[0].name
-        self.producers.append(
-            self._create_node(ProducerCore, ["placer:0"], name, allowed_lateness_ms=allowed_lateness_ms)
-        )
+        self.producers.append(self._create_node(ProducerCore, [PLACER_ADDRESS], name, **options))
         return self.producers[-1]
 
+    def crash_producer(self, producer):
+        self.producers.remove(producer)
+        for link in self._networks[producer].links:
+            if link.receiver is self.placer:
+                self.placer.coordinator.handle_close(link.reverse, self.now)
+            link.close()
+            link.reverse.close()
+
+    def close_producer(self, producer):
+        """Like leaving its block, but without waiting for a worker that does not answer."""
+        producer.flush_windows(self.now)
+        self.run_at(self.now.monotonic)
+        producer.claims.release_sources(False, self.now)
+        self.run_at(self.now.monotonic)
+        self.crash_producer(producer)
+
     def add_subscriber(self):
-        self._subscribers.append(self._create_node(SubscriberCore, ["placer:0"], self.record.epoch.deployments[0].name))
+        self._subscribers.append(
+            self._create_node(SubscriberCore, [PLACER_ADDRESS], self.record.epoch.deployments[0].name)
+        )
         return self._subscribers[-1]
 
     def assign_operators(self, slots, fallback_slots=None, **fields):
-        fields |= {"number": self.record.epoch.number + 1, "operator_slots": np.array(slots, np.int32)}
-        self.record = replace_epoch_fields(self.record, fallback_slots=fallback_slots, **fields)
+        fields |= {"operator_slots": np.array(slots, np.int32), "fallback_slots": fallback_slots}
+        self.publish_epoch(**{"inherited_placement": None, "inherited_digest": b""} | fields)
+
+    def publish_epoch(self, **fields):
+        fields |= {"number": self.record.epoch.number + 1, "previous_digest": self.record.digest}
+        self.record = replace_epoch_fields(self.record, **fields)
         for node in self._list_nodes():
             self.send_epoch(node)
 
@@ -118,28 +195,36 @@ class DataPlane:
         """Deploy another version, with every operator in slot 0."""
         version = compile_pipeline(pipeline)
         specification = Specification(self.state.specification.inventory_blob, {pipeline.name: version}, ())
-        self.state = apply_change(self.state, MembershipChange(cause="deploy"), specification)
-        self.record = replace_epoch_fields(self.state.record, number=self.record.epoch.number)
+        self.state = apply_change(self.placer.state, MembershipChange(cause="deploy"), specification)
+        self.record = self.state.record
         self._catalog = messages.CatalogReply(version.catalog_blob.data)
         self.assign_operators([0] * len(pipeline.operators))
 
     def send_readings(self, sources, values, metric=0, producer_index=0):
         timestamps = np.full(len(sources), WINDOW * 10**9 + int(self.now.monotonic * 1e9))
-        sealer = self.producers[producer_index].sealer
-        report = sealer.add_readings(np.array(sources), timestamps, np.array(values, float), metric, self.now.wall)
+        report = self.submit_readings(self.producers[producer_index], sources, timestamps, values, metric)
         assert report.accepted == len(sources)
+
+    def submit_readings(self, producer, sources, timestamps, values, metric=0):
+        """Like `Producer.send`, whose wait for a claim lets time pass."""
+        sources = np.array(sources)
+        if not producer.claim_sources(sources, self.now):
+            self.run_at(self.now.monotonic)
+        while not producer.claim_sources(sources, self.now):
+            self.run_at(round(self.now.monotonic + 0.01, 6))
+        return producer.add_readings(sources, metric, np.array(timestamps), np.array(values, float), self.now)
 
     def set_watermark(self, seconds, sources=None, producer_index=0):
         producer = self.producers[producer_index]
         sources = np.arange(len(producer.source_indices)) if sources is None else np.array(sources, int)
-        producer.sealer.advance_watermark((WINDOW + seconds) * 10**9, sources, self.now.wall)
+        producer.set_watermark((WINDOW + seconds) * 10**9, sources, self.now)
 
     def run_at(self, seconds):
         self.now = Instant(seconds, WINDOW + seconds + self.clock_step)
         self.queue.extend(self._undelivered)
         self._undelivered = []
         while True:
-            next_time = min([node.advance(self.now) for node in self._list_nodes()])
+            next_time = min([node.advance(self.now) for node in (self.placer, *self._list_nodes())])
             replies = [reply for time, reply in self._replies if time <= seconds]
             self._replies = [entry for entry in self._replies if entry[0] > seconds]
             if not (self.queue or replies or next_time < seconds):
@@ -152,6 +237,8 @@ class DataPlane:
                     link.receiver.handle_message(link.reverse, message, self.now)
                 elif isinstance(link.receiver, ProducerCore) and link.receiver not in self.producers:
                     self._undelivered.append((link, message))
+                elif link.receiver is not None and self.placer in (link.receiver, link.reverse.receiver):
+                    link.receiver.handle_message(link.reverse, message, self.now)
                 elif link.receiver is not None and (message := self._filter_message(message)) is not None:
                     self.delivered.append(message)
                     link.receiver.handle_message(link.reverse, message, self.now)
@@ -162,7 +249,8 @@ class DataPlane:
     def list_connected_slots(self, node):
         """Return the worker's slot for each open link from `node` to a worker."""
         links = self._networks[node].links
-        return sorted(list(self.workers).index(address) for link, address in links.items() if link.receiver)
+        addresses = (address for link, address in links.items() if link.receiver and address != PLACER_ADDRESS)
+        return sorted(map(list(self.workers).index, addresses))
 
     def get_root_partial(self):
         return self._subscriber.messages[-1].partials[0] if self._subscriber.messages else None

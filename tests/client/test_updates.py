@@ -19,7 +19,7 @@ def make_version(names="ab", rate=None, **fields):
 
 def start_plane(pipeline):
     plane = ProducerPair(pipeline)
-    del plane.producers[1]
+    plane.crash_producer(plane.producers[1])
     return plane
 
 
@@ -73,6 +73,7 @@ def test_an_update_of_the_metrics_reopens_no_window_and_counts_what_it_discards(
     plane = start_plane(make_version("a"))
     plane.run_until(1.5)
     plane.add_readings(0, 0, {0: 1, 1100: 2, 1200: 4})
+    plane.run_at(1.5)  # the claim is granted
     plane.update_pipeline(make_version("a", metrics=("value", "frequency")))
     assert plane.add_readings(0, 0, {950: 8}).late == 1
     plane.run_until(6)

@@ -30,7 +30,7 @@ def move_operators(slots, successor_slots, capacity=10**6, epoch_count=1, number
     plane.assign_operators(slots)
     plane.send_readings(range(4), [1.0] * 4)
     plane.run_at(0.9)
-    first_number = plane.record.epoch.number
+    first_number = plane.record.epoch.placement.number
     for _ in range(epoch_count):
         plane.record = replace_epoch_fields(plane.record, number=plane.record.epoch.number + number_step - 1)
         plane.assign_operators(successor_slots, capacities=np.array([capacity, 10**6, 10**6]))
@@ -54,12 +54,13 @@ def run_until(plane, end_time):
 
 def test_a_draining_epoch_emits_after_the_current_one_and_only_its_open_windows():
     plane, epoch = move_operators([0, 0, 1, 1], [0, 0, 2, 2])
+    successor = plane.record.epoch.number
     plane.send_readings(range(4), [1.0] * 4)
     run_until(plane, 1.15)
-    assert (list_sent_partials(plane, epoch), list_sent_partials(plane, epoch + 1)) == (set(), {(0, 0), (0, 1)})
+    assert (list_sent_partials(plane, epoch), list_sent_partials(plane, successor)) == (set(), {(0, 0), (0, 1)})
     plane.set_watermark(2)
     run_until(plane, 3)
-    assert list_sent_partials(plane, epoch) == {(0, 0), (0, 1)} and (1, 0) in list_sent_partials(plane, epoch + 1)
+    assert list_sent_partials(plane, epoch) == {(0, 0), (0, 1)} and (1, 0) in list_sent_partials(plane, successor)
 
 
 @pytest.mark.parametrize("epoch_count", [MAX_DRAINING_EPOCHS, MAX_DRAINING_EPOCHS + 1])

@@ -9,7 +9,7 @@ from tests.pipelines import make_pipeline
 @pytest.fixture
 def plane():
     plane = ProducerPair(make_pipeline(1, 1))
-    del plane.producers[1]
+    plane.crash_producer(plane.producers[1])
     plane.run_until(0.5)
     return plane
 

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -107,3 +108,25 @@ def test_an_epoch_that_moves_no_leaf_leaves_old_windows_acknowledged():
     assert pair.producers[0].check_delivery(pair.now).list_undelivered() == []
     pair.assign_operators([1] * 3)
     assert pair.producers[0].check_delivery(pair.now).list_undelivered() == [(WINDOW, 1)]
+
+
+def test_a_row_waits_for_the_grant_and_flush_waits_for_it():
+    pair = ProducerPair(make_pipeline(1, 1))
+    pair.placer.is_running = False
+    pair.add_readings(0, 0, {0: 1})
+    pair.seal_window(0)
+    pair.run_until(1.5)
+    check = pair.producers[0].check_delivery(pair.now)
+    assert check.list_undelivered() == [(WINDOW, 1)] and not any(batch.rows for batch in pair.list_delivered(Batch))
+    pair.placer.is_running = True
+    assert pair.wait_for_result(0).coverage == 1 and check.list_undelivered() == []
+
+
+def test_a_row_waits_until_its_source_s_release_limit_has_reached_the_window_s_end():
+    pair = ProducerPair(make_pipeline(1, 2))
+    send_window(pair, 0, [0, 1])
+    for seconds, limit_ms, expected in ((1.1, 0, [0]), (1.2, 999, [0]), (1.3, 1000, [0, 1])):
+        pair.producers[0].gate.set_release_limits(np.array([1]), WINDOW * 10**9 + limit_ms * 10**6)
+        pair.set_watermark(1)
+        pair.run_until(seconds)
+        assert list(pair.get_root_partial().summary.covered) == expected

@@ -262,7 +262,7 @@ class ClaimTable:
             table["recorded"][sources] = self._get_input_index(group.input)
             table["is_member"][sources] = owner in group.owners or not group.owners
             if is_first_view and group.owners == (owner,) and not group.input.is_shared:  # of an earlier process
-                self._require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6)
+                self._require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6, now)
         claimed = np.flatnonzero(table["claimed"] != NO_INPUT)
         is_granted = _mark_granted(table[claimed])
         table["was_granted"][claimed] |= is_granted
@@ -325,11 +325,12 @@ class ClaimTable:
                         others = self._holder.convert_to_own(fence.sources - listed)
                         others = others[self._sources["claimed"][others] == NO_INPUT]
                         fenced = np.append(others, self._holder.convert_to_own(fence.sources & listed))
-                        self._require_confirmation(fenced, fence.unconfirmed_ns)
+                        self._require_confirmation(fenced, fence.unconfirmed_ns, now)
 
-    def _require_confirmation(self, sources: IntArray, unconfirmed_ns: int) -> None:
+    def _require_confirmation(self, sources: IntArray, unconfirmed_ns: int, now: Instant) -> None:
         if len(sources := sources[self._sources["unconfirmed_ns"][sources] < unconfirmed_ns]):
             self._sources["unconfirmed_ns"][sources], self._needs_leaf_requests = unconfirmed_ns, True
+            self._holder.sealer.require_replay(sources, now.wall)
 
     def _confirm_sources(self, now: Instant) -> None:
         answered, fences = self._leaves.take_answers()

@@ -324,6 +324,9 @@ class ProducerCore:
             self.sealer.set_sources(graph, view.catalog, self._pipeline_indices, now.wall)
         if previous is None or previous.record.placement_digest != view.record.placement_digest:
             self._endpoint.set_epoch(view.record.epoch, now.monotonic)
+        groups = view.record.epoch.find_ownership(view.deployment.name).groups
+        replicated = BitMap().union(*(group.sources for group in groups if len(group.owners) > 1))
+        self.sealer.set_replicated_sources(self.convert_to_own(replicated))
         self._router.set_view(view, self._pipeline_indices, now)
         self.claims.set_view(view, len(self.source_indices), now)
         self.on_view()

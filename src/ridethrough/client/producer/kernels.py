@@ -5,9 +5,8 @@ gives the identity check, and makes the moments independent of the order of arri
 folds the readings that are more than REORDER_LIMIT_NS and the allowed lateness behind its event time into moments, and
 loses their identities.
 
-A *jump* is an interval of a regular series that omits the last readings of a window, and exceeds the usual interval by
-more than the allowed lateness. The timestamp after it may be wrong, or ahead of a backlog, so it does not seal that
-window. Unless the omitted readings or a watermark arrive, the window is not whole.
+A *jump* is an interval of a regular series that exceeds the usual one by more than the allowed lateness. The timestamp
+after it may be wrong, or ahead of a backlog, so it does not seal a window whose last readings it omits.
 """
 
 import math
@@ -41,8 +40,9 @@ DEFERRED, FOLDED = len(Outcome), len(Outcome) + 1  # FOLDED is LATE in an unseal
 # ahead of the clock. CALL_TIME is its value after the current call, or 0 if that call has no reading of the series.
 START, HEAD, END, LIMIT, EVENT_TIME, CALL_TIME, IS_AHEAD, FOLDED_COUNT = range(8)
 # LAST_TIME, the usual INTERVAL and its SCORE describe the readings that have left the segment. STEADY_SINCE is the end
-# of the series' latest pause, or the timestamp of its latest invalid value.
-FOLDED_WINDOW_END, LAST_TIME, INTERVAL, SCORE, STEADY_SINCE = range(5)
+# of the series' latest pause, or the timestamp of its latest invalid value. OMITTED_TIME is the last timestamp that
+# a jump has omitted.
+FOLDED_WINDOW_END, LAST_TIME, INTERVAL, SCORE, STEADY_SINCE, OMITTED_TIME = range(6)
 
 
 class LogArrays(NamedTuple):
@@ -106,10 +106,21 @@ def _is_pause(lateness_ns: int, interval: int, usual_interval: int) -> bool:
 
 
 @compile_kernel
-def _scan_intervals(log: LogArrays, series: int, start: int, stop: int) -> tuple[int, int, int]:
-    """Return the series' INTERVAL, SCORE and STEADY_SINCE after the readings in [start, stop)."""
+def _is_regular(window_ns: int, interval: int, score: int, steady_ns: int) -> bool:
+    """Whether a pause of `interval` is a jump, after `steady_ns` without another."""
+    return score >= REGULAR_SCORE and steady_ns >= min(STEADY_JUMP_RATIO * min(interval, window_ns), window_ns)
+
+
+@compile_kernel
+def _scan_intervals(log: LogArrays, series: int, start: int, stop: int) -> tuple[int, int, int, int]:
+    """Return the series' INTERVAL, SCORE, STEADY_SINCE and OMITTED_TIME after the readings in [start, stop)."""
     history, times = log.history[series], log.times
-    usual, score, steady_since = history[INTERVAL], history[SCORE], history[STEADY_SINCE]
+    usual, score, steady_since, omitted = (
+        history[INTERVAL],
+        history[SCORE],
+        history[STEADY_SINCE],
+        history[OMITTED_TIME],
+    )
     previous = times[2 * start - 2] if start > log.headers[series, HEAD] else history[LAST_TIME]
     for index in range(start, stop):
         timestamp = times[np.uint64(2 * index)]
@@ -118,9 +129,11 @@ def _scan_intervals(log: LogArrays, series: int, start: int, stop: int) -> tuple
             score = min(score + 1, MAX_SCORE)
             continue
         if _is_pause(log.lateness_ns, interval, usual):
+            if _is_regular(log.window_ns, interval, score, timestamp - interval - steady_since):
+                omitted = timestamp - usual
             steady_since = max(steady_since, timestamp)
         usual, score = (usual, score - 1) if score > 1 else (interval, 1)
-    return usual, score, steady_since
+    return usual, score, steady_since, omitted
 
 
 @compile_kernel
@@ -135,9 +148,9 @@ def _find_omitted_time(log: LogArrays, series: int, end_ns: int, newest: int) ->
     interval = (log.times[2 * position] if position < end else newest) - previous
     if interval <= log.lateness_ns:
         return 0
-    usual, score, steady_since = _scan_intervals(log, series, max(head, position - MAX_SCAN_LENGTH), position)
-    is_steady = previous - steady_since >= min(STEADY_JUMP_RATIO * min(interval, log.window_ns), log.window_ns)
-    is_jump = score >= REGULAR_SCORE and is_steady and _is_pause(log.lateness_ns, interval, usual)
+    usual, score, steady_since, _ = _scan_intervals(log, series, max(head, position - MAX_SCAN_LENGTH), position)
+    is_jump = _is_pause(log.lateness_ns, interval, usual)
+    is_jump &= _is_regular(log.window_ns, interval, score, previous - steady_since)
     return int(previous + usual) if is_jump and previous + usual < end_ns else 0
 
 
@@ -162,7 +175,8 @@ def _reduce_readings(log: LogArrays, series: int, stop: int, moments: FloatArray
             x_sum, y_sum, squares = x_sum + x, y_sum + y, squares + (x * x + y * y)
         squares = max(squares - (x_sum * x_sum + y_sum * y_sum) / count, 0.0)
         x_sum, y_sum = x_sum + count * (first_x if is_angle else first - minimum), y_sum + count * first_y
-        history[INTERVAL], history[SCORE], history[STEADY_SINCE] = _scan_intervals(log, series, start, stop)
+        intervals = _scan_intervals(log, series, start, stop)
+        history[INTERVAL], history[SCORE], history[STEADY_SINCE], history[OMITTED_TIME] = intervals
         history[LAST_TIME] = max(history[LAST_TIME], times[2 * stop - 2])
     if folded_count:
         folded = log.folded[series]
@@ -353,8 +367,8 @@ def remove_window(
 ) -> int:
     """Reduce and remove the window at `start_ns`, which must be the oldest of each of `sources`.
 
-    `outputs` receives each source's counts, moments, whether a jump omits the window's end, and raw reading count. It
-    also receives the raw readings, whose total is returned.
+    `outputs` receives each source's counts, moments, whether a jump omits the window's last and any earlier readings,
+    and raw reading count. It also receives the raw readings, whose total is returned.
     """
     counts, moments, has_jump, raw_counts, readings = outputs
     metric_count, end_ns, raw_end = len(log.is_angle), start_ns + log.window_ns, 0
@@ -372,8 +386,9 @@ def remove_window(
             stop = _find_position(log.times, head, header[END], end_ns)
             counts[row, metric] = stop - head + header[FOLDED_COUNT]
             if counts[row, metric] and _find_omitted_time(log, series, end_ns, header[EVENT_TIME]):
-                has_jump[row] = True
+                has_jump[row, 0] = True
             _reduce_readings(log, series, stop, moments[row, metric])
+            has_jump[row, 1] |= history[OMITTED_TIME] >= start_ns
             has_raw &= header[FOLDED_COUNT] == 0 and raw_end - raw_start + stop - head <= max_raw_count
             for index in range(head, stop if has_raw else head):
                 readings[np.uint64(raw_end), 0] = log.values[np.uint64(2 * index + 1)]

@@ -26,7 +26,7 @@ MIN_FREE_READINGS = 1 << 20  # after a compaction, unless the arena is smaller t
 class ReducedWindow(NamedTuple):
     counts: IntArray  # source by metric
     moments: FloatArray  # source by metric by moment
-    has_jump: BoolArray  # by source: whether a jump omits the window's last readings
+    has_jump: BoolArray  # by source: whether a jump omits the window's last readings, and any earlier ones
     raw_counts: IntArray  # 0 for a source whose readings were folded or exceed MAX_RAW_WINDOW_READINGS
     readings: FloatArray
 
@@ -61,7 +61,7 @@ class ReadingLog:
             times=self._arena,
             values=self._arena.view(np.float64),
             headers=np.zeros((0, kernels.FOLDED_COUNT + 1), dtype=np.int64),
-            history=np.zeros((0, kernels.STEADY_SINCE + 1), dtype=np.int64),
+            history=np.zeros((0, kernels.OMITTED_TIME + 1), dtype=np.int64),
             folded=np.zeros((0, MOMENT_COUNT)),
             is_expected=no_flags,
             is_angle=is_angle,
@@ -181,11 +181,23 @@ class ReadingLog:
         newest: IntArray = np.maximum(buffered, arrays.history[series, LAST_TIME]).max(axis=1)
         return newest
 
+    def mark_late_starts(self, sources: IntArray, start_ns: int) -> BoolArray:
+        """Mark the `sources` with a series whose oldest reading is at least its mean interval after `start_ns`.
+
+        A single reading has no interval, and is late in the window's second half.
+        """
+        headers, times = self.arrays.headers[self._list_series(sources)], self.arrays.times
+        first_times = times.take(2 * headers[..., HEAD], mode="clip")
+        interval_counts = headers[..., END] - headers[..., HEAD] - 1
+        intervals = (times[2 * headers[..., END] - 2] - first_times) // np.maximum(interval_counts, 1)
+        is_late = first_times - start_ns >= np.where(interval_counts > 0, intervals, self.arrays.window_ns // 2)
+        return np.asarray((is_late & (interval_counts >= 0)).any(axis=1))
+
     def remove_window(self, sources: IntArray, start_ns: int) -> ReducedWindow:
         """See `kernels.remove_window`."""
         series, headers = self._list_series(sources), self.arrays.headers
         counts, moments = np.empty(series.shape, dtype=np.int64), np.empty((*series.shape, MOMENT_COUNT))
-        has_jump, raw_counts = np.zeros(len(sources), dtype=np.bool_), np.zeros(len(sources), dtype=np.int64)
+        has_jump, raw_counts = np.zeros((len(sources), 2), dtype=np.bool_), np.zeros(len(sources), dtype=np.int64)
         readings = np.empty(((headers[series, END] - headers[series, HEAD]).sum(), 2))
         outputs = counts, moments, has_jump, raw_counts, readings
         raw_count = kernels.remove_window(self.arrays, sources, start_ns, outputs, MAX_RAW_WINDOW_READINGS)

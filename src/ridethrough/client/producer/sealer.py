@@ -2,8 +2,9 @@
 
 A source-window is sealed once the event time of each of its metrics has passed its end plus the allowed lateness, or
 the watermark has reached its end. It is incomplete if a metric was first observed after its start, if the source had a
-gap since then, if it lacks readings that were refused before it was sealed, or if a jump (see `kernels`) omits its last
-readings and no watermark has reached its end. The clock only refuses readings and discards expired windows.
+gap since then, or if it lacks readings that were refused before it was sealed. Unless a watermark has reached its end,
+it is also incomplete if a jump (see `kernels`) omits its last readings, or any readings that a replica may have. The
+clock only refuses readings and discards expired windows.
 """
 
 import copy
@@ -98,6 +99,8 @@ class WindowSealer:
         self._log = ReadingLog(graph.is_angle, self._window_ns, min(int(allowed_lateness_ms * 1_000_000), NEVER // 4))
         self._refusals = RefusalTable(self._window_ns, len(graph.metrics))
         self._watermarks = NO_INDICES  # by source, in nanoseconds
+        self._replay_ends = NO_INDICES  # the same, from `require_replay`
+        self._has_replicas = np.zeros(0, dtype=np.bool_)
         self._reported_ends = NO_INDICES  # by source: the window after the last that was collected, empty or not
         self._empty_sources: dict[int, list[IntArray]] = {}  # by window, until `take_empty_sources`
         self._buffered_count = 0
@@ -125,6 +128,8 @@ class WindowSealer:
         restored = np.flatnonzero((is_expected[: len(was_expected)] & ~was_expected).any(axis=1))
         np.maximum.at(self._gap_ends, restored, int(wall_time * 1e9))
         self._watermarks = extend_array(self._watermarks, source_count)
+        self._replay_ends = extend_array(self._replay_ends, source_count)
+        self._has_replicas = extend_array(self._has_replicas, source_count)
         self._reported_ends = extend_array(self._reported_ends, source_count)
 
     def reorder_metrics(self, order: IntArray) -> None:
@@ -262,6 +267,19 @@ class WindowSealer:
     def find_watermark_limit(self, wall_time: float) -> int:
         return int(wall_time * 1e9) + self._lead_ns + self._window_ns
 
+    def set_replicated_sources(self, sources: IndexArray) -> None:
+        """Exactly `sources` have several owners."""
+        self._has_replicas[:] = False
+        self._has_replicas[sources] = True
+
+    def require_replay(self, sources: IndexArray, wall_time: float) -> None:
+        """A former owner that has not answered may have readings of the windows of `sources` that have begun.
+
+        A watermark or a delayed reading does not show that the sender repeats those, so such a window is whole only
+        if its first readings are not late.
+        """
+        self._replay_ends[sources] = int(wall_time * 1e9)
+
     def restart_observation(self, sources: IndexArray) -> None:
         """Cover no uncollected window of `sources` that has a reading, and observe them anew."""
         np.maximum.at(self._gap_ends, sources, self._log.find_newest_times(sources) + 1)
@@ -332,11 +350,14 @@ class WindowSealer:
         start_ns = window * self._window_ns
         earliest = self._find_expiry(wall_time)
         is_truncated = self._refusals.mark_truncated(window, sources, self._log.has_readings, int(wall_time * 1e9))
+        if (needs_replay := self._replay_ends[sources] > start_ns).any():
+            is_truncated |= needs_replay & self._log.mark_late_starts(sources, start_ns)
         reduced = self._log.remove_window(sources, start_ns)
         observed_times = self._log.find_observation_starts(sources)
         totals = reduced.counts.sum(axis=1)
         is_whole = (np.maximum(observed_times, self._gap_ends[sources]) <= start_ns) & (start_ns >= earliest)
-        is_whole &= ~is_truncated & ~(reduced.has_jump & (self._watermarks[sources] < start_ns + self._window_ns))
+        has_jump = reduced.has_jump[:, 0] | (reduced.has_jump[:, 1] & self._has_replicas[sources])
+        is_whole &= ~is_truncated & ~(has_jump & (self._watermarks[sources] < start_ns + self._window_ns))
         rows = self._create_rows(sources, reduced, totals)
         is_sent = (totals > 0) & (start_ns >= earliest)
         self._counters.unsealed += int(totals[~is_whole].sum())
