@@ -1,0 +1,1 @@
+"""Runs the fast workload's tree through the array data plane. See `__main__`."""

@@ -1,0 +1,93 @@
+"""Derives every wait of the data plane from the window, the deadline and the measured round trip. Reads no clock.
+
+A result must cross `hop_count + 1` links between its window's end and its release. What remains of that time is the
+*slack*, and each wait is a part of it. So a longer round trip or a shorter deadline shortens all waits together.
+Durations are in seconds, and times in Unix seconds. See journal/array-data-plane.md.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from ridethrough.model.compiled_graph import DELIVERY_MARGIN_SHARE, MAX_DELIVERY_MARGIN, MAX_LEAD_MS, CompiledGraph
+
+TIMER_RESOLUTION = 0.001  # of the event loop
+MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable work
+
+
+@dataclass(frozen=True)
+class WindowSchedule:
+    window_ms: int
+    deadline_ms: int
+    hop_count: int = 1  # the most workers on a path from a source to an output
+    round_trip: float = 0.0  # the longest that this process measures to its peers
+
+    @classmethod
+    def from_graph(cls, graph: CompiledGraph, round_trip: float = 0.0) -> "WindowSchedule":
+        return cls(graph.window_ms, graph.deadline_ms, graph.depth, round_trip)
+
+    @cached_property
+    def release_delay(self) -> float:
+        """From a window's end until a subscriber delivers its best incomplete result."""
+        deadline = self.deadline_ms / 1000
+        return deadline - min(MAX_DELIVERY_MARGIN, DELIVERY_MARGIN_SHARE * deadline)
+
+    @cached_property
+    def slack(self) -> float:
+        """It is 0 if the longest path cannot meet the deadline."""
+        return max(self.release_delay - (self.hop_count + 1) * self.round_trip / 2, 0.0)
+
+    @cached_property
+    def short_wait(self) -> float:
+        """The wait for something that is usually on time: a reordered reading, an input, or the next heartbeat."""
+        return min(max(self.slack / 4, TIMER_RESOLUTION), MAX_SHORT_WAIT)
+
+    @cached_property
+    def batching_delay(self) -> float:
+        """Events within this time share their frames: sources that are sealed by event time, and claims."""
+        return max(min(self.short_wait, self.window_ms / 1000) / 10, TIMER_RESOLUTION)
+
+    @cached_property
+    def acknowledgement_interval(self) -> float:
+        """The least time between two requests on a link. It bounds how many windows a cut link can go unnoticed."""
+        return min(self.release_delay, 5 * MAX_SHORT_WAIT)
+
+    @cached_property
+    def acknowledgement_timeout(self) -> float:
+        """After a request, until the sender tries another route."""
+        return self.round_trip + max(self.round_trip, self.short_wait)
+
+    @cached_property
+    def drain_period(self) -> float:
+        """After an epoch change, until the last window that was open is due."""
+        return (self.window_ms + self.deadline_ms) / 1000
+
+    def get_end_time(self, window: int) -> float:
+        return (window + 1) * self.window_ms / 1000
+
+    def get_report_time(self, window: int) -> float:
+        """Return the time at which an owner reports the sources that have not sealed `window`."""
+        return self.get_end_time(window) + self.slack / 2
+
+    def get_release_time(self, window: int) -> float:
+        return self.get_end_time(window) + self.release_delay
+
+    def get_deadline(self, window: int) -> float:
+        return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
+
+    def compute_flush_delay(self, window: int, wall_time: float, flush_count: int) -> float:
+        """Return how long a worker holds a changed partial that still lacks inputs.
+
+        The delay doubles with each of the window's `flush_count` earlier flushes, so late inputs cause few frames. It
+        is at most one hop's part of the remaining slack, so the partial arrives in time even if every hop waits.
+        """
+        remaining = self.get_end_time(window) + self.slack - wall_time
+        return max(
+            min(self.short_wait / 2 * 2.0 ** min(flush_count, 32), remaining / self.hop_count), self.batching_delay
+        )
+
+    def find_first_open_window(self, wall_time: float) -> int:
+        """Return the first window whose deadline is after `wall_time`."""
+        return int((wall_time * 1000 - self.deadline_ms) // self.window_ms)
+
+    def is_window_open(self, window: int, wall_time: float) -> bool:
+        return -MAX_LEAD_MS <= wall_time * 1000 - window * self.window_ms < self.window_ms + self.deadline_ms

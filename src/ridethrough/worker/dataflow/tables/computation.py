@@ -1,0 +1,145 @@
+"""One table's state for one window. It shares nothing with another epoch's, so a record never mixes epochs."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from ridethrough.model.arrays import IntArray, compute_offsets, take_ranges
+from ridethrough.model.epoch.owners import Ownership
+from ridethrough.operators import table_format as wire
+from ridethrough.operators.moments import SourceWindows
+from ridethrough.transport.node import ProtocolError
+from ridethrough.transport.table_frames import RecordFrame, RowFrame
+from ridethrough.worker.dataflow.tables import kernels, layout
+from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
+from ridethrough.worker.dataflow.tables.owners import UNCHECKED_MASK, compile_owner_masks
+
+MAX_SPARE_STATES = 2  # reusing a large state avoids its page faults
+_WORD = np.dtype(np.int64)
+_NO_WORDS = np.frombuffer(b"", _WORD)
+
+
+def _read_words(data: bytes) -> IntArray:
+    if len(data) % wire.WORD_BYTES:
+        raise ProtocolError(f"a frame's section has {len(data)} bytes, which is no multiple of {wire.WORD_BYTES}")
+    return np.frombuffer(data, _WORD)
+
+
+class TableRunner:
+    """A table with the buffers that its windows share."""
+
+    def __init__(self, table: Table) -> None:
+        self.table = table
+        self.schedule = table.schedule  # with the measured round trip
+        self.last_window = math.inf  # once superseded: the last window that drains in this epoch
+        self.computations: dict[int, Computation] = {}  # by window
+        self.spare_states: list[IntArray] = []
+        self.output = np.empty(table.output_size, np.int64)
+        self.frames = np.empty((len(table.destinations), 2), np.int64)
+
+
+class RowTarget:
+    """One pipeline's edges in a table."""
+
+    def __init__(self, runner: TableRunner, part: PipelinePart) -> None:
+        self.runner, self.part = runner, part
+        self._ownership: Ownership | None = None
+        self._masks: dict[int, IntArray] = {}
+
+    def find_masks(self, ownership: Ownership | None, owner: int) -> IntArray | None:
+        """Return None if `owner` has none of the sources. Without `ownership`, it has all."""
+        if ownership is None:
+            return np.full(len(self.part.sources), UNCHECKED_MASK)
+        if ownership is not self._ownership:
+            self._ownership, self._masks = ownership, compile_owner_masks(ownership, self.part.sources)
+        return self._masks.get(owner)
+
+
+class Computation:
+    __slots__ = ("change", "flush_count", "flush_time", "runner", "state", "window")
+
+    def __init__(self, runner: TableRunner, window: int) -> None:
+        self.runner, self.window, table = runner, window, runner.table
+        self.state = runner.spare_states.pop() if runner.spare_states else np.empty(table.state_size, np.int64)
+        self.state[: len(table.initial_state)] = table.initial_state
+        self.change = layout.UNCHANGED  # the highest among its nodes
+        self.flush_time = math.inf  # monotonic
+        self.flush_count = 0
+
+    def release_state(self) -> None:
+        if len(self.runner.spare_states) < MAX_SPARE_STATES:
+            self.runner.spare_states.append(self.state)
+
+    def merge_rows(self, part: PipelinePart, owner_masks: IntArray, frame: RowFrame, frame_number: int) -> None:
+        table = self.runner.table
+        change = kernels.merge_rows(
+            table.nodes,
+            table.edges,
+            table.is_angle,
+            self.state,
+            owner_masks,
+            part.first_edge,
+            part.graph.source_count,
+            _read_words(frame.rows),
+            _read_words(frame.entries) if frame.entries else _NO_WORDS,
+            len(frame.raw),
+            frame_number,
+        )
+        if change < 0:
+            raise ProtocolError(f"the rows of window {frame.window} are malformed: {kernels.ERROR_MESSAGES[change]}")
+        self.change = max(self.change, change)
+
+    def merge_records(self, frame: RecordFrame) -> None:
+        table, words = self.runner.table, _read_words(frame.records)
+        if not 0 < frame.incarnation < 1 << 63:
+            raise ProtocolError(f"incarnation {frame.incarnation} is out of range")
+        change = kernels.merge_records(
+            table.nodes, table.records, table.links, len(table.is_angle), self.state, frame.incarnation, words
+        )
+        if change < 0:
+            raise ProtocolError(f"the records of window {frame.window} are malformed: {kernels.ERROR_MESSAGES[change]}")
+        self.change = max(self.change, change)
+
+    def emit_records(self, min_change: int) -> list[tuple[Destination, bytes]]:
+        """Compute the nodes whose change is at least `min_change`, and return the new records of each destination."""
+        table, output, frames = self.runner.table, self.runner.output, self.runner.frames
+        arrays = table.nodes, table.records, table.edges, table.links, table.is_angle, table.routes
+        frame_count, has_waiting_node = kernels.emit_records(*arrays, self.state, min_change, output, frames)
+        self.change = layout.CHANGED if has_waiting_node else layout.UNCHANGED
+        emitted, start = [], 0
+        for destination, end in frames[:frame_count].tolist():
+            emitted.append((table.destinations[destination], output[start:end].tobytes()))
+            start = end
+        return emitted
+
+    def mark_for_resend(self, destination: Destination) -> None:
+        """Emit again each record that has been sent to `destination`."""
+        table = self.runner.table
+        if destination in table.destinations:
+            routes = table.routes[table.routes[:, layout.ROUTE_DESTINATION] == table.destinations.index(destination)]
+            offsets = table.records[routes[:, layout.ROUTE_RECORD], layout.STATE_OFFSET]
+            self.state[offsets + layout.IS_UNSENT] = self.state[offsets + layout.SEQUENCE] > 0
+            self.change = layout.READY
+
+    def list_raw_readings(self, operator: int, frames: Sequence[RowFrame]) -> list[SourceWindows]:
+        """Return the readings that the leaf `operator` of the epoch covers. `frames` are its pipeline's, by number."""
+        table, parts = self.runner.table, []
+        record = table.records[:, layout.OPERATOR].searchsorted(operator)
+        [node] = table.nodes[table.nodes[:, layout.NODE_RECORD] == record]
+        edges = table.links[node[layout.NODE_EDGE_START] : node[layout.NODE_INPUT_START]]
+        edges = edges[self.state[edges] >> layout.EDGE_KIND_SHIFT & layout.EDGE_KIND_MASK >= wire.COVERED]
+        numbers, metric_count = self.state[edges] >> layout.EDGE_FRAME_SHIFT, len(table.is_angle)
+        width = wire.compute_row_width(metric_count, bool(table.is_angle.any()))
+        for number in np.unique(numbers).tolist():
+            rows = np.frombuffer(frames[number].rows, np.int64).reshape(-1, width)
+            rows = rows[rows[:, 0] & wire.ROW_HAS_RAW != 0]
+            counts = rows[:, 1 :: (width - 1) // metric_count].view(np.float64).astype(np.int64)
+            sources, firsts = np.unique(rows[:, 0] & wire.INDEX_MASK, return_index=True)
+            is_counted = np.isin(sources, table.edges[edges[numbers == number], layout.EDGE_SOURCE])
+            selected, lengths = firsts[is_counted], counts.sum(axis=1)
+            readings = np.frombuffer(frames[number].raw).reshape(-1, 2)
+            readings = take_ranges(readings, compute_offsets(lengths)[selected], lengths[selected])
+            is_below_rate = rows[selected, 0] & wire.ROW_BELOW_RATE != 0
+            parts.append(SourceWindows(sources[is_counted], counts[selected], is_below_rate, readings))
+        return parts

@@ -1,0 +1,328 @@
+"""Routes a worker's frames into its tables, and returns what they emit. Performs no I/O and reads no clock.
+
+- The first complete row of a source-window from one of its owners counts. Rows belong to no epoch: they are retained
+  until their deadline, and each new epoch merges them again.
+- A superseded epoch finishes the windows that had started.
+- A node emits at once when all of its inputs have reported, and when they are final. Other changes wait for a flush.
+- Under overload, a frame whose window is due costs no kernel call, and current epochs and early deadlines emit first.
+  Above the memory limit, draining epochs are dropped first, and then the windows with the latest deadline.
+"""
+
+import logging
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.model.epoch import Deployment, EpochRecord
+from ridethrough.model.epoch.owners import Ownership
+from ridethrough.model.window_schedule import WindowSchedule
+from ridethrough.operators.moments import SourceWindows
+from ridethrough.transport.backlog import Backlog
+from ridethrough.transport.messages import Partial
+from ridethrough.transport.node import Instant, ProtocolError
+from ridethrough.transport.table_frames import RecordFrame, RowFrame
+from ridethrough.worker.dataflow.tables import layout
+from ridethrough.worker.dataflow.tables.compiler import HostDestination, OutputDestination, compile_tables
+from ridethrough.worker.dataflow.tables.computation import Computation, RowTarget, TableRunner
+
+logger = logging.getLogger(__name__)
+
+MAX_DRAINING_COMMITS = 2
+MAX_STATE_BYTES = 2 << 30  # counts each state at its largest size, of which a complete window touches little
+EVICTION_TARGET_SHARE = 0.9  # of that limit, so that not every frame causes an eviction
+FRAME_OVERHEAD_BYTES = 512
+
+
+class HostInput(NamedTuple):
+    """For the operators that are not tabular: an aggregate's partial, or the input of a leaf of another kind."""
+
+    record: EpochRecord
+    deployment: Deployment
+    window: int
+    partial: Partial
+    readings: list[SourceWindows]  # for a leaf that needs raw ones
+
+
+class Emission(NamedTuple):
+    frames: list[tuple[str | OutputDestination, RecordFrame, WindowSchedule]]
+    host_inputs: list[HostInput]
+    next_time: float  # monotonic; of the next call
+
+
+@dataclass(slots=True)
+class _RetainedRows:
+    frames: list[RowFrame] = field(default_factory=list)
+    ownerships: list[Ownership | None] = field(default_factory=list)  # under which each frame was accepted
+    byte_count: int = 0
+
+
+@dataclass(slots=True)
+class _Schema:
+    schedule: WindowSchedule  # with the longest deadline among the running epochs
+    ownership: Ownership  # of the latest epoch with this schema
+    targets: list[RowTarget] = field(default_factory=list)
+    windows: dict[int, _RetainedRows] = field(default_factory=dict)
+
+
+class TableDataflow:
+    def __init__(self, incarnation: int, max_state_bytes: int = MAX_STATE_BYTES) -> None:
+        self.due_frame_count = 0  # that arrived outside their window's open period
+        self.evicted_window_count = 0
+        self._incarnation, self._max_state_bytes = incarnation, max_state_bytes
+        self._epoch = 0
+        self._placements: list[bytes] = []  # the digests of the current ones
+        self._round_trip = 0.0
+        self._commits: list[list[TableRunner]] = []  # the last one is current
+        self._runners: dict[tuple[bytes, int], TableRunner] = {}  # by placement digest and table index
+        self._schemas: dict[bytes, _Schema] = {}
+        self._current_schemas: set[bytes] = set()
+        self._decoders: dict[tuple[TableRunner, str], RecordDecoder] = {}  # by pipeline
+        self._pending: dict[Computation, None] = {}
+        self._backlog: Backlog[RowFrame | RecordFrame] = Backlog()
+        self._state_bytes = 0
+        self._expiry_time = math.inf  # in Unix seconds
+
+    def activate_epochs(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
+        """Run the epochs of one commit, the primary last. `slot` is None if this worker takes none of their operators.
+
+        If they change only the owners, the tables and their states stay.
+        """
+        if (placements := [record.placement_digest for record in records]) != self._placements:
+            self._placements = placements
+            self._replace_tables(records, slot, now)
+        else:
+            self._adopt_ownership(records[-1])
+        self._accept_backlog(now)
+
+    def set_round_trip(self, round_trip: float) -> None:
+        self._round_trip = round_trip
+        for runner in self._runners.values():
+            runner.schedule = replace(runner.schedule, round_trip=round_trip)
+
+    def list_addresses(self) -> set[str]:
+        """Return the workers to which the running epochs send."""
+        return {item for runner in self._runners.values() for item in runner.table.destinations if type(item) is str}
+
+    def accept_rows(self, frame: RowFrame, now: Instant) -> None:
+        """The transport has checked that the sender may act as `frame.owner`."""
+        if (schema := self._schemas.get(frame.schema_digest)) is None:
+            self._backlog.add_message(frame, now.monotonic)
+            return
+        if not schema.schedule.is_window_open(frame.window, now.wall):
+            self.due_frame_count += 1
+            return
+        ownership, retained = None if frame.epoch > self._epoch else schema.ownership, schema.windows.get(frame.window)
+        for target in schema.targets:
+            self._merge_rows(target, frame, ownership, len(retained.frames) if retained else 0, now)
+        if retained is None:
+            retained = schema.windows[frame.window] = _RetainedRows()
+            self._expiry_time = min(self._expiry_time, schema.schedule.get_deadline(frame.window))
+        size = FRAME_OVERHEAD_BYTES + len(frame.rows) + len(frame.entries) + len(frame.raw)
+        retained.frames.append(frame)
+        retained.ownerships.append(ownership)
+        retained.byte_count += size
+        self._state_bytes += size
+        if self._state_bytes > self._max_state_bytes:
+            self._evict_windows(now.wall)
+
+    def accept_records(self, frame: RecordFrame, now: Instant) -> None:
+        """The transport has checked that `frame.incarnation` is the sender's."""
+        if (runner := self._runners.get((frame.epoch_digest, frame.table))) is None:
+            if frame.epoch > self._epoch:
+                self._backlog.add_message(frame, now.monotonic)
+        elif (computation := self._open_computation(runner, frame.window, now.wall)) is None:
+            self.due_frame_count += 1
+        else:
+            computation.merge_records(frame)
+            self._pending[computation] = None
+            if self._state_bytes > self._max_state_bytes:
+                self._evict_windows(now.wall)
+
+    def resend_output(self, destination: OutputDestination) -> None:
+        """Emit the output's open windows again, for a new subscriber."""
+        for runner in self._runners.values():
+            for computation in runner.computations.values():
+                computation.mark_for_resend(destination)
+                self._pending[computation] = None
+
+    def collect_emission(self, now: Instant) -> Emission:
+        """Call this after each group of frames. It also frees expired windows, for which it requests no timer."""
+        if now.wall >= self._expiry_time:
+            self._expire_windows(now.wall)
+            self._backlog.remove_expired(now.monotonic)
+        frames: list[tuple[str | OutputDestination, RecordFrame, WindowSchedule]] = []
+        host_inputs, next_time, pending = [], math.inf, self._pending
+        for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
+            runner, window = computation.runner, computation.window
+            is_flush = now.monotonic >= computation.flush_time
+            if is_flush or computation.change == layout.READY:
+                record = runner.table.record
+                header = (
+                    self._incarnation,
+                    record.epoch.placement.number,
+                    record.placement_digest,
+                    runner.table.index,
+                    window,
+                )
+                for destination, data in computation.emit_records(layout.CHANGED if is_flush else layout.READY):
+                    if isinstance(destination, HostDestination):
+                        host_inputs += self._decode_host_inputs(computation, destination.deployment, data)
+                    else:
+                        frames.append((destination, RecordFrame(*header, data), runner.schedule))
+                computation.flush_count += is_flush
+            if computation.change == layout.UNCHANGED:
+                computation.flush_time = math.inf
+                del pending[computation]
+                continue
+            if computation.flush_time == math.inf:
+                delay = runner.schedule.compute_flush_delay(window, now.wall, computation.flush_count)
+                computation.flush_time = now.monotonic + delay
+            next_time = min(next_time, computation.flush_time)
+        return Emission(frames, host_inputs, next_time)
+
+    def _replace_tables(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
+        for runner in self._runners.values():
+            runner.last_window = min(runner.last_window, now.wall * 1000 // runner.schedule.window_ms)
+        tables = [] if slot is None else [table for record in records for table in compile_tables(record, slot)]
+        runners = list(map(TableRunner, tables))
+        for dropped in self._commits[:-MAX_DRAINING_COMMITS]:
+            for runner in dropped:
+                runner.last_window = -math.inf
+        self._commits = [*self._commits[-MAX_DRAINING_COMMITS:], runners]
+        self._runners |= {(runner.table.record.placement_digest, runner.table.index): runner for runner in runners}
+        self.set_round_trip(self._round_trip)
+        self._adopt_ownership(records[-1])
+        for runner in runners:
+            for part in runner.table.parts:
+                schema = self._schemas[part.graph.schema_digest]
+                schema.targets.insert(0, target := RowTarget(runner, part))
+                self._replay_rows(schema, target, now)
+        self._expire_windows(now.wall)
+
+    def _adopt_ownership(self, record: EpochRecord) -> None:
+        self._epoch, self._current_schemas = record.epoch.number, set()
+        ownerships = {ownership.pipeline: ownership for ownership in record.epoch.ownerships}
+        for deployment in record.epoch.deployments:
+            graph = record.graphs[deployment.graph_digest]
+            ownership = ownerships.get(deployment.name) or Ownership(deployment.name)
+            schedule = WindowSchedule.from_graph(graph)
+            schema = self._schemas.setdefault(graph.schema_digest, _Schema(schedule, ownership))
+            schedules = [schedule, *(target.runner.schedule for target in schema.targets)]
+            schema.schedule, schema.ownership = max(schedules, key=lambda item: item.deadline_ms), ownership
+            self._current_schemas.add(graph.schema_digest)
+
+    def _accept_backlog(self, now: Instant) -> None:
+        for frame in self._backlog.take_messages():
+            try:
+                if isinstance(frame, RowFrame):
+                    self.accept_rows(frame, now)
+                else:
+                    self.accept_records(frame, now)
+            except ProtocolError as error:
+                logger.warning("dropped a frame", extra={"reason": str(error)})
+
+    def _replay_rows(self, schema: _Schema, target: RowTarget, now: Instant) -> None:
+        for window, retained in schema.windows.items():
+            if now.wall < target.runner.schedule.get_release_time(window):
+                for number, (frame, ownership) in enumerate(zip(retained.frames, retained.ownerships, strict=True)):
+                    try:
+                        self._merge_rows(target, frame, ownership, number, now)
+                    except ProtocolError as error:  # it arrived before any local leaf could validate it
+                        logger.warning("dropped a frame", extra={"reason": str(error)})
+
+    def _merge_rows(
+        self, target: RowTarget, frame: RowFrame, ownership: Ownership | None, frame_number: int, now: Instant
+    ) -> None:
+        masks = target.find_masks(ownership, frame.owner)
+        if masks is not None and (computation := self._open_computation(target.runner, frame.window, now.wall)):
+            computation.merge_rows(target.part, masks, frame, frame_number)
+            self._pending[computation] = None
+
+    def _open_computation(self, runner: TableRunner, window: int, wall_time: float) -> Computation | None:
+        if window > runner.last_window or not runner.schedule.is_window_open(window, wall_time):
+            return None
+        if (computation := runner.computations.get(window)) is None:
+            computation = runner.computations[window] = Computation(runner, window)
+            self._state_bytes += computation.state.nbytes
+            self._expiry_time = min(self._expiry_time, runner.schedule.get_deadline(window))
+        return computation
+
+    def _decode_host_inputs(self, computation: Computation, deployment: Deployment, data: bytes) -> list[HostInput]:
+        record, key = computation.runner.table.record, (computation.runner, deployment.name)
+        if key not in self._decoders:
+            self._decoders[key] = RecordDecoder(record, deployment)
+        graph, inputs = record.graphs[deployment.graph_digest], []
+        schema = self._schemas.get(graph.schema_digest)
+        for partial in self._decoders[key].decode_records(data, schema.ownership if schema else None):
+            readings = []
+            if schema and graph.needs_raw_readings.item(partial.operator):
+                operator = deployment.operator_offset + partial.operator
+                readings = computation.list_raw_readings(operator, schema.windows[computation.window].frames)
+            inputs.append(HostInput(record, deployment, computation.window, partial, readings))
+        return inputs
+
+    def _close_computation(self, runner: TableRunner, window: int) -> None:
+        if (computation := runner.computations.pop(window, None)) is not None:
+            self._pending.pop(computation, None)
+            self._state_bytes -= computation.state.nbytes
+            computation.release_state()
+
+    def _drop_rows(self, schema: _Schema, window: int) -> None:
+        """A computation refers to its rows' frames by number, so it cannot outlive them."""
+        self._state_bytes -= schema.windows.pop(window).byte_count
+        for target in schema.targets:
+            self._close_computation(target.runner, window)
+
+    def _expire_windows(self, wall_time: float) -> None:
+        expiry_time, has_drained = math.inf, False
+        for key, runner in list(self._runners.items()):
+            first_window = runner.schedule.find_first_open_window(wall_time)
+            for window in [item for item in runner.computations if not first_window <= item <= runner.last_window]:
+                self._close_computation(runner, window)
+            if first_window > runner.last_window:
+                del self._runners[key]
+                has_drained = True
+            elif (window := min([runner.last_window, *runner.computations])) < math.inf:  # type: ignore[assignment]
+                expiry_time = min(expiry_time, runner.schedule.get_deadline(window))
+        if has_drained:
+            running = set(self._runners.values())
+            self._commits = [[runner for runner in commit if runner in running] for commit in self._commits]
+            self._decoders = {key: decoder for key, decoder in self._decoders.items() if key[0] in running}
+            for schema in self._schemas.values():
+                schema.targets = [target for target in schema.targets if target.runner in running]
+        for digest, schema in list(self._schemas.items()):
+            is_used = schema.targets or digest in self._current_schemas
+            first_window = schema.schedule.find_first_open_window(wall_time)
+            for window in [item for item in schema.windows if item < first_window or not is_used]:
+                self._drop_rows(schema, window)
+            if schema.windows:
+                expiry_time = min(expiry_time, schema.schedule.get_deadline(min(schema.windows)))
+            elif not is_used:
+                del self._schemas[digest]
+        self._expiry_time = expiry_time
+
+    def _evict_windows(self, wall_time: float) -> None:
+        self._expire_windows(wall_time)
+        candidates: list[tuple[tuple[bool, float], TableRunner | _Schema, int]] = [
+            (_rank_computation(computation), runner, window)
+            for runner in self._runners.values()
+            for window, computation in runner.computations.items()
+        ]
+        for schema in self._schemas.values():
+            candidates += [((False, schema.schedule.get_deadline(window)), schema, window) for window in schema.windows]
+        candidates.sort(key=lambda candidate: candidate[0])
+        while self._state_bytes > EVICTION_TARGET_SHARE * self._max_state_bytes:
+            _, holder, window = candidates.pop()
+            self.evicted_window_count += 1
+            if isinstance(holder, _Schema):
+                self._drop_rows(holder, window)
+            else:
+                self._close_computation(holder, window)
+
+
+def _rank_computation(computation: Computation) -> tuple[bool, float]:
+    """The most valuable computation has the lowest rank."""
+    runner = computation.runner
+    return runner.last_window < math.inf, runner.schedule.get_deadline(computation.window)

@@ -1,0 +1,42 @@
+import itertools
+
+import pytest
+
+from ridethrough.model.window_schedule import TIMER_RESOLUTION, WindowSchedule
+from tests.pipelines import make_graph
+
+WINDOW = 1_000_000
+CASES = itertools.product([(20, 100), (100, 250), (1000, 1000), (60_000, 10_000)], [1, 5], [0, 0.02, 0.075])
+SCHEDULES = [WindowSchedule(*lengths, hop_count, round_trip) for lengths, hop_count, round_trip in CASES]
+
+
+@pytest.mark.parametrize("schedule", [item for item in SCHEDULES if item.slack > 0], ids=repr)
+@pytest.mark.parametrize("flush_count", [0, 3, 5000])
+def test_a_report_reaches_the_subscriber_in_time_even_if_every_hop_waits(schedule, flush_count):
+    time = schedule.get_report_time(WINDOW)
+    for _ in range(schedule.hop_count):
+        time += schedule.round_trip / 2
+        time += schedule.compute_flush_delay(WINDOW, time, flush_count)
+    lateness = time + schedule.round_trip / 2 - schedule.get_release_time(WINDOW)
+    assert round(lateness, 6) <= schedule.hop_count * TIMER_RESOLUTION
+
+
+def test_waits_shrink_with_the_deadline_and_with_the_round_trip():
+    schedules = WindowSchedule(1000, 1000, 5), WindowSchedule(100, 250, 5), WindowSchedule(100, 250, 5, 0.04)
+    for longer, shorter in itertools.pairwise(schedules):
+        assert longer.short_wait > shorter.short_wait and longer.slack > shorter.slack
+    assert all(item.acknowledgement_timeout > item.round_trip for item in SCHEDULES)
+
+
+def test_a_path_that_cannot_meet_the_deadline_has_no_slack_and_still_waits_for_a_timer():
+    schedule = WindowSchedule(20, 100, 5, 0.075)
+    assert schedule.slack == 0 and schedule.compute_flush_delay(WINDOW, schedule.get_end_time(WINDOW), 0) == 0.001
+
+
+@pytest.mark.parametrize("deadline_ms", [100, 250, 5000])
+def test_the_schedule_agrees_with_the_subscribers_times(deadline_ms):
+    schedule = WindowSchedule.from_graph(graph := make_graph(window_ms=100, deadline_ms=deadline_ms))
+    assert schedule.get_release_time(WINDOW) == pytest.approx(graph.get_release_time(WINDOW), rel=0, abs=1e-6)
+    for time in (graph.get_deadline(WINDOW) + shift for shift in (-200, -0.001, 0.001)):
+        assert schedule.is_window_open(WINDOW, time) == graph.is_window_open(WINDOW, time)
+        assert schedule.find_first_open_window(time) == graph.find_first_open_window(time)

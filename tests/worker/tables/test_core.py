@@ -1,0 +1,243 @@
+import contextlib
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.operators import table_format as wire
+from ridethrough.transport.messages import Stage
+from ridethrough.transport.node import ProtocolError
+from ridethrough.transport.table_frames import RecordFrame
+from ridethrough.worker.dataflow.tables.compiler import OutputDestination
+from tests.pipelines import make_pipeline
+from tests.table_plane import (
+    START_NS,
+    START_TIME,
+    TablePlane,
+    TableProducer,
+    compile_version,
+    make_ownership,
+    make_views,
+)
+
+VERSION = compile_version(make_pipeline())  # two leaves of two sources, the root and a classifier
+OWNERS = {(1,): [0, 1], (2, 3): [2, 3]}
+ROOT = OutputDestination("grid", "root")
+
+
+def make_epoch(slots=(1, 2, 0, 3), owners=OWNERS, number=1, **fields):
+    return make_views([VERSION], slots, [make_ownership("grid", owners)], number, **fields)
+
+
+def create_frames(views, owner, sources, value=1.0, window_index=0):
+    """Seal a window in which only `sources` have a reading."""
+    start_ns, wall_time = START_NS + window_index * 10**9, START_TIME + window_index
+    producer, sources = TableProducer(views[0], owner, wall_time), np.array(sources, int)
+    producer.set_watermark(start_ns, producer.indices, wall_time)
+    producer.reducer.add_readings(sources, np.full(len(sources), start_ns), np.full(len(sources), value), 0, wall_time)
+    return producer.set_watermark(start_ns + 10**9, producer.indices, wall_time + 1)
+
+
+def create_all_frames(views, **options):
+    return create_frames(views, 1, [0, 1], **options) + create_frames(views, 2, [2, 3], **options)
+
+
+def start_plane(views, **options):
+    plane = TablePlane(views, **options)
+    plane.set_time(1.0)
+    return plane
+
+
+def deliver_frames(plane, frames, seconds=1.0):
+    plane.queue += frames
+    plane.run_until(seconds)
+
+
+def get_stage(plane):
+    return plane.partials["grid", "root", 1, START_TIME][-1][1].stage
+
+
+def test_a_complete_window_takes_one_fixed_width_record_per_edge_and_no_timer():
+    plane = start_plane(views := make_epoch())
+    deliver_frames(plane, create_all_frames(views))
+    sizes = sorted(
+        (str(address), len(frame.records)) for address, frame in plane.delivered if type(frame) is RecordFrame
+    )
+    assert sizes == [("0", 104), ("0", 104), ("3", 136), ("3", 136), (str(ROOT), 104)]  # only the classifier gets means
+    assert plane.get_result().coverage == 1 and plane.next_time == np.inf
+
+
+def test_pipelines_of_one_format_share_a_frame():
+    versions = [compile_version(make_pipeline(name=name)) for name in ("grid", "other")]
+    views = make_views(versions, [1, 1, 0, 0] * 2, [make_ownership(name, {(1,): range(4)}) for name, *_ in versions])
+    plane = start_plane(views)
+    deliver_frames(plane, [frame for view in views for frame in create_frames([view], 1, range(4))])
+    assert [address for address, _ in plane.delivered].count("0") == 1
+    assert plane.get_result().coverage == plane.get_result(pipeline="other").coverage == 1
+
+
+def test_the_first_complete_copy_counts_and_an_incomplete_one_does_not_block_it():
+    plane = start_plane(views := make_epoch())
+    deliver_frames(plane, create_frames(views, 1, [0, 1]) + create_frames(views, 2, [2], value=10))
+    assert get_stage(plane) == Stage.SETTLED  # replica 3 may still have source 3
+    deliver_frames(plane, create_frames(views, 3, [2, 3], value=100))
+    assert get_stage(plane) == Stage.COMPLETE and plane.get_result().metrics["value"].sum == 1 + 1 + 10 + 100
+
+
+def test_silence_delays_no_result_once_every_owner_has_reported_it():
+    plane = start_plane(views := make_epoch())
+    deliver_frames(plane, create_frames(views, 1, [0]) + create_frames(views, 2, [2]) + create_frames(views, 3, [2]))
+    assert get_stage(plane) == Stage.COMPLETE
+    assert plane.get_result().missing_reasons == {"sub-3": "silent", "sub-1": "silent"}
+
+
+@pytest.mark.parametrize(("frame_epoch", "covered"), [(1, [2, 3]), (2, [0, 1, 2, 3])])
+def test_rows_count_only_from_an_owner_or_from_a_later_epoch(frame_epoch, covered):
+    plane = start_plane(make_epoch())
+    deliver_frames(plane, create_frames(make_epoch(owners={(2,): range(4)}, number=frame_epoch), 2, range(4)), 1.8)
+    assert list(plane.get_result().covered) == covered
+
+
+def test_an_ownership_epoch_keeps_the_states_and_accepted_rows_survive_a_later_move():
+    plane = start_plane(views := make_epoch())
+    deliver_frames(plane, create_frames(views, 1, [0]))
+    origin = {"inherited_placement": views[0].record.epoch.placement, "inherited_digest": views[0].record.digest}
+    changed, frame_count = make_epoch(owners={(4,): range(4)}, number=2, **origin), len(plane.delivered)
+    plane.activate_epochs(changed)
+    plane.run_until(1.0)
+    assert len(plane.delivered) == frame_count
+    deliver_frames(plane, create_frames(views, 1, [1]) + create_frames(changed, 4, [2, 3]), 1.5)
+    plane.activate_epochs(make_epoch((1, 2, 4, 3), {(4,): range(4)}, 3))
+    plane.run_until(1.8)
+    assert list(plane.get_result().covered) == list(plane.get_result(epoch=3).covered) == [0, 2, 3]
+
+
+def test_a_record_counts_only_from_its_worker_and_only_if_it_is_newer():
+    plane = start_plane(views := make_epoch(owners={(1,): [0], (2,): [1, 2, 3]}))
+    deliver_frames(plane, create_frames(views, 1, [0]), 1.1)
+    deliver_frames(plane, create_frames(views, 2, [1, 2, 3]), 1.1)
+    early, late = (frame for address, frame in plane.delivered if address == "0" and frame.incarnation == 2)
+    for frames, covered in [([late, early], [0, 1]), ([early, replace(late, incarnation=3)], [0])]:
+        plane = start_plane(views)
+        deliver_frames(plane, [("0", frame) for frame in frames], 1.8)
+        assert list(plane.get_result().covered) == covered
+
+
+def test_a_superseded_epoch_finishes_only_the_windows_that_had_started():
+    plane = start_plane(views := make_epoch())
+    plane.activate_epochs(make_epoch((1, 2, 4, 3), number=2))
+    for index in (1, 2):
+        plane.set_time(index + 1)
+        deliver_frames(plane, create_all_frames(views, window_index=index), index + 1)
+    assert sorted(key[2:] for key in plane.partials) == [(1, START_TIME + 1), (2, START_TIME + 1), (2, START_TIME + 2)]
+    assert plane.workers["1"].list_addresses() == {"3", "4"}
+
+
+def test_two_concurrent_epochs_each_deliver_from_the_same_rows():
+    standby, primary = make_epoch((1, 2, 4, 3), number=2), make_epoch(number=3)
+    plane = TablePlane(make_epoch())
+    plane.activate_epochs(standby, primary)
+    del plane.workers["0"]
+    plane.set_time(4.0)
+    deliver_frames(plane, create_all_frames(primary, window_index=3), 4.0)
+    assert plane.get_result(epoch=2, window_index=3).coverage == 1 and plane.get_result(epoch=3, window_index=3) is None
+
+
+def test_a_new_subscriber_gets_the_open_windows():
+    plane = start_plane(views := make_epoch())
+    deliver_frames(plane, create_all_frames(views))
+    plane.partials.clear()
+    plane.workers["0"].resend_output(ROOT)
+    plane.run_until(1.0)
+    assert plane.get_result().coverage == 1
+
+
+def test_trickling_inputs_cause_few_records_and_the_last_is_on_time():
+    version = compile_version(make_pipeline(leaf_count=1, leaf_size=200))
+    views = make_views([version], [1, 0, 0], [make_ownership("grid", {(index + 1,): [index] for index in range(200)})])
+    plane = start_plane(views)
+    for index in range(0, 150, 2):
+        deliver_frames(plane, create_frames(views, index + 1, [index]), 1 + (index + 2) / 200)
+    plane.run_until(1.9)
+    assert len(plane.get_result().covered) == 75
+    assert [address for address, _ in plane.delivered].count("0") <= 6
+
+
+def test_frames_of_a_due_window_cause_no_work():
+    plane = start_plane(views := make_epoch())
+    plane.set_time(2.0)
+    deliver_frames(plane, create_all_frames(views), 3.0)
+    assert len(plane.delivered) == 2 and plane.workers["1"].due_frame_count == 1
+
+
+def test_above_the_memory_limit_the_latest_windows_are_dropped_and_the_worker_recovers():
+    plane = start_plane(views := make_epoch(), max_state_bytes=2500)
+    for index in (5, 4, 3, 2, 1, 0):
+        for frame in create_all_frames(views, window_index=index):
+            plane.deliver_frame(*frame)
+    plane.run_until(1.0)
+    assert plane.get_result().coverage == 1 and plane.get_result(window_index=5) is None
+    evicted_count = plane.workers["1"].evicted_window_count
+    for index in range(6, 20):
+        plane.set_time(index + 1)
+        deliver_frames(plane, create_all_frames(views, window_index=index), index + 1)
+        assert plane.get_result(window_index=index).coverage == 1
+    assert plane.workers["1"].evicted_window_count == evicted_count > 0
+
+
+def replace_word(data, index, value):
+    words = np.frombuffer(data, np.int64).copy()
+    words[index] = np.array(value).view(np.int64)
+    return words.tobytes()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda frame: {"rows": frame.rows[:-8]},
+        lambda frame: {"rows": frame.rows + b"x"},
+        lambda frame: {"rows": replace_word(frame.rows, 7, 4)},
+        lambda frame: {"rows": replace_word(frame.rows, 7, -1)},
+        lambda frame: {"rows": replace_word(frame.rows, 7, 1 | wire.ROW_HAS_RAW)},
+        lambda frame: {"rows": replace_word(frame.rows, 8, 0.0)},
+        lambda frame: {"rows": replace_word(frame.rows, 8, 1.5)},
+        lambda frame: {"rows": replace_word(frame.rows, 9, np.nan)},
+        lambda frame: {"rows": replace_word(frame.rows, 12, -1.0)},
+        lambda frame: {"entries": np.array([wire.SILENT << 56 | 5 << 32]).tobytes()},
+        lambda frame: {"entries": np.array([wire.COVERED << 56 | 1 << 32]).tobytes()},
+        lambda frame: {"raw": bytes(16)},
+    ],
+)
+def test_a_malformed_row_frame_is_refused_whole(change):
+    plane = start_plane(views := make_epoch())
+    [(address, frame)] = create_frames(views, 1, [0, 1], value=7)
+    with pytest.raises(ProtocolError):
+        plane.deliver_frame(address, replace(frame, **change(frame)))
+    deliver_frames(plane, create_all_frames(views))
+    assert plane.get_result().metrics["value"].sum == 4
+
+
+def test_corrupted_frames_raise_only_protocol_errors_and_touch_no_other_window():
+    plane, generator = start_plane(views := make_epoch((1, 1, 0, 0))), np.random.default_rng(1)
+    deliver_frames(plane, create_frames(views, 1, [0]) + create_frames(views, 2, [2, 3]))
+    samples, decoder = list(plane.delivered), RecordDecoder(views[0].record, views[0].deployment)
+    values = [-1, 0, 1, 2, 5, 1 << 31, 1 << 62, -(1 << 63), wire.ABSENT << 56 | 1 << 32 | 3, 255 << 48, np.inf, 1e300]
+    plane, refused_count = start_plane(views), 0
+    for index in range(3000):
+        address, frame = samples[generator.integers(len(samples))]
+        name = "records" if type(frame) is RecordFrame else "entries" if frame.entries and index % 2 else "rows"
+        data = replace_word(getattr(frame, name), 1, index + 1) if name == "records" else getattr(frame, name)
+        data = replace_word(data, generator.integers(len(data) // 8), values[generator.integers(len(values))])
+        data = data[: generator.integers(len(data))] if index % 7 == 0 else data
+        refused_count += 1
+        with contextlib.suppress(ProtocolError):
+            if address == ROOT:
+                decoder.decode_records(data)
+            else:
+                plane.deliver_frame(address, replace(frame, window=START_TIME + 1 + index % 100, **{name: data}))
+            refused_count -= 1
+        plane.collect_emissions()
+    plane.queue.clear()
+    deliver_frames(plane, create_all_frames(views))
+    assert 500 < refused_count < 2500 and plane.get_result().metrics["value"].sum == 4
