@@ -69,6 +69,16 @@ def test_a_gateway_that_is_silent_with_its_cluster_is_part_of_the_workers_votes(
     assert (votes.failed, votes.failed_gateways) == ({1, 2, 3}, {100})
 
 
+def test_a_gateway_that_failed_with_its_cluster_does_not_rejoin_before_its_own_timeout():
+    placer = Placer()
+    for _ in range(4):  # these raise its timeout above the readmission backoff
+        placer.run(0.2, silent=[0])
+        placer.run(0.05)
+    placer.worker_votes = Votes(failed=frozenset({1, 2}))
+    placer.run(2, silent=[0])
+    assert placer.causes == ["gateway failed: g0"]
+
+
 def test_a_gateway_outlives_the_workers_of_its_cluster():
     placer = Placer()
     placer.worker_votes = Votes(failed=frozenset({1, 2}))

@@ -32,7 +32,7 @@ class _Process:
     heard_time: float
     link: Link | None = None
     member: GatewayMember | None = None  # from its latest heartbeat
-    responsive_time: float = math.inf  # since which it has not timed out
+    responsive_time: float = math.inf  # of its first heartbeat since it last timed out or was removed
     refusal_time: float = -math.inf
     peak_gap: DecayingValue = field(default_factory=lambda: DecayingValue(GAP_HALF_LIFE))
 
@@ -63,9 +63,9 @@ class GatewayDetector:
         names = {item.name for item in epoch.gateways}
         self._failure_counts = {name: count for name, count in self._failure_counts.items() if name in names}
         for incarnation, member in previous.items():
-            report = self.get_report(incarnation) or member
-            if incarnation not in self.members and not report.is_leaving:
+            if incarnation not in self.members and not (self.get_report(incarnation) or member).is_leaving:
                 self._failure_counts.setdefault(member.name, DecayingValue(FAILURE_HALF_LIFE)).add_amount(1, now)
+                self._processes[incarnation].responsive_time = math.inf
         self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
         for incarnation in self.members:
             self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
@@ -79,7 +79,7 @@ class GatewayDetector:
     def record_heartbeat(self, link: Link, heartbeat: GatewayHeartbeat, now: float) -> None:
         member = heartbeat.member
         process = self._processes.setdefault(member.incarnation, _Process(now))
-        if process.link is None or process.has_timed_out(now):
+        if process.responsive_time == math.inf or process.has_timed_out(now):
             process.responsive_time = now
         if (gap := INITIAL_GAP if process.member is None else now - process.heard_time) <= MAX_TIMEOUT:
             process.peak_gap.record_peak(gap, now)
@@ -126,7 +126,7 @@ class GatewayDetector:
             BASE_BACKOFF * (2**count - 1),
             MAX_BACKOFF if self.members or member.incarnation in self._owners else MAX_URGENT_BACKOFF,
         )
-        return now >= process.responsive_time + backoff and self._find_refusal(member) is None
+        return process.heard_time >= process.responsive_time + backoff and self._find_refusal(member) is None
 
     def _find_refusal(self, member: GatewayMember) -> str | None:
         if member.incarnation in self.members or self._cluster_names is None:
