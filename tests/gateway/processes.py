@@ -16,6 +16,7 @@ from ridethrough.model.config import load_config, write_config
 from tests.polling import wait_until
 
 TIMEOUT_S = 60
+NON_MEMBER = {"cluster": None, "peer_listen": None}
 
 
 class GatewayProcess:
@@ -68,7 +69,7 @@ async def start_gateway(cluster, directory, /, health_status=200, **fields):
     """Run the command with the settings of the cluster's first gateway, except for `fields`."""
     template = load_config(cluster.directory.get_gateway_config_path(0), GatewayConfig)
     config_path, log_path = directory / "gateway.toml", directory / "gateway.log"
-    write_config(config_path, msgspec.structs.replace(template, listen="127.0.0.1:0", **{"name": ""} | fields))
+    write_config(config_path, msgspec.structs.replace(template, **{"listen": "127.0.0.1:0", "name": ""} | fields))
     with log_path.open("w") as log:
         process = subprocess.Popen(
             [sys.executable, "-m", "ridethrough", "gateway", config_path],

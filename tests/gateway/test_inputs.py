@@ -29,7 +29,7 @@ async def test_a_configured_input_is_a_problem_until_it_runs(monkeypatch, fault,
     is_repaired = asyncio.Event()
 
     @contextlib.asynccontextmanager
-    async def open_producer(name, **_):
+    async def open_producer(*_, **__):
         if fault == "refused" and not is_repaired.is_set():
             raise RidethroughError("the token lacks the producer role")
         if fault == "unanswered":
@@ -46,16 +46,18 @@ async def test_a_configured_input_is_a_problem_until_it_runs(monkeypatch, fault,
         "OPEN_TIMEOUT_S": 0.05,
         "_RECOVERY_TIME_S": 0.05,
         "PipelineInput": lambda *_: pipeline,
+        "HttpInput": lambda *_: SimpleNamespace(pipeline=pipeline, close=lambda: None),
         "StandbyMonitor": lambda *_: None,
         "receive_pmu_streams": receive_streams,
     }.items():
         monkeypatch.setattr(f"ridethrough.gateway.inputs.{name}", value)
     pmus = (PmuConfig(address="unused:1", id_code=1, pipeline="grid", channels={}),)
     config = GatewayConfig(
-        placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={}, pmus=pmus
+        placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:0", token_digests={}, pmus=pmus
     )
     client = SimpleNamespace(read_time=time.time, producer=open_producer, subscribe=None)
-    registry = InputRegistry(client, config, GatewayMetrics())
+    membership = SimpleNamespace(is_enabled=False, owner=1, probe=None)
+    registry = InputRegistry(client, config, GatewayMetrics(), membership, None)
     assert registry.list_problems() == []  # the pipeline is not deployed
     registry.update_pipelines({"grid"})
     try:

@@ -9,6 +9,7 @@ import multiprocessing.connection
 import os
 import subprocess
 import time
+from types import SimpleNamespace
 
 import aiohttp
 import numpy as np
@@ -33,6 +34,8 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.config import ClientConfig, load_config, write_config
 from ridethrough.model.pipeline import Source
+from ridethrough.testbed.hosting.ports import PortAllocator
+from ridethrough.transport.tcp import read_clock
 from tests.gateway.connectors.c37118.devices import STREAM_ID, Device, encode_data, make_block, make_configuration
 from tests.gateway.encoding import ARROW_HEADERS, encode_arrow, encode_json, encode_table
 from tests.gateway.pipelines import (
@@ -46,7 +49,7 @@ from tests.gateway.pipelines import (
     post_window,
     summarize_metric,
 )
-from tests.gateway.processes import TIMEOUT_S, GatewayProcess, start_gateway
+from tests.gateway.processes import NON_MEMBER, TIMEOUT_S, GatewayProcess, start_gateway
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.asyncio(loop_scope="module")]
@@ -74,6 +77,7 @@ async def test_a_result_holds_exactly_the_accepted_readings_although_the_request
             "duplicate": False,
             "repeated": 0,
             "out_of_range": 0,
+            "not_owner": 0,
             "shed": 0,
         }
         requests = [
@@ -145,8 +149,7 @@ async def test_a_large_request_may_have_its_windows_in_any_order(cluster, tmp_pa
     await deploy_pipeline(cluster, make_pipeline("large"))
     async with start_gateway(cluster, tmp_path) as gateway, gateway.open_stream("large") as events:
         start_ns = get_next_window_ns() + 10 * WINDOW_NS
-        timestamps = np.repeat([start_ns + 2 * WINDOW_NS - 200_000, start_ns - 200_000], 200_000)
-        timestamps += np.arange(400_000) // 4 * 4
+        timestamps = np.roll(start_ns + np.arange(400_000) // 4 * (WINDOW_NS // 50_000), 200_000)
         values = np.ones(400_000)
         values[300_000] = np.nan
         body = encode_table(pa.table({"source": list("abcd") * 100_000, "timestamp_ns": timestamps, "value": values}))
@@ -284,6 +287,8 @@ async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interrup
     await deploy_pipeline(cluster, pipeline)
     path, fields = f"/v1/pipelines/{interruption}/readings", {"max_lead_ms": 60_000, "min_coverage": 0.1}
     async with contextlib.AsyncExitStack() as stack:
+        allocator = stack.enter_context(contextlib.closing(PortAllocator(None)))
+        fields |= NON_MEMBER | {"listen": f"127.0.0.1:{allocator.allocate_port()}"}  # a member would forward
         gateway = await stack.enter_async_context(start_gateway(cluster, tmp_path, **fields))
         open_ns = get_next_window_ns()
         early_ns = open_ns + 50 * 10**9
@@ -426,7 +431,9 @@ async def test_overload_sheds_the_least_value_and_covers_no_truncated_window(clu
     load_kernels()
     async with contextlib.AsyncExitStack() as stack:
         client = await stack.enter_async_context(ridethrough.connect(cluster.client_config))
-        inputs = InputRegistry(client, config, GatewayMetrics())
+        membership = SimpleNamespace(is_enabled=False, owner=1, has_lease=lambda _: True)
+        network = SimpleNamespace(read_clock=read_clock)
+        inputs = InputRegistry(client, replace(config, listen="127.0.0.1:0"), GatewayMetrics(), membership, network)
         inputs.update_pipelines({"overload"})
         stack.push_async_callback(lambda: asyncio.wait(inputs.update_pipelines(set())))
         await inputs.open_input("overload")
@@ -504,9 +511,21 @@ async def test_a_damaged_archive_stops_no_result_and_its_losses_fail_the_stop(cl
 
 
 async def test_a_first_reader_gets_results_while_no_placer_answers(cluster, tmp_path):
+    async def has_owners():
+        async with (
+            ridethrough.connect(cluster.client_config) as client,
+            contextlib.aclosing(client.watch_epochs()) as records,
+        ):
+            return (
+                sum(len(group.sources) for group in (await anext(records)).epoch.find_ownership("unplaced").groups) == 2
+            )
+
     await deploy_pipeline(cluster, replace(make_pipeline("unplaced", "ab"), deadline_ms=60_000))
     async with start_gateway(cluster, tmp_path) as gateway:
-        await post_window(gateway, "unplaced", start_ns := get_next_window_ns(), {"a": 1})
+        body = encode_json(make_rows(start_ns := get_next_window_ns(), {"b": 2}))
+        await gateway.send_request("POST", "/v1/pipelines/unplaced/readings", body)  # a claim needs the placers
+        await post_window(gateway, "unplaced", start_ns, {"a": 1})
+        await wait_until(has_owners)
         # This request waits for the output process's source list, and subscribes to nothing.
         assert (await gateway.send_request("GET", "/v1/pipelines/unplaced/outputs/none/stream"))[0] == 404
         await cluster.inject_fault("pause", "placer:all")

@@ -137,7 +137,7 @@ class Primary:
                 logger.error("cannot apply readings: %s", error)
                 reply(np.full(len(operation.sources), FAILED, np.uint8))
                 return
-            if shard_map.peers:
+            if shard_map.peers or operation.origin is None:  # its gateway may be about to join
                 self._replicate_readings(operation, outcomes, labels, now)
             if len(outcomes):
                 outcomes[replayed] = REPLAYED
