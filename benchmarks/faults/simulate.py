@@ -14,37 +14,38 @@ import pprint
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 
 from tests.simulation.runner import run_schedule
-from tests.simulation.schedule import draw_schedule
+from tests.simulation.schedule import Schedule, draw_ownership_schedule, draw_schedule
 
 PROGRESS_INTERVAL = 1000  # schedules
 
 
-def run_seed(seed: int, is_long: bool) -> tuple[int, list[str], Counter[str]]:
+def run_seed(seed: int, draw: Callable[[int], Schedule]) -> tuple[int, list[str], Counter[str]]:
     start = time.process_time()
-    outcome = run_schedule(draw_schedule(seed, is_long))
+    outcome = run_schedule(draw(seed))
     messages = [f"{violation.promise}: {violation.message}" for violation in outcome.violations]
     return seed, messages, outcome.counts + Counter(schedules=1, cpu_seconds=time.process_time() - start)
 
 
-def replay_seed(seed: int, is_long: bool) -> bool:
-    schedule = draw_schedule(seed, is_long)
+def replay_seed(seed: int, draw: Callable[[int], Schedule]) -> bool:
+    schedule = draw(seed)
     outcome = run_schedule(schedule)
     pprint.pp(schedule, width=120)
     print(*outcome.trace, *outcome.violations, f"digest {outcome.digest}", sep="\n")
     return not outcome.violations
 
 
-def run_seeds(seeds: range, is_long: bool, process_count: int, time_limit: float) -> bool:
-    run_seed(seeds[0], is_long)  # loads the solver's kernels once, before the fork
+def run_seeds(seeds: range, draw: Callable[[int], Schedule], process_count: int, time_limit: float) -> bool:
+    run_seed(seeds[0], draw)  # loads the solver's kernels once, before the fork
     gc.freeze()
     gc.set_threshold(50_000)
     totals: Counter[str] = Counter()
     failed_seeds, start = [], time.monotonic()
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
-        for seed, messages, counts in pool.imap(partial(run_seed, is_long=is_long), seeds, chunksize=10):
+        for seed, messages, counts in pool.imap(partial(run_seed, draw=draw), seeds, chunksize=10):
             totals.update(counts)
             if messages:
                 failed_seeds.append(seed)
@@ -65,15 +66,17 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--time-limit", type=float, default=math.inf, metavar="SECONDS", help="stop early")
     parser.add_argument("--long", action="store_true", help="draw only schedules with faults of several seconds")
+    parser.add_argument("--ownership", action="store_true", help="draw only schedules with several owners")
     parser.add_argument("--replay", type=int, metavar="SEED", help="run one schedule and print its trace")
     arguments = parser.parse_args()
     if min(arguments.count, arguments.processes) < 1:
         parser.error("--count and --processes must be positive")
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    draw = partial(draw_ownership_schedule if arguments.ownership else draw_schedule, is_long=arguments.long)
     if arguments.replay is None:
-        has_passed = run_seeds(seeds, arguments.long, arguments.processes, arguments.time_limit)
+        has_passed = run_seeds(seeds, draw, arguments.processes, arguments.time_limit)
     else:
-        has_passed = replay_seed(arguments.replay, arguments.long)
+        has_passed = replay_seed(arguments.replay, draw)
     sys.exit(0 if has_passed else 1)
 
 

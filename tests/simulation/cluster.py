@@ -17,12 +17,13 @@ from tests.launchers import InlineLauncher
 from tests.simulation import workload
 from tests.simulation.administrator import Administrator
 from tests.simulation.clients import ProducerApplication, SubscriberApplication
-from tests.simulation.gateways import start_gateways
 from tests.simulation.network import VirtualNetwork
+from tests.simulation.receivers import start_receivers
 from tests.simulation.scheduler import Host
 from tests.simulation.store import StoreClient, VirtualStore
 
-PRODUCER_SHARES = {"single": [(0, 1)], "split": [(0, 2), (1, 2)], "redundant": [(0, 1), (0, 1)]}
+# Each producer's share index, share count and redundancy. The other modes are those of `receivers.INGESTIONS`.
+PRODUCER_SHARES = {"single": [(0, 1, False)], "split": [(0, 2, False), (1, 2, False)], "redundant": [(0, 1, True)] * 2}
 SUBSCRIPTIONS = (("root", 1.0), ("classifier", 1.0), ("root", 0.6))  # output and min_coverage
 UNUSED_ETCD_CONFIG = EtcdConfig([EtcdMember("unused", "", "http://127.0.0.1:1")], 0, external=True)
 
@@ -37,6 +38,7 @@ class VirtualCluster:
         self.administrator = Administrator(self)
         self.hosts_by_cluster = {cluster.name: [] for cluster in self.inventory.clusters}
         self.placers, self.workers, self.producers, self.subscribers = [], [], [], []
+        self.senders, self.receivers = [], []  # the receivers are among `producers`
         for cluster in self.inventory.clusters:
             for index in range(cluster.machines):
                 host = Host(f"{cluster.name}/{index}", Role.WORKER, partial(self._create_worker, cluster.name, index))
@@ -56,7 +58,7 @@ class VirtualCluster:
         is_main = pipeline_name == workload.MAIN_PIPELINE
         shares = PRODUCER_SHARES.get(self.schedule.producer_mode if is_main else "single", ())
         if not shares and not self.producers:
-            start_gateways(self)
+            start_receivers(self)
         subscriptions = SUBSCRIPTIONS[: self.schedule.subscriber_count if is_main else 1]
         for hosts, role, application, argument_lists in (
             (self.producers, Role.PRODUCER, ProducerApplication, shares),
@@ -100,6 +102,10 @@ class VirtualCluster:
         epoch = self.monitor.head
         if UNASSIGNED in epoch.operator_slots:
             return f"epoch {epoch.number} sheds operators"
+        members = {member.incarnation for member in epoch.gateways}
+        for host in self.receivers:
+            if host.role == Role.GATEWAY and host.process.node.membership.owner not in members:
+                return f"{host.name} is not a member of epoch {epoch.number}"
         for host in self.subscribers:
             subscriber = host.process.node
             result = subscriber.last_result

@@ -23,6 +23,7 @@ TARGET_WEIGHTS = {
     "any": 1,
 }
 REPAIR_POLL_INTERVAL = 0.05
+STOP_POLL_INTERVAL = 0.01
 MAX_REPAIR_WAIT = 20.0  # above the checker's limit, so that a missing repair is reported
 WORKERLESS_DURATION = 9.0  # exceeds the start-up grace period plus the delay for a mass failure
 
@@ -41,7 +42,7 @@ class FaultInjector:
         self._start_action(fault.action, getattr(self, fault.action)(fault.duration, fault.target), fault.start_time)
 
     def select_hosts(self, target):
-        """`target` is a list of hosts, a key of TARGET_WEIGHTS, or None for a random key."""
+        """`target` is a list of hosts, `producers`, a key of TARGET_WEIGHTS, or None for a random key."""
         if isinstance(target, list):
             return target
         cluster, generator = self._cluster, self._random
@@ -54,6 +55,7 @@ class FaultInjector:
             "minority": generator.sample(cluster.placers, len(cluster.placers) // 2),
             "placers": cluster.placers,
             "client": [generator.choice(cluster.producers + cluster.subscribers)],
+            "producers": generator.sample(cluster.producers, min(generator.choice((1, 1, 2)), len(cluster.producers))),
             "any": [host for host in self._network.hosts.values() if generator.random() < 0.4],
         }[target or generator.choices(list(TARGET_WEIGHTS), list(TARGET_WEIGHTS.values()))[0]]
         self._monitor.trace_event(f"selected {', '.join(host.name for host in hosts)}")
@@ -76,6 +78,20 @@ class FaultInjector:
 
     def restart_producer(self, duration, target):
         return self.kill_hosts(duration / 10, [self._random.choice(self._cluster.producers)])
+
+    def stop_producer(self, duration, target):
+        """Close a producer or stop a gateway, which releases its sources or moves its shards."""
+        host, stopped = self._random.choice(self._cluster.producers), []
+
+        async def stop_process():
+            await process.node.stop_gracefully()
+            stopped.append(process)
+
+        if (process := host.process) is not None:
+            process.start_task(stop_process())
+            while process.is_alive and not stopped:
+                yield STOP_POLL_INTERVAL
+        yield from self.kill_hosts(duration / 10, [host])
 
     def stop_worker(self, duration, target):
         (host,) = self.select_hosts("worker")

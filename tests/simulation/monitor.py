@@ -16,7 +16,9 @@ from ridethrough.transport.delivery.envelope import open_envelope
 from ridethrough.transport.messages import Envelope, EpochUpdate, Partials
 from ridethrough.transport.node import ProtocolError
 from tests.epochs import PlainKeychain
-from tests.simulation.workload import READINGS_PER_WINDOW
+from tests.simulation.scheduler import START_WALL_TIME
+from tests.simulation.senders import AcknowledgementLog
+from tests.simulation.workload import MAIN_PIPELINE, READINGS_PER_WINDOW
 
 # Kinds of violation in addition to `Promise`.
 CORE_ERROR, LIVENESS, UNBOUNDED_STATE = "core_error", "liveness", "unbounded_state"
@@ -29,9 +31,32 @@ def has_blobs(values, epoch):
     return all(f"blobs/{digest.hex()}/0" in values for digest in digests)
 
 
+def _describe_placement(epoch):
+    return epoch.placement.number, epoch.deployments, epoch.operator_slots.tolist(), epoch.incarnations.tolist()
+
+
+def _describe_ownership(ownership):
+    """Owners are abbreviated, and times are seconds of the schedule."""
+
+    def format_times(*times_ns):
+        return "/".join(f"{time_ns / 1e9 - START_WALL_TIME:.1f}" if time_ns else "-" for time_ns in times_ns)
+
+    def format_owners(item):
+        return f"{list(item.sources)} of {[owner % 1000 for owner in item.owners]}"
+
+    parts = [f"{item.input.kind} {format_owners(item)}" for item in ownership.groups]
+    parts += [f"shard {format_owners(item)} from {format_times(item.start_ns)}" for item in ownership.shards]
+    for fence in ownership.fences:
+        parts.append(
+            f"fence {list(fence.sources)} {format_times(fence.closed_ns, fence.start_ns, fence.unconfirmed_ns)}"
+        )
+    return f"{ownership.pipeline}: {', '.join(parts)}"
+
+
 class Monitor(logging.Handler):
     def __init__(self, scheduler):
         super().__init__()
+        self.acknowledgements = AcknowledgementLog()
         self.history, self.violations, self.trace = [], [], []
         self.head = None  # the latest committed epoch
         self.epochs = {}  # every committed epoch, by digest
@@ -40,7 +65,7 @@ class Monitor(logging.Handler):
         self.on_time_coverages = defaultdict(dict)  # by the subscriber's host name, then window
         self._scheduler = scheduler
         self._sent_coverage = defaultdict(BitMap)  # by epoch number, pipeline, window and operator
-        self._refused_sources = defaultdict(set)  # by pipeline and window
+        self._refused_sources = defaultdict(set)  # by pipeline, window, and metric or None for all
 
     def trace_event(self, description):
         self.trace.append(f"{self._scheduler.time:9.4f} {description}")
@@ -61,18 +86,25 @@ class Monitor(logging.Handler):
         if "proposed epoch" in message or "does not match its digest" in message:  # no injected fault explains these
             self.report_violation(CORE_ERROR, message)
 
-    def record_refusal(self, pipeline_name, window, source_names):
-        self._refused_sources[pipeline_name, window].update(source_names)
+    def record_refusal(self, pipeline_name, window, source_names, metric=None):
+        self._refused_sources[pipeline_name, window, metric].update(source_names)
 
     def observe_swap(self, values):
         data = decompress(values[f"epochs/{values['head'].decode()}/0"])
         epoch = decode_epoch(data)
         self.trace_event(f"epoch {epoch.number} ({epoch.cause}) has slots {epoch.operator_slots.tolist()}")
+        if self.head is not None and epoch.ownerships != self.head.ownerships:
+            self.trace_event("; ".join(map(_describe_ownership, epoch.ownerships)))
+            self.acknowledgements.producers.record_epoch(self.head, epoch, self._scheduler.wall_time)
         if self.head is not None and epoch.number <= self.head.number:
             message = f"epoch {epoch.number} was committed after epoch {self.head.number}"
             self.report_violation(Promise.EPOCH_DURABILITY, message)
         if not has_blobs(values, epoch):
             self.report_violation(Promise.EPOCH_DURABILITY, f"the store lacks a blob of epoch {epoch.number}")
+        # An ownership epoch's results may combine the partials of its predecessor.
+        origin = epoch if epoch.placement.number == epoch.number else self.epochs[epoch.previous_digest]
+        if _describe_placement(epoch) != _describe_placement(origin):
+            self.report_violation(Promise.FAILOVER, f"epoch {epoch.number} changes the placement that it inherits")
         # A restore loses an epoch whose blobs the backup lacks. Only then may the checker's chain have a gap.
         may_skip_epochs = self.is_restored and not has_blobs(values, self.head)
         self.head = self.epochs[compute_digest(data)] = epoch
@@ -94,7 +126,7 @@ class Monitor(logging.Handler):
         elif type(message) is Envelope and process.host.role == Role.WORKER:
             try:
                 sender, contents = open_envelope(PlainKeychain(Role.WORKER, message.receiver), message)
-            except ProtocolError:  # only a producer accepts a `CopyConflict`
+            except ProtocolError:  # only a producer accepts a `LeafFenceReply`
                 sender, contents = open_envelope(PlainKeychain(Role.PRODUCER, message.receiver), message)
             for content in contents if sender == process.identity.incarnation else ():
                 self.observe_message(process, content)
@@ -117,14 +149,19 @@ class Monitor(logging.Handler):
         view = result._view
         if foreign := result.covered - self._find_computed_sources(view, window, view.graph.outputs[result.output]):
             self.report_violation(Promise.FAILOVER, f"{description}: sources {list(foreign)} are from another epoch")
-        refused = self._refused_sources.get((result.pipeline, window), ())
-        if not any(result.source_names[index] in refused for index in result.covered):
-            expected_count = READINGS_PER_WINDOW * len(result.covered)
-            if any(statistics.count < expected_count for statistics in result.metrics.values()):
+        names = {result.source_names[index] for index in result.covered}
+        start_ns, end_ns = result.window_start_ms * 10**6, result.window_end_ms * 10**6
+        optional = self.acknowledgements.producers.split_rows()[1] if result.pipeline == MAIN_PIPELINE else ()
+        self.record_refusal(
+            MAIN_PIPELINE, window, (row.source for row in optional if start_ns <= row.timestamp_ns < end_ns)
+        )
+        for metric, statistics in result.metrics.items():
+            refused = (self._refused_sources.get((result.pipeline, window, key), ()) for key in (None, metric))
+            if all(map(names.isdisjoint, refused)) and statistics.count < READINGS_PER_WINDOW * len(names):
                 self.report_violation(Promise.EXACT_COVERAGE, f"{description}: a covered source lacks readings")
 
     def _find_computed_sources(self, view, window, operator):
-        """Return the sources that can have reached `operator` through partials of the view's own epoch."""
+        """Return the sources that can have reached `operator` through partials of the view's own placement."""
         graph, epoch = view.graph, view.record.epoch
         if graph.leaf_sizes[operator]:
             return BitMap(graph.mark_sources(np.arange(len(graph.levels)) == operator).nonzero()[0].tolist())
@@ -136,7 +173,7 @@ class Monitor(logging.Handler):
                 # Sibling leaves on one worker may report together, under the index of the first.
                 siblings = children[(slots[children] == slots[child]) & (graph.leaf_sizes[children] > 0)]
                 senders = (child, siblings.min()) if graph.leaf_sizes[child] else (child,)
-                keys = [(epoch.number, view.deployment.name, window, sender) for sender in senders]
+                keys = [(epoch.placement.number, view.deployment.name, window, sender) for sender in senders]
                 computed &= BitMap.union(*(self._sent_coverage[key] for key in keys))
             sources |= computed
         return sources

@@ -189,7 +189,8 @@ class VirtualNetwork:
         if host.process is None or host.address != address:
             link.process.call_later(2 * self.latency, link.report_close)
         elif not link.is_closed:
-            link.peer = VirtualLink(self, host.process, client, framing.get_role_decoder(frozenset({client.role})))
+            roles = frozenset({client.role, Role.PRODUCER} if client.role == Role.GATEWAY else {client.role})
+            link.peer = VirtualLink(self, host.process, client, framing.get_role_decoder(roles))
             link.peer.peer = link
             host.process.links[link.peer] = None
             link.stall_output(2.5 * self.latency)

@@ -6,6 +6,7 @@ import logging
 import traceback
 from collections import Counter
 from itertools import pairwise
+from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -23,7 +24,7 @@ from tests.simulation.leaks import find_leaks
 from tests.simulation.link_faults import compute_placed_coverage, measure_lost_coverage
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE, Monitor
 from tests.simulation.schedule import Fault
-from tests.simulation.scheduler import START_WALL_TIME, Scheduler
+from tests.simulation.scheduler import START_WALL_TIME, VIRTUAL_ASYNCIO, Scheduler
 
 POLL_INTERVAL = 0.05
 RECOVERY_TIMEOUT = 60.0  # the longest probation, a quarantine and the connection timeouts
@@ -32,6 +33,7 @@ PLANNED_CAUSES = {CauseKind.ADJUSTMENT, CauseKind.REBALANCE}
 DETOUR_TIMEOUT = 2.0  # seconds until coverage must have returned; a timeout per hop exceeds the shortest deadlines
 MAX_EPOCHS_PER_FAULT = 6
 MAX_EPOCHS_PER_SECOND = 2
+MAX_EPOCHS_PER_MOVE = 3  # of a sender: a superseded producer's release, and a claim for each sender
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,7 +53,7 @@ def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_typ
     scheduler = Scheduler(schedule.seed)
     monitor = monitor_type(scheduler)
     simulation = Simulation(cluster_type(schedule, scheduler, monitor))
-    with _capture_logs(monitor), _replace_timed_search(scheduler.random), _serialize_store_reads():
+    with _capture_logs(monitor), _replace_timed_search(scheduler.random), _replace_asyncio(scheduler):
         try:
             simulation.run_phases(script)
         except RecoveryTimeoutError as error:
@@ -61,13 +63,20 @@ def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_typ
     return simulation.create_outcome()
 
 
-def _serialize_store_reads():
-    """A resumed restore calls `asyncio.gather`, which needs a real event loop."""
+@contextlib.contextmanager
+def _replace_asyncio(scheduler):
+    """A resumed restore, a producer's API and a gateway's requests would need a real event loop."""
 
     async def gather_results(*calls):
         return [await call for call in calls]
 
-    return mock.patch("ridethrough.store.base.asyncio", gather=gather_results)
+    virtual_time = SimpleNamespace(monotonic=lambda: scheduler.time)
+    with (
+        mock.patch("ridethrough.store.base.asyncio", gather=gather_results),
+        mock.patch.multiple("ridethrough.client.producer.api", asyncio=VIRTUAL_ASYNCIO, time=virtual_time),
+        mock.patch("ridethrough.gateway.connectors.http.submission.asyncio", VIRTUAL_ASYNCIO),
+    ):
+        yield
 
 
 @contextlib.contextmanager
@@ -118,15 +127,16 @@ class Simulation:
         if schedule.idle_duration:
             self._check_stability()
         limit = MAX_EPOCHS_PER_FAULT * (len(schedule.faults) + 1) + MAX_EPOCHS_PER_SECOND * self._scheduler.time
+        limit += MAX_EPOCHS_PER_MOVE * sum(sender.move_count for sender in cluster.senders)
         if (epoch_count := len(self._monitor.epochs)) > limit:
             self._monitor.report_violation(LIVENESS, f"{epoch_count} epochs exceed the limit of {limit:.0f}")
 
     def create_outcome(self):
         scheduler, monitor, store = self._scheduler, self._monitor, self._cluster.store
+        history = [self._inventory_record, *monitor.history, *monitor.acknowledgements.list_records(self._schedule)]
         for host in self._cluster.network.hosts.values():
             if host.process is not None:
                 host.stop_process()
-        history = [self._inventory_record, *monitor.history]
         report = check_history(history)
         # Subscribers fail too, so the time limits are judged separately, from the viewpoint of the store.
         timed_history = [
@@ -155,6 +165,8 @@ class Simulation:
             self._injector.schedule_fault(fault)
         while self._injector.active_count:
             self._scheduler.run_for(POLL_INTERVAL)
+        for sender in self._cluster.senders:
+            sender.is_settled = True
         self._wait_for_recovery()
 
     def _wait_for_recovery(self):

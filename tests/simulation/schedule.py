@@ -1,7 +1,7 @@
 """Draws a schedule from a seed: a small deployment, and the faults to inject into it."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.simulation.link_faults import PARTIAL_PARTITIONS
 
@@ -27,12 +27,28 @@ FAULT_WEIGHTS = {
     "slow_store": 1,
     "disconnect_store": 1,
     "restart_producer": 2,
+    "stop_producer": 1,
     "update_pipeline": 4,
     "toggle_pipeline": 2,
     "drain_target": 2,
     "change_inventory": 2,
 }
-PRODUCER_MODE_WEIGHTS = {"gateway": 1, "single": 2, "split": 1, "redundant": 1, "redundant_gateways": 1}
+PRODUCER_MODE_WEIGHTS = {
+    "gateway": 1,
+    "standalone_gateway": 1,
+    "single": 4,
+    "split": 2,
+    "redundant": 2,
+    "redundant_gateways": 2,
+    "balanced_gateways": 1,
+    "three_gateways": 1,
+    "standalone_gateways": 0.5,
+    "moving_producers": 0.5,
+    "mixed_inputs": 0.5,
+}
+# For `draw_ownership_schedule`: half of its faults address the receivers.
+OWNERSHIP_MODES = ("balanced_gateways", "three_gateways", "standalone_gateways", "moving_producers", "mixed_inputs")
+RECEIVER_FAULTS = ("kill_hosts", "cut_power", "pause_hosts", "isolate_hosts", "cut_one_way", "stop_producer")
 
 
 @dataclass(frozen=True)
@@ -52,7 +68,8 @@ class Schedule:
     utilization: float = 0.5
     window_ms: int = 400
     deadline_ms: int = 400
-    producer_mode: str = "single"  # or "split", "redundant", "gateway" or "redundant_gateways"
+    producer_mode: str = "single"  # a key of PRODUCER_MODE_WEIGHTS
+    has_producer_ids: bool = False
     subscriber_count: int = 1
     has_declared_rates: bool = False
     repair: bool = True
@@ -101,4 +118,18 @@ def draw_schedule(seed, is_long=False):
         restores_backup=generator.random() < 0.04,
         lasting_partition=generator.choice(PARTIAL_PARTITIONS) if generator.random() < 0.1 else None,
         idle_duration=choose_weighted({0.0: 99, 8.0: 1}),
+        has_producer_ids=generator.random() < 0.5,
     )
+
+
+def draw_ownership_schedule(seed, is_long=False):
+    """Senders move, split and repeat readings among receivers, which fail more often than in `draw_schedule`."""
+    generator, schedule = random.Random(f"ownership {seed}"), draw_schedule(seed, is_long)
+    faults = [
+        Fault(generator.choice(RECEIVER_FAULTS), generator.uniform(0.1, 4.0), generator.uniform(0.01, 2.5), "producers")
+        for _ in range(generator.randint(1, 4))
+    ]
+    offset = generator.uniform(0, 3)  # so that the other faults also meet established owners
+    faults += [replace(fault, start_time=fault.start_time + offset) for fault in schedule.faults[: len(faults)]]
+    faults.sort(key=lambda fault: fault.start_time)
+    return replace(schedule, faults=tuple(faults), producer_mode=generator.choice(OWNERSHIP_MODES))

@@ -45,6 +45,35 @@ def sleep(delay):
     yield delay
 
 
+class Future:
+    """Like `asyncio.Future`, for a coroutine that was started with `Process.start_task`."""
+
+    def __init__(self):
+        self.on_done = lambda: None
+        self._results = []
+
+    def __await__(self):
+        if not self._results:
+            yield self
+        return self.result()
+
+    def done(self):
+        return bool(self._results)
+
+    def result(self):
+        return self._results[0]
+
+    def set_result(self, result):
+        self._results.append(result)
+        self.on_done()
+
+
+# Replaces the module in production code that only sleeps and awaits futures.
+VIRTUAL_ASYNCIO = types.SimpleNamespace(
+    sleep=sleep, shield=lambda future: future, get_running_loop=lambda: types.SimpleNamespace(create_future=Future)
+)
+
+
 class Process:
     """One incarnation of a node. It drives `node` as `TcpNetwork` does, and is the placer's `Runtime`.
 
@@ -56,7 +85,7 @@ class Process:
         self.node = self.synchronized_node = self.check_refusals = None
         self.clock = FleetClock()
         self.links = {}  # the open ones, as an ordered set
-        self.is_alive = True
+        self.is_alive, self.stop_time = True, math.inf  # the true wall time
         self._scheduler = scheduler
         self.set_quantum(quantum)
         self._monotonic_offset = scheduler.random.uniform(0, 1000)
@@ -66,6 +95,9 @@ class Process:
 
     def set_quantum(self, quantum):
         self._quantum, self._phase = quantum, self._scheduler.random.random() * quantum
+
+    def mark_stopped(self):
+        self.is_alive, self.stop_time = False, self._scheduler.wall_time
 
     def read_clock(self):
         return self.clock.convert_time(self.read_host_clock())
@@ -86,9 +118,14 @@ class Process:
     def start_task(self, coroutine):
         def resume_task():
             try:
-                self.call_later(coroutine.send(None), resume_task)
+                awaited = coroutine.send(None)
             except StopIteration:
                 del self.host.tasks[coroutine]
+                return
+            if isinstance(awaited, Future):
+                awaited.on_done = lambda: self.call_later(0, resume_task)
+            else:
+                self.call_later(awaited, resume_task)
 
         self.host.tasks[coroutine] = None
         self.call_later(0, resume_task)
@@ -144,6 +181,10 @@ class Host:
         self.has_power = True
 
     @property
+    def is_gateway(self):
+        return self.name.startswith("gateway")
+
+    @property
     def is_running(self):
         return self.process is not None and not self.pause_count
 
@@ -152,6 +193,7 @@ class Host:
         return not self.is_running or self.isolation_count > 0
 
     def stop_process(self):
-        self.process.is_alive, self.process = False, None
+        self.process.mark_stopped()
+        self.process = None
         while self.tasks:
             self.tasks.popitem()[0].close()

@@ -1,7 +1,6 @@
 """Results hold what the senders sent through gateway restarts, and the simulation notices when a safeguard is gone."""
 
 import pytest
-from ridethrough.worker.dataflow.source_history import SourceHistory
 
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
@@ -27,8 +26,6 @@ def test_no_result_lacks_or_repeats_a_reading_that_was_sent(producer_mode):
 @pytest.mark.parametrize("safeguard", [(StreamTable, "record_rows"), (EarlyReadingRecord, "record_timestamps")])
 def test_a_window_from_before_a_restart_is_reported_as_truncated(monkeypatch, safeguard):
     monkeypatch.setattr(*safeguard, lambda *_: None)
-    # A leaf that remembers the predecessor would otherwise refuse the window too.
-    monkeypatch.setattr(SourceHistory, "record_rows", lambda *_: None)
     promises = (violation.promise for outcome in run_restarts("gateway") for violation in outcome.violations)
     assert Promise.EXACT_COVERAGE in promises
 
@@ -48,19 +45,3 @@ def test_a_restart_after_fleet_time_steps_back_covers_no_earlier_window(monkeypa
     schedules = (Schedule(seed, placer_count=1, producer_mode="gateway") for seed in range(30))
     violations = (item for schedule in schedules for item in run_schedule(schedule, restart_after_step).violations)
     assert not list(violations) if records_time else any(item.promise == Promise.EXACT_COVERAGE for item in violations)
-
-
-@pytest.mark.parametrize("awaits_producers", [True, False])
-def test_a_source_that_is_split_between_gateways_is_judged_by_what_was_sent(monkeypatch, awaits_producers):
-    if not awaits_producers:
-        monkeypatch.setattr(SourceHistory, "find_awaited_sources", lambda *_: {})
-        monkeypatch.setattr(SourceHistory, "find_peers", lambda *_: {})
-    schedules = (
-        Schedule(seed, placer_count=1, deadline_ms=1000, producer_mode="balanced_gateways") for seed in range(6)
-    )
-    outcomes = list(map(run_schedule, schedules))
-    # A split source's windows may be absent, so only the promises about their contents apply.
-    promises = Promise.EXACT_COVERAGE, Promise.EXACTLY_ONCE
-    violations = [item for outcome in outcomes for item in outcome.violations if item.promise in promises]
-    assert all(outcome.counts["results"] for outcome in outcomes)
-    assert not violations if awaits_producers else violations

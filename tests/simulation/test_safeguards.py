@@ -10,7 +10,7 @@ from ridethrough.operators import aggregate
 from ridethrough.placer.detection.membership import MembershipPolicy
 from ridethrough.placer.detection.startup import StartupGuard
 from ridethrough.placer.epochs.log import HEAD_KEY, EpochLog
-from ridethrough.placer.planning import proposal
+from ridethrough.placer.planning import history
 from ridethrough.solver.repair import context
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
@@ -106,7 +106,7 @@ def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_vio
     add_batch = WindowReadings.add_batch
 
     def add_every_copy(readings, *arguments):
-        readings.copies._merged, readings.copies._selected_sources = BitMap(), BitMap()
+        readings._complete.sources = BitMap()
         return add_batch(readings, *arguments)
 
     monkeypatch.setattr(WindowReadings, "add_batch", add_every_copy)
@@ -161,13 +161,13 @@ def test_without_the_capacity_check_a_faulty_solver_overloads_a_cluster(monkeypa
     monkeypatch.setattr(context, "repair", overload_cluster)
     outcome = run_schedule(CLUSTER_OUTAGE)
     assert has_violation(outcome, CORE_ERROR, "is invalid") and not has_violation(outcome, Promise.CAPACITY, "")
-    monkeypatch.setattr(proposal, "verify_epoch", lambda record, specification: None)
+    monkeypatch.setattr(history, "verify_epoch", lambda record, specification: None)
     assert has_violation(run_schedule(CLUSTER_OUTAGE), CORE_ERROR, "refused the operators")  # the workers' own check
     expect_violation(Promise.CAPACITY, "assigns demand")
 
 
 def test_without_failure_handling_the_commit_limit_is_exceeded(monkeypatch, expect_violation):
-    monkeypatch.setattr(MembershipPolicy, "select_failures", lambda *arguments: None)
+    monkeypatch.setattr(MembershipPolicy, "select_failures", lambda *arguments: "failures are ignored")
     expect_violation(Promise.FAILOVER, "stayed on down workers")
 
 

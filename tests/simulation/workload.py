@@ -52,6 +52,14 @@ def build_main_pipeline(schedule, version):
     )
 
 
+def build_superset_pipeline(schedule):
+    """It is never deployed. It has the names of all versions, by which the history records what senders sent."""
+    names = [f"sub-{index}" for index in range(7)]
+    operators = (Operator("root", "aggregate", DEMAND, sources=tuple(names)),)
+    fields = {"metrics": ("value", "voltage"), "operators": operators, "outputs": (Output("root"),)}
+    return _build_pipeline(schedule, names, name=MAIN_PIPELINE, **fields)
+
+
 def build_second_pipeline(schedule):
     names = ("sub-0", "sub-9")
     operators = (

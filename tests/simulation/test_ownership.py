@@ -1,0 +1,50 @@
+"""Senders move, split and repeat readings among owners that crash, pause and are cut off."""
+
+from collections import Counter
+
+import pytest
+
+from tests.simulation.faults import FaultInjector
+from tests.simulation.link_faults import measure_lost_coverage
+from tests.simulation.schedule import OWNERSHIP_MODES, RECEIVER_FAULTS, Fault, Schedule, draw_ownership_schedule
+from tests.simulation.test_schedules import check_schedule
+
+SEEDS_PER_TEST = 10
+WARMUP_SECONDS = 3.0  # for the first claims, and for the largest lead of a sender
+
+
+@pytest.mark.parametrize("first_seed", range(0, 40, SEEDS_PER_TEST))
+def test_no_covered_window_lacks_or_repeats_an_acknowledged_reading(first_seed):
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        check_schedule(draw_ownership_schedule(seed))
+
+
+def test_those_schedules_have_every_mode_and_every_fault_of_a_receiver():
+    schedules = list(map(draw_ownership_schedule, range(40)))
+    actions = Counter(fault.action for item in schedules for fault in item.faults if fault.target == "producers")
+    assert actions.keys() == set(RECEIVER_FAULTS)
+    assert {schedule.producer_mode for schedule in schedules} == set(OWNERSHIP_MODES)
+
+
+@pytest.mark.parametrize(
+    "mode", ["single", "split", "redundant", "gateway", "redundant_gateways", "balanced_gateways", "three_gateways"]
+)
+def test_without_a_fault_every_source_is_covered_that_has_one_producer_or_is_split_over_http(mode):
+    def measure_loss(cluster):
+        cluster.scheduler.run_for(WARMUP_SECONDS)
+        assert measure_lost_coverage(cluster, 6.0) == 0  # includes the rebalance of the shards
+
+    for seed in range(2):
+        check_schedule(Schedule(seed, producer_mode=mode, has_producer_ids=seed % 2 == 1), measure_loss)
+
+
+@pytest.mark.parametrize("action", ["kill_hosts", "cut_power", "pause_hosts", "isolate_hosts"])
+def test_the_failure_and_return_of_a_domain_with_its_gateway_lose_no_coverage(action):
+    def fail_domain(cluster):
+        cluster.scheduler.run_for(8.0 + seed / 3)
+        FaultInjector(cluster).schedule_fault(Fault(action, 0.0, 2.0, cluster.hosts_by_cluster[f"c{seed}"]))
+        assert measure_lost_coverage(cluster, 8.0) == 0
+
+    fields = {"cluster_sizes": (1, 1, 1), "window_ms": 1000, "deadline_ms": 1000, "producer_mode": "three_gateways"}
+    for seed in range(3):
+        check_schedule(Schedule(seed, **fields), fail_domain)
