@@ -10,11 +10,15 @@ import time
 from collections import defaultdict
 
 import numpy as np
+from pyroaring import BitMap
 
 from benchmarks.main_job.trials import make_scaled_workload
 from ridethrough.client.producer.core import ProducerCore
+from ridethrough.model.epoch import CauseKind
+from ridethrough.model.epoch.owners import InputKey, InputKind, OwnerGroup, Ownership
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.ownership.epoch import build_ownership_state
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.process.setup import retain_freed_memory
 from ridethrough.solver.planner import plan, warm_up
@@ -39,6 +43,15 @@ def measure_stage(name):
     samples[name].append(1000 * (time.thread_time() - start))
 
 
+def grant_sources(state):
+    """Return the next state, in which the producer of `run_producer` owns every source."""
+    ((name, version),) = state.specification.pipelines.items()
+    sources, owner = BitMap(range(len(version.graph.source_values))), RecordingNetwork().keychain.incarnation
+    ownership = Ownership(name, (OwnerGroup(InputKey(InputKind.PRODUCER, is_redundant=True), sources, (owner,)),))
+    change = MembershipChange(cause=CauseKind.OWNERSHIP)
+    return build_ownership_state(state, change, {name: ownership}, state.epoch.number + 1, START)[0]
+
+
 def run_placer(state):
     inventory, epoch = state.specification.inventory, state.epoch
     domain = inventory.clusters[state.clusters[state.specification.main_output]].domains[0]
@@ -57,7 +70,7 @@ def run_placer(state):
     return delta
 
 
-def run_producer(state, snapshot, delta):
+def run_producer(state, snapshot, ownership_delta, delta):
     (version,) = state.specification.pipelines.values()
     network, link, now = RecordingNetwork(), RecordingLink(), Instant(0, START)
     core = ProducerCore(["localhost:0"], version.name, network)
@@ -79,13 +92,18 @@ def run_producer(state, snapshot, delta):
     with measure_stage("producer: seal and batch a window"):
         core.sealer.advance_watermark((START + 1) * 10**9, indices, now.wall)
         core.advance(now)
+    with measure_stage("producer: adopt an ownership epoch"):
+        core.handle_message(link, ownership_delta, now)
+        core.advance(now)
     with measure_stage("producer: adopt the epoch and replay"):
         core.handle_message(link, delta, now)
         core.advance(now)
+    if not any(getattr(message, "rows", None) for link in network.links.values() for message in link.messages):
+        raise RuntimeError("the producer has sent no rows")
     return network
 
 
-def run_workers(state, snapshot, delta, producer_network):
+def run_workers(state, snapshot, ownership_delta, delta, producer_network):
     link, now = RecordingLink(), Instant(0, START + 1)
     identities = list_identities(state.specification.inventory)
     for identity in identities[:: max(len(identities) // SAMPLED_WORKER_COUNT, 1)]:
@@ -97,6 +115,9 @@ def run_workers(state, snapshot, delta, producer_network):
                 for message in sent.messages:
                     core.handle_message(link, message, now)
                 core.advance(now)
+        with measure_stage("worker: activate an ownership epoch"):
+            core.handle_message(link, ownership_delta, now)
+            core.advance(now)
         with measure_stage("worker: activate the epoch"):
             core.handle_message(link, delta, now)
             core.advance(now)
@@ -113,10 +134,12 @@ def main():
         state = make_state(*make_scaled_workload(seed, arguments.scale, machines=arguments.machines))
         proposal = Proposal(state, state.specification, MembershipChange(), PlacerSettings())
         state, _ = proposal.build_state(plan(state.specification.problem, thread_count=2), 3, START)
-        snapshot = encode_update(state.record, None)
+        first = grant_sources(state)
+        state = grant_sources(first)
+        updates = encode_update(first.record, None), encode_update(state.record, first.record)
         for _ in range(3):
             delta = run_placer(state)
-            run_workers(state, snapshot, delta, run_producer(state, snapshot, delta))
+            run_workers(state, *updates, delta, run_producer(state, *updates, delta))
     print(f"{'CPU milliseconds':45}  median    worst")
     for name, values in samples.items():
         print(f"{name:45}{statistics.median(values):8.2f} {max(values):8.2f}")

@@ -81,7 +81,7 @@ class ProducerCore:
         self.follower.on_placer_link = lambda link: link.send(self.claims.registration)
         self.on_view: Callable[[], None] = lambda: None
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
-        self._linked: tuple[PipelineView | None, int] = (None, 0)  # the view and source count that the links serve
+        self._linked = b"", b""  # the placement and the mask of the sources that the links serve
         self._max_wall_time = self._sealer_start_time = -math.inf
         self._clock_offset = math.nan  # fleet time minus the monotonic clock
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
@@ -282,11 +282,11 @@ class ProducerCore:
     def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
         self._discard_windows(view.graph.find_first_open_window(now.wall), now)
-        sources = self.sealer.list_observed_sources()
-        sources = np.union1d(sources, self.gate.list_owned_sources())
-        if self._linked != (view, len(sources)):
-            self._linked = (view, len(sources))
-            self._router.update_links(sources, now)
+        is_linked = self.gate.is_owned.copy()
+        is_linked[self.sealer.list_observed_sources()] = True
+        if self._linked != (linked := (view.record.placement_digest, is_linked.tobytes())):
+            self._linked = linked
+            self._router.update_links(is_linked.nonzero()[0], now)
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 

@@ -28,8 +28,9 @@ class OutputGate:
         """A limit may rise or fall. NEVER, the default, delays no row."""
         self._release_limits[sources], self.may_have_opened = limits_ns, True
 
-    def list_owned_sources(self) -> IntArray:
-        return self._is_owned.nonzero()[0]
+    @property
+    def is_owned(self) -> BoolArray:
+        return self._is_owned
 
     def mark_open(self, sources: IndexArray, end_ns: int = 0) -> BoolArray:
         """Mark the `sources` whose rows of the window that ends at `end_ns` may leave."""

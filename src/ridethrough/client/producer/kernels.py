@@ -21,7 +21,7 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.fields import MAX_MAGNITUDE
 from ridethrough.model.pipeline import REORDER_LIMIT_NS
 from ridethrough.operators.moments import IS_EXPECTED, MAXIMUM, MINIMUM, SQUARES, SUM, X_SUM, Y_SUM
-from ridethrough.solver.jit import compile_kernel
+from ridethrough.solver.jit import compile_inline, compile_kernel
 
 NEVER = np.iinfo(np.int64).max
 MIN_FOLDED_LENGTH = 256  # a shorter series keeps its readings, because folding would free little memory
@@ -100,18 +100,18 @@ def _move_readings(times: IntArray, start: int, stop: int, target: int) -> None:
         times[np.uint64(2 * target + offset)] = times[np.uint64(2 * start + offset)]
 
 
-@compile_kernel
+@compile_inline
 def _is_pause(lateness_ns: int, interval: int, usual_interval: int) -> bool:
     return interval > usual_interval + max(lateness_ns, usual_interval // 2)
 
 
-@compile_kernel
+@compile_inline
 def _is_regular(window_ns: int, interval: int, score: int, steady_ns: int) -> bool:
     """Whether a pause of `interval` is a jump, after `steady_ns` without another."""
     return score >= REGULAR_SCORE and steady_ns >= min(STEADY_JUMP_RATIO * min(interval, window_ns), window_ns)
 
 
-@compile_kernel
+@compile_inline
 def _scan_intervals(log: LogArrays, series: int, start: int, stop: int) -> tuple[int, int, int, int]:
     """Return the series' INTERVAL, SCORE, STEADY_SINCE and OMITTED_TIME after the readings in [start, stop)."""
     history, times = log.history[series], log.times
@@ -136,7 +136,7 @@ def _scan_intervals(log: LogArrays, series: int, start: int, stop: int) -> tuple
     return usual, score, steady_since, omitted
 
 
-@compile_kernel
+@compile_inline
 def _find_omitted_time(log: LogArrays, series: int, end_ns: int, newest: int) -> int:
     """Return the first timestamp before `end_ns` that a jump over it has omitted, or 0 if there is no such jump.
 
@@ -146,7 +146,7 @@ def _find_omitted_time(log: LogArrays, series: int, end_ns: int, newest: int) ->
     position = _find_position(log.times, head, end, end_ns)
     previous = log.times[2 * position - 2] if position > head else log.history[series, LAST_TIME]
     interval = (log.times[2 * position] if position < end else newest) - previous
-    if interval <= log.lateness_ns:
+    if not _is_pause(log.lateness_ns, interval, log.history[series, INTERVAL]):  # the usual case needs no scan
         return 0
     usual, score, steady_since, _ = _scan_intervals(log, series, max(head, position - MAX_SCAN_LENGTH), position)
     is_jump = _is_pause(log.lateness_ns, interval, usual)

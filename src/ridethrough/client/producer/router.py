@@ -67,10 +67,9 @@ class Router:
 
     def set_view(self, view: PipelineView, pipeline_indices: IntArray, now: Instant) -> None:
         """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
-        is_owned = np.zeros(view.graph.source_count + 1, dtype=np.bool_)
-        is_owned[convert_bitmap(view.record.epoch.find_ownership(view.deployment.name).find_sources(self._owner))] = (
-            True
-        )
+        owned = view.record.epoch.find_ownership(view.deployment.name).find_sources(self._owner)
+        is_owned = np.zeros(view.graph.source_count + 1, dtype=np.bool_)  # the last element serves the index -1
+        is_owned[convert_bitmap(owned)] = True
         self._gate.set_owned(is_owned[pipeline_indices])
         if self._schema_digest and view.record.placement_digest == self._view.record.placement_digest:
             self._view = view
