@@ -113,6 +113,8 @@ class InputRegistry:
     def list_problems(self) -> list[str]:
         """Describe each input that is blocked, cannot open or keeps failing."""
         problems, limit = [], time.monotonic() - OPEN_TIMEOUT_S
+        if self._forwarder is not None and self._forwarder.is_partitioned():
+            problems.append("HTTP: the gateway cannot reach the owners of the sources")
         for name, entry in self._entries.items():
             if entry.http is not None:
                 problems += [f"{label}: {text}" for label, text in entry.http.pipeline.problems.items() if text]

@@ -19,6 +19,7 @@ from ridethrough.transport.messages import (
     Forward,
     ForwardReply,
     GatewayHeartbeat,
+    GatewayProbe,
     GatewayRefusal,
     Message,
     Ping,
@@ -30,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 LEASE = LEASE_MS / 1000
 RENEWAL_INTERVAL = LEASE / 5
-UNREACHABLE_PERIOD = 30.0  # after which two gateways try again to share a shard, which delays its answers once
+UNREACHABLE_PERIOD = 30.0  # for which a report outlasts the partition, so that a flapping link moves few shards
 
 
 def _find_majority_time(times: dict[str, float], addresses: Collection[str]) -> float:
@@ -94,12 +95,12 @@ class Membership:
             self._identity, self._next_heartbeat_time = replace(self._identity, is_leaving=True), -math.inf
 
     def report_unreachable(self, owner: int, now: float) -> None:
-        """Ask the placers not to pair this gateway with `owner` for a while. They may both hear it."""
+        """Ask the placers to give no shards to one of this gateway and `owner`. They may hear both."""
         self._unreachable[owner] = now + UNREACHABLE_PERIOD
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
-            case Forward() | ForwardReply():
+            case Forward() | ForwardReply() | GatewayProbe():
                 if self.forwarder is not None:
                     self.forwarder.handle_message(link, message, now)
             case GatewayRefusal():

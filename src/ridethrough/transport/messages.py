@@ -357,6 +357,12 @@ class GatewayRefusal(Message, frozen=True):
     reason: str  # why it cannot become a member
 
 
+class GatewayProbe(Message, frozen=True):
+    """From a member gateway to each other, which sends it back."""
+
+    is_reply: bool = False
+
+
 class ForwardedReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Little-endian columns of equal length, and a watermark that follows them."""
 
@@ -476,7 +482,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *_ENDPOINT_MESSAGES,
     ),
     Role.READER: _SUBSCRIBER_MESSAGES,
-    Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, Forward),
+    Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
 SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)
@@ -502,5 +508,6 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     FenceRequest,
     LeafFenceReply,
     GatewayRefusal,
+    GatewayProbe,
     ForwardReply,
 )

@@ -126,11 +126,15 @@ def test_a_drained_gateway_keeps_its_shards_only_if_no_other_is_up():
     assert {shard.owners for shard in fleet.shards} == {(100,)}
 
 
-def test_gateways_that_cannot_reach_each_other_share_no_shard():
+@pytest.mark.parametrize(("reports", "expected"), [({0: (101,)}, {100, 102}), ({1: (100,), 2: (100,)}, {101, 102})])
+def test_one_side_of_a_partition_between_gateways_gives_up_its_shards_at_once(reports, expected):
     fleet = make_fleet(3)
-    fleet.commit(reported=(make_member(0, unreachable=(101,)),))
+    fleet.commit(reported=[make_member(index, unreachable=owners) for index, owners in reports.items()])
+    assert {frozenset(shard.owners) for shard in fleet.shards} == {frozenset(expected)}
+    assert not any(shard.start_ns for shard in fleet.shards)
+    fleet.commit(reported=[make_member(0, unreachable=(101,)), make_member(1, unreachable=(100,))])
     fleet.settle()
-    assert {frozenset(shard.owners) for shard in fleet.shards} == {frozenset({100, 102}), frozenset({101, 102})}
+    assert {frozenset(shard.owners) for shard in fleet.shards} == {frozenset(expected)}
 
 
 def test_gateways_that_are_gone_for_good_are_forgotten():

@@ -5,6 +5,7 @@ peers, those that share the fewest failure domains with it, so that its failure 
 a fixed order of preference, so a failure or a return changes only the parts in which that gateway is among the owners.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -23,12 +24,24 @@ class Range(NamedTuple):
     order: tuple[GatewayMember, ...]  # every gateway, the most preferred first
 
 
+def _select_connected(members: Sequence[GatewayMember]) -> dict[int, GatewayMember]:
+    """Return gateways that are up and all reach each other, by incarnation. A request may need every one of them.
+
+    Which side has reported a cut does not matter, because a later report must not reverse the choice.
+    """
+    live = {item.incarnation: item for item in members if item.incarnation}
+    while cuts := {frozenset((key, other)) for key in live for other in live[key].unreachable if other in live}:
+        counts = Counter(key for cut in cuts for key in cut)
+        del live[max(counts, key=lambda key: (live[key].is_leaving, counts[key], live[key].name))]
+    return live
+
+
 class GatewayPool:
     """The gateways of one epoch, and their failure domains."""
 
     def __init__(self, members: Sequence[GatewayMember], inventory: Inventory) -> None:
         self.members = members
-        self.live: Mapping[int, GatewayMember] = {item.incarnation: item for item in members if item.incarnation}
+        self.live: Mapping[int, GatewayMember] = _select_connected(members)
         staying = [key for key, item in self.live.items() if not item.is_leaving]
         self._usable = {key for key in staying if not self.live[key].is_draining} or set(staying)
         clusters = {item.cluster for item in members}
@@ -39,18 +52,13 @@ class GatewayPool:
         """A shared cluster counts as one more."""
         return len(self._groups[first.cluster] & self._groups[second.cluster])
 
-    def can_pair(self, first: int, second: int) -> bool:
-        """Whether two live gateways can own one shard."""
-        is_cut = first in self.live[second].unreachable or second in self.live[first].unreachable
-        return first != second and not is_cut
-
     def select_first(self, order: Sequence[GatewayMember]) -> int:
         """Return the preferred first owner. Some gateway must be live and not leaving."""
         return order[0].incarnation if order[0].incarnation in self._usable else self._select_peer(order[0], order)
 
     def select_owners(self, first: int, order: Sequence[GatewayMember]) -> tuple[int, ...]:
         """Return `first` and, if there is one, its preferred second owner."""
-        candidates = [item for item in order if item.incarnation and self.can_pair(first, item.incarnation)]
+        candidates = [item for item in order if item.incarnation != first]
         second = self._select_peer(self.live[first], candidates)
         return (first, second) if second else (first,)
 

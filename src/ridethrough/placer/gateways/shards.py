@@ -66,7 +66,7 @@ class ShardPlanner:
         survivors = tuple(owner for owner in shard.owners if owner in pool.live)
         if not survivors:
             return self._replace_owners(shard, order)
-        if len(survivors) < 2 or not pool.can_pair(*survivors):
+        if len(survivors) < 2:
             owners = pool.select_owners(survivors[0], order)
         elif self.may_move and self.now_ms >= self._find_settle_time(shard):
             owners = self._select_step(survivors[0], survivors[1], order)
@@ -83,9 +83,7 @@ class ShardPlanner:
         if preferred in (first, second):
             return pool.select_owners(preferred, order)
         # The preferred owner joins as the second, beside whichever present owner is less likely to fail with it.
-        partners = [pool.live[owner] for owner in (first, second) if pool.can_pair(owner, preferred)]
-        if not partners:
-            return first, second
+        partners = pool.live[first], pool.live[second]
         partner = min(
             partners, key=lambda item: (item.is_draining, pool.count_shared_domains(item, pool.live[preferred]))
         )

@@ -23,6 +23,7 @@ from ridethrough.transport.messages import (
     CatalogReply,
     Forward,
     ForwardReply,
+    GatewayProbe,
 )
 from ridethrough.transport.node import Instant
 from tests.epochs import PlainKeychain, RecordingLink, replace_epoch_fields
@@ -33,7 +34,7 @@ START_MS = 1_800_000_000_000
 SOURCE_COUNT = 12
 MAX_LEAD_MS = 500
 STEP_MS = 20
-_DECODER = make_decoder(Forward | ForwardReply)
+_DECODER = make_decoder(Forward | ForwardReply | GatewayProbe)
 
 
 def make_operation(sources, times_ms, watermark_ms=None, metric=0):
@@ -96,6 +97,12 @@ class Gateway:
 
     def has_lease(self, now):
         return now < self.lease_time + LEASE_MS / 1000
+
+    hears_placers = has_lease
+
+    @property
+    def is_member(self):
+        return self.record is not None and any(item.incarnation == self.owner for item in self.record.epoch.gateways)
 
     def report_unreachable(self, owner, now):
         self.unreachable.add(owner)

@@ -48,7 +48,7 @@ def test_balanced_requests_count_once_with_one_frame_for_each_peer(cluster):
     assert all(list_whole_windows(cluster, source) == [0, 1] for source in SOURCES)
     cluster.gateways[0].submit_request(make_operation(SOURCES, [2500]))
     cluster.gateways[0].forwarder.advance(cluster.now)
-    assert sum(not frame.generation for link in cluster.links for frame in link.queue) == 2
+    assert sum(getattr(frame, "generation", 1) == 0 for link in cluster.links for frame in link.queue) == 2
 
 
 def test_outcomes_return_to_the_positions_of_their_readings(cluster, monkeypatch):
@@ -179,13 +179,38 @@ def test_an_error_says_whether_readings_may_have_been_applied(cluster):
     backup.is_running = False
     uncertain = primary.submit_request(make_operation([0], [0]))
     cluster.run_for(1100)
-    assert "unreachable" in uncertain[0].error and uncertain[0].is_uncertain and primary.unreachable == {backup.owner}
+    assert "unreachable" in uncertain[0].error and uncertain[0].is_uncertain
     primary.is_cut_off = True
     cluster.run_for(1600)
     refused = primary.submit_request(make_operation([0], [2700]))
     cluster.deliver_events()
     assert "cut off" in refused[0].error and not refused[0].is_uncertain
     assert primary.core.counters.accepted == 1
+
+
+def test_a_partition_between_gateways_is_reported_and_its_excluded_side_refuses_at_once():
+    cluster = Cluster(2)
+    first, second = cluster.gateways
+    post_readings(cluster, 1500)
+    cluster.is_delayed = lambda item: item not in cluster.gateways
+    cluster.run_for(1300)
+    assert (first.unreachable, second.unreachable) == ({second.owner}, {first.owner})
+    cluster.commit(reported=[replace(item.member, unreachable=tuple(item.unreachable)) for item in cluster.gateways])
+    cluster.run_for(200)
+    [refused] = second.submit_request(make_operation(SOURCES, [3000]))
+    assert refused.error and not refused.is_uncertain
+    assert second.forwarder.is_partitioned() and not first.forwarder.is_partitioned()
+    assert all(map(is_accepted, post_readings(cluster, 4500, [first])))
+    assert all(cluster.rows[3, f"sub-{source}"] == WHOLE for source in SOURCES)
+
+
+def test_a_gateway_that_is_cut_off_from_everything_reports_no_peer(cluster):
+    cluster.run_for(500)
+    cluster.gateways[0].is_cut_off = True
+    cluster.run_for(3000)
+    cluster.gateways[0].is_cut_off = False
+    cluster.run_for(2000)
+    assert not cluster.gateways[0].unreachable
 
 
 def test_waiting_readings_are_bounded(cluster, monkeypatch):

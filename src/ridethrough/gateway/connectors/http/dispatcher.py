@@ -4,7 +4,7 @@ Parts are sent and repeated in the order of their requests, so a later request d
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -15,12 +15,14 @@ from ridethrough.gateway.connectors.http.operations import (
     REPLAYED,
     Completion,
     Operation,
+    list_source_labels,
     split_operation,
 )
 from ridethrough.gateway.connectors.http.shard_map import REMOVED, ShardMap
 from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray
 
 MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT = 1.0, 10.0  # seconds; between these, it is the pipeline's deadline
+UNREACHABLE_REASON = "an owner of these sources is unreachable, and no epoch has replaced it"
 MAX_PENDING_READINGS = 2**23  # a request is refused while more wait for their owners
 MAX_FRAME_READINGS = 2**21  # 48 MiB
 
@@ -48,12 +50,17 @@ class _Part:
 
 class Dispatcher:
     def __init__(
-        self, shard_map: ShardMap, send: Callable[[int, int, Operation], bool], sequences: "count[int]"
+        self,
+        shard_map: ShardMap,
+        send: Callable[[int, int, Operation], bool],
+        sequences: "count[int]",
+        unreachable: Set[int],
     ) -> None:
         """`send(primary, sequence, operation)` returns False if there is no link to `primary`."""
         self._map = shard_map
         self._send = send
         self._sequences = sequences
+        self._unreachable = unreachable  # the caller updates it
         self._parts: dict[_Part, None] = {}  # in order
         self._attempts: dict[int, _Part] = {}  # by sequence
         self._reading_count = 0
@@ -61,6 +68,9 @@ class Dispatcher:
     def submit_request(self, operation: Operation, now: float, on_done: Callable[[Completion], None]) -> None:
         if self._reading_count > MAX_PENDING_READINGS:
             on_done(Completion(error=f"over {MAX_PENDING_READINGS} readings wait for their owners"))
+            return
+        if self._unreachable and not self._unreachable.isdisjoint(self._list_primaries(operation)):
+            on_done(Completion(error=UNREACHABLE_REASON))
             return
         timeout = min(max(self._map.view.graph.deadline_ms / 1000, MIN_REQUEST_TIMEOUT), MAX_REQUEST_TIMEOUT)
         request = _Request(row_count := len(operation.sources), now + timeout, on_done)
@@ -80,8 +90,7 @@ class Dispatcher:
         for part in parts:
             if new_metric_indices is not None:
                 part.operation = part.operation.remap_metrics(new_metric_indices)
-            labels = [label for label, _, _ in split_operation(part.operation, shard_map.primary_labels)]
-            if [shard_map.primaries[label] for label in labels] == [part.primary]:
+            if self._list_primaries(part.operation) == [part.primary]:
                 self._parts[part] = None
             else:
                 self._cancel_attempt(part)
@@ -123,12 +132,15 @@ class Dispatcher:
     def expire_requests(self, now: float) -> float:
         """Fail the overdue requests, and return the time of the next timeout."""
         while self._parts and (request := next(iter(self._parts)).request).timeout_time <= now:
-            self._fail_request(request, "an owner of these sources is unreachable, and no epoch has replaced it")
+            self._fail_request(request, UNREACHABLE_REASON)
         return request.timeout_time if self._parts else math.inf
 
     def fail_requests(self, reason: str) -> None:
         while self._parts:
             self._fail_request(next(iter(self._parts)).request, reason)
+
+    def _list_primaries(self, operation: Operation) -> list[int]:
+        return [self._map.primaries[label] for label in list_source_labels(operation, self._map.primary_labels)]
 
     def _add_parts(self, request: _Request, rows: IntArray | None, operation: Operation, is_repeat: bool) -> None:
         for label, part_rows, part in split_operation(operation, self._map.primary_labels):

@@ -16,6 +16,7 @@ from ridethrough.client.producer.reports import NO_OUTCOMES, OutcomeArray
 from ridethrough.gateway.connectors.http.backup import Backup
 from ridethrough.gateway.connectors.http.dispatcher import Dispatcher
 from ridethrough.gateway.connectors.http.operations import NO_READINGS, Completion, Operation
+from ridethrough.gateway.connectors.http.peers import PeerLinks
 from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.reordering import ReorderBuffer
 from ridethrough.gateway.connectors.http.shard_map import ShardMap
@@ -24,15 +25,13 @@ from ridethrough.gateway.membership import Membership
 from ridethrough.model.arrays import BoolArray, IndexArray
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import LEASE_MS
-from ridethrough.transport.messages import Forward, ForwardReply, Message
+from ridethrough.transport.messages import Forward, ForwardReply, GatewayProbe, Message
 from ridethrough.transport.node import Instant, Link, ProtocolError
-from ridethrough.transport.pool import LinkPool
 
 logger = logging.getLogger(__name__)
 
 CUT_OFF_REASON = "the gateway is cut off: neither most placers nor most relays have confirmed its epoch"
 HOLD_TIMEOUT = 2.0  # seconds for which a frame may wait for an epoch or a lease; this bounds their memory
-UNREACHABLE_TIMEOUT = 1.0  # seconds without a backup's answer, after which the placers are asked to replace it
 LEASE_GRACE_PERIOD = 0.5  # seconds for which requests wait for a lease that a stall has let expire
 BACKLOG_END = 0  # the `sequence` of an empty frame that follows the operations that waited for an epoch
 CLOCK_SEAL_INTERVAL = 0.005  # between the checks for windows that the producer's timer has sealed
@@ -43,17 +42,17 @@ class PipelineForwarder:
         self,
         producer: ShardProducer,
         membership: Membership,
-        find_link: Callable[[int], Link | None],
+        peers: PeerLinks,
         sequences: "count[int]",
         now: Instant,
     ) -> None:
         self.map = producer.create_map()
-        self.dispatcher = Dispatcher(self.map, self._send_part, sequences)
+        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, peers.unreachable)
         self.primary = Primary(producer, self.map, sequences)
         self.backup = Backup()
         self._producer = producer
         self._membership = membership
-        self._find_link = find_link
+        self._find_link = peers.find_link
         self._incoming = ReorderBuffer()
         self._has_new_primaries = False  # which wait for the end of this gateway's backlog
         self._sealer = producer.sealer
@@ -104,14 +103,12 @@ class PipelineForwarder:
                     link.send(self.map.create_frame(BACKLOG_END, NO_READINGS))
             for operation, reply in self._incoming.take_operations(now.monotonic):
                 self.primary.apply_operation(operation, reply, now)
-        self.primary.send_frames(self._find_link, now.monotonic)
+        self.primary.send_frames(self._find_link)
         self.primary.collect_commits(now.monotonic)
         next_time = self.dispatcher.expire_requests(now.monotonic)
         if self._incoming.timeout_time > now.monotonic:  # otherwise it waits for the lease
             next_time = min(next_time, self._incoming.timeout_time)
         if self.map.peers:
-            for backup in self.primary.list_stalled_backups(now.monotonic - UNREACHABLE_TIMEOUT):
-                self._membership.report_unreachable(backup, now.monotonic)
             seal_delay = max(self._producer.sealer.clock_seal_time - now.wall, CLOCK_SEAL_INTERVAL)
             next_time = min(next_time, now.monotonic + seal_delay)
         graph = self.map.view.graph
@@ -185,9 +182,7 @@ class PipelineForwarder:
 class Forwarder:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
-        self._links = LinkPool(membership.network, lambda *_: None)
-        self._addresses: dict[int, str] = {}  # of the other gateways, by incarnation
-        self._record: EpochRecord | None = None
+        self._peers = PeerLinks(membership, self._record_disconnection)
         self._sequences = count(1)
         self._pipelines: dict[str, PipelineForwarder] = {}
         # By link, pipeline, and whether they are a primary's: the frames that wait, each with its expiry time.
@@ -195,7 +190,7 @@ class Forwarder:
 
     def open_pipeline(self, name: str, producer: ShardProducer, now: Instant) -> PipelineForwarder:
         """Call `advance` afterwards, and after each change of the producer's view."""
-        self._pipelines[name] = PipelineForwarder(producer, self._membership, self._find_link, self._sequences, now)
+        self._pipelines[name] = PipelineForwarder(producer, self._membership, self._peers, self._sequences, now)
         return self._pipelines[name]
 
     def close_pipeline(self, name: str, pipeline: PipelineForwarder) -> None:
@@ -213,11 +208,20 @@ class Forwarder:
         if not pipeline.map.peers:  # saves an iteration of the event loop
             pipeline.advance(now)
 
+    def is_partitioned(self) -> bool:
+        """Whether, for some pipeline, this gateway is no primary and cannot reach one."""
+        owner, maps = self._membership.owner, (pipeline.map for pipeline in self._pipelines.values())
+        return any(
+            owner not in item.primaries and self._peers.unreachable.intersection(item.primaries) for item in maps
+        )
+
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, Forward):
             frames = self._held.setdefault(key := (link, message.pipeline, message.generation > 0), deque())
             frames.append((now.monotonic + HOLD_TIMEOUT, message))
             self._handle_frames(key, now)
+        elif isinstance(message, GatewayProbe):
+            self._peers.handle_probe(link, message)
         elif isinstance(message, ForwardReply) and (pipeline := self._pipelines.get(message.pipeline)):
             pipeline.update_map(now)
             outcomes = np.frombuffer(message.outcomes, np.uint8)
@@ -226,13 +230,10 @@ class Forwarder:
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._held = {key: frames for key, frames in self._held.items() if key[0] is not link}
-        if (address := self._links.handle_close(link, now.monotonic)) is not None:
-            self._record_disconnection(next(key for key, item in self._addresses.items() if item == address), link)
+        self._peers.handle_close(link, now.monotonic)
 
     def advance(self, now: Instant) -> float:
-        if (record := self._membership.record) is not self._record and record is not None:
-            self._update_links(record, now)
-        next_time = self._links.advance(now.monotonic)
+        next_time = self._peers.advance(now)
         for key in list(self._held):
             try:
                 self._handle_frames(key, now)
@@ -262,24 +263,7 @@ class Forwarder:
         link.close()
         self.handle_close(link, now)
 
-    def _update_links(self, record: EpochRecord, now: Instant) -> None:
-        """While no gateway is up, the shards keep owners that the placers take to be down."""
-        owners = {owner for item in record.epoch.ownerships for shard in item.shards for owner in shard.owners}
-        members = (item for item in record.epoch.gateways if item.incarnation or item.last_incarnation in owners)
-        addresses = {item.incarnation or item.last_incarnation: item.address for item in members}
-        addresses.pop(self._membership.owner, None)
-        for owner, address in self._addresses.items():
-            if addresses.get(owner) != address:
-                self._record_disconnection(owner, self._links.get_link(address))
-        self._links.retain_addresses({address for _, address in addresses.items() & self._addresses.items()})
-        self._record, self._addresses = record, addresses
-        self._links.set_addresses(set(addresses.values()), now.monotonic)
-
-    def _record_disconnection(self, owner: int, link: Link | None) -> None:
-        if link is not None:
-            for pipeline in self._pipelines.values():
-                pipeline.dispatcher.handle_disconnection(owner)
-                pipeline.primary.handle_close(link)
-
-    def _find_link(self, owner: int) -> Link | None:
-        return self._links.get_link(self._addresses.get(owner, ""))
+    def _record_disconnection(self, owner: int, link: Link) -> None:
+        for pipeline in self._pipelines.values():
+            pipeline.dispatcher.handle_disconnection(owner)
+            pipeline.primary.handle_close(link)

@@ -61,6 +61,13 @@ def list_labels(labels: IndexArray) -> list[int]:
     return distinct
 
 
+def list_source_labels(operation: Operation, labels: IndexArray) -> list[int]:
+    """Return the distinct labels of the sources of `operation`. `labels` is by source."""
+    return sorted(
+        {*list_labels(labels.take(operation.sources)), *list_labels(labels.take(operation.watermark_sources))}
+    )
+
+
 def split_operation(operation: Operation, labels: IndexArray) -> Iterator[tuple[int, IntArray | None, Operation]]:
     """Split by `labels`, which is by source. Yield each label, its rows or None for all of them, and its part."""
     row_labels, watermark_labels = labels.take(operation.sources), labels.take(operation.watermark_sources)

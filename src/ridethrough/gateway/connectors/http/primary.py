@@ -7,7 +7,6 @@ experiments/models/http_forwarding.pml checks these rules.
 """
 
 import logging
-import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -26,6 +25,7 @@ from ridethrough.gateway.connectors.http.operations import (
     REPLAYED,
     Operation,
     list_labels,
+    list_source_labels,
     split_operation,
 )
 from ridethrough.gateway.connectors.http.reordering import Reply
@@ -45,7 +45,6 @@ class _SentFrame(NamedTuple):
     sequence: int
     sources: IntArray  # of its fences
     closed_times: IntArray
-    send_time: float
 
 
 @dataclass(eq=False)
@@ -57,7 +56,6 @@ class _Session:
     unsent: list[Operation] = field(default_factory=list)
     unacknowledged: deque[_SentFrame] = field(default_factory=deque)
     acknowledged_sequence: int = 0
-    stall_time: float = math.inf  # since which the backup owes an answer
 
     def restart(self) -> None:
         self.link = None
@@ -119,12 +117,15 @@ class Primary:
             if is_lost[commit.operation.sources].any() or is_lost[commit.operation.watermark_sources].any():
                 commit.reply(None)
             else:
-                commit.route_labels, commit.required = self._list_routes(commit.operation), None
+                commit.route_labels, commit.required = (
+                    list_source_labels(commit.operation, shard_map.route_labels),
+                    None,
+                )
                 self._commits.append(commit)
 
     def apply_operation(self, operation: Operation, reply: Reply, now: Instant) -> None:
         """Call `send_frames` and `collect_commits` afterwards."""
-        shard_map, labels = self._map, self._list_routes(operation)
+        shard_map, labels = self._map, list_source_labels(operation, self._map.route_labels)
         if any(shard_map.routes[label].primary != self._producer.core.owner for label in labels):
             reply(None)
             return
@@ -148,7 +149,7 @@ class Primary:
     def record_backup_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
         np.maximum.at(self._backup_gaps, sources, until_ns)
 
-    def send_frames(self, find_link: Callable[[int], Link | None], now: float) -> None:
+    def send_frames(self, find_link: Callable[[int], Link | None]) -> None:
         changed = NO_INDICES
         if self._sessions:
             gaps = np.maximum(self._producer.sealer.gap_ends, self._backup_gaps)
@@ -158,16 +159,15 @@ class Primary:
         for label, session in self._sessions.items():
             operations, session.unsent = session.unsent, []
             if session.link is None:
-                session.stall_time = min(session.stall_time, now)
                 if session.min_epoch <= self._map.epoch_number and (link := find_link(session.route.backup)):
                     session.link = link
-                    self._send_frame(session, NO_READINGS, session.sources, now, is_snapshot=True)
+                    self._send_frame(session, NO_READINGS, session.sources, is_snapshot=True)
                 continue
             fenced = changed[self._map.route_labels[changed] == label] if len(changed) else changed
             for operation in operations[:-1]:
-                self._send_frame(session, operation, NO_INDICES, now)
+                self._send_frame(session, operation, NO_INDICES)
             if operations or len(fenced):
-                self._send_frame(session, operations[-1] if operations else NO_READINGS, fenced, now)
+                self._send_frame(session, operations[-1] if operations else NO_READINGS, fenced)
         for commit in reversed(self._commits):
             if commit.required is not None:
                 break
@@ -192,7 +192,6 @@ class Primary:
                     session.min_epoch = reply.refusal_epoch
                     return
                 session.acknowledged_sequence = frame.sequence
-                session.stall_time = session.unacknowledged[0].send_time if session.unacknowledged else math.inf
                 if len(frame.sources):
                     self._confirmed_times[frame.sources] = frame.closed_times
                     is_forwarded = self._map.is_forwarded[frame.sources]
@@ -208,13 +207,6 @@ class Primary:
         self._confirmed_times[:] = 0
         for session in self._sessions.values():
             session.restart()
-
-    def list_stalled_backups(self, since: float) -> set[int]:
-        return {session.route.backup for session in self._sessions.values() if session.stall_time < since}
-
-    def _list_routes(self, operation: Operation) -> list[int]:
-        labels = self._map.route_labels
-        return [*{*list_labels(labels.take(operation.sources)), *list_labels(labels.take(operation.watermark_sources))}]
 
     def _replicate_readings(
         self, operation: Operation, outcomes: OutcomeArray, labels: list[int], now: Instant
@@ -238,9 +230,7 @@ class Primary:
             return next(self._sequences)
         return session.unacknowledged[-1].sequence if session.unacknowledged else 0
 
-    def _send_frame(
-        self, session: _Session, operation: Operation, fenced: IntArray, now: float, is_snapshot: bool = False
-    ) -> None:
+    def _send_frame(self, session: _Session, operation: Operation, fenced: IntArray, is_snapshot: bool = False) -> None:
         assert session.link is not None
         shard_map, closed_times = self._map, NO_INDICES
         fences: tuple[Fence, ...] = ()
@@ -259,5 +249,4 @@ class Primary:
             fences = shard_map.encode_fences(fenced, closed_times, -(-starts // window_ns) * window_ns)
         frame = shard_map.create_frame(next(self._sequences), operation, session.route.generation, fences, is_snapshot)
         session.link.send(frame)
-        session.unacknowledged.append(_SentFrame(frame.sequence, fenced, closed_times, now))
-        session.stall_time = min(session.stall_time, now)
+        session.unacknowledged.append(_SentFrame(frame.sequence, fenced, closed_times))
