@@ -25,6 +25,7 @@ from ridethrough.placer.ownership.grants import MAX_FENCE_COUNT, OwnershipDraft
 from ridethrough.transport.messages import Claim, ClaimRefusal, FenceReply, FenceRequest, Release
 from ridethrough.transport.node import Instant, ProtocolError
 from tests.epochs import RecordingLink, apply_change, make_state, reverse_sources
+from tests.placer.gateways.fleet import Fleet, make_member
 
 PRODUCER = InputKey(InputKind.PRODUCER)
 CHANGE = MembershipChange(cause=CauseKind.OWNERSHIP)
@@ -155,6 +156,23 @@ def test_gateways_share_the_group_of_sharded_sources(leader):
         leader.send_claim(owner, [2, 3], input=SHARDED_HTTP)
     leader.run_for(1)
     assert leader.list_groups() == {(1,): [0, 1], (): [2, 3]}
+
+
+def test_a_round_starts_anew_when_a_shard_of_its_sources_gets_another_owner(leader):
+    fleet = Fleet(make_member(0), make_member(1))
+    leader.state, owners = fleet.state, [make_member(index).incarnation for index in range(2)]
+    leader.send_claim(owners[0], range(4), input=SHARDED_HTTP)
+    leader.send_claim(owners[1], [])
+    leader.run_for(1)
+    leader.send_claim(9, [0])
+    leader.run_for(0.05)
+    (request,) = [item for item in leader.list_messages(owners[1], FenceRequest) if item.input == PRODUCER]
+    leader.send_message(owners[1], FenceReply(request.sequence, BitMap(), ()))
+    fleet.state = leader.state
+    fleet.commit(failed=owners[:1])
+    leader.state = fleet.state
+    leader.run_for(2)
+    assert leader.list_groups() == {(): [0, 1, 2, 3]} and leader.ownership.generation > request.generation
 
 
 def test_too_many_fences_are_replaced_by_one_that_implies_them():

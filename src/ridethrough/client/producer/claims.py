@@ -6,6 +6,7 @@ until the pipeline's next generation. experiments/models/source_fencing.pml chec
 """
 
 import math
+from collections.abc import Callable
 from typing import Protocol
 
 import numpy as np
@@ -84,6 +85,8 @@ class ClaimTable:
         """`registration` is the claim without sources, which names the owner and the pipeline."""
         self.registration = registration
         self.is_release_acknowledged = False
+        # Set by a shard's owner, to apply what it has from the shard's previous owner. It is silent until then.
+        self.prepare_answer: Callable[[Instant], None] | None = None
         self._holder, self._placers, self._leaves = holder, placers, leaves
         self._inputs: list[InputKey] = []
         self._input_indices: dict[InputKey, int] = {}
@@ -382,6 +385,10 @@ class ClaimTable:
         if self._view is None or (request.catalog_digest, request.generation) != self._version:
             self._requests = [item for item in self._requests if item[1].generation >= request.generation]
             self._requests.append((link, request))
+            return
+        if self.prepare_answer is not None:
+            self.prepare_answer(now)
+        elif self._ownership.find_forwarded_sources(self.registration.owner).intersect(request.sources):
             return
         table, index = self._sources, self._get_input_index(request.input)
         sources = self._holder.convert_to_own(request.sources)

@@ -87,10 +87,13 @@ class Ownership(msgspec.Struct, frozen=True):
     groups: tuple[OwnerGroup, ...] = ()
     shards: tuple[Shard, ...] = ()  # disjoint; they also include the sources that are in no group
     fences: tuple[Fence, ...] = ()
-    generation: int = 0  # the last epoch that decided claims or changed the catalog; 0 before the first claim
+    generation: int = 0  # the last epoch that changed the sources' owners or indices; 0 before the first claim
 
     def find_sources(self, owner: int) -> BitMap:
         """Return the sources whose rows a leaf accepts from `owner`."""
         own = (group.sources for group in self.groups if owner in group.owners)
+        return self.find_forwarded_sources(owner).union(*own)
+
+    def find_forwarded_sources(self, owner: int) -> BitMap:
         forwarded = BitMap().union(*(group.sources for group in self.groups if not group.owners))
-        return BitMap().union(*own, *(shard.sources & forwarded for shard in self.shards if owner in shard.owners))
+        return BitMap().union(*(shard.sources & forwarded for shard in self.shards if owner in shard.owners))

@@ -52,7 +52,7 @@ def _unite_fences(first: Fence, second: Fence) -> Fence:
 def _merge_fences(fences: Iterable[Fence]) -> tuple[Fence, ...]:
     merged: dict[object, Fence] = {}
     for fence in fences:
-        if fence.sources:
+        if fence.sources and (fence.closed_ns or fence.start_ns or fence.unconfirmed_ns):
             key = fence.closed_ns, fence.start_ns, fence.unconfirmed_ns, fence.input
             merged[key] = _unite_fences(merged.get(key, fence), fence)
     return tuple(merged.values()) if len(merged) <= MAX_FENCE_COUNT else (reduce(_unite_fences, merged.values()),)
@@ -102,6 +102,8 @@ class OwnershipDraft:
             elif any(owner in silent for owner in list_group_owners(self.ownership, group, taken)):
                 taken = taken if group.input.is_shared else group.sources
                 fences.append(self._create_silent_fence(group, taken))
+            if not (group.owners or is_compatible(group, claim)):
+                fences += [Fence(shard.sources & taken, 0, shard.start_ns) for shard in self.ownership.shards]
             groups.append(replace(group, sources=group.sources - taken))
         self._update((*groups, OwnerGroup(claim.input, remaining, owners, claim.max_lead_ms)), fences)
 

@@ -12,7 +12,7 @@ from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import CauseKind
-from ridethrough.model.epoch.owners import Fence, Ownership
+from ridethrough.model.epoch.owners import SHARDED_HTTP, Fence, Ownership
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
@@ -88,6 +88,8 @@ def build_ownership_fields(
             ownership = replace(ownership, groups=updated[name].groups, fences=updated[name].fences, generation=number)
         elif ownership.generation:
             ownership = _remap_ownership(ownership, mapper, number)
+        if ownership.shards != plan.shards[name] and any(group.input == SHARDED_HTTP for group in ownership.groups):
+            ownership = replace(ownership, generation=number)  # a fence round must ask the new owners
         ownerships[name] = replace(
             ownership,
             fences=_remove_expired(ownership.fences, version.graph.pipeline, wall_time),

@@ -58,6 +58,7 @@ class PipelineForwarder:
         self._sealer = producer.sealer
         self._compared: tuple[EpochRecord | None, ShardMap | None, bool] = (None, None, False)
         self._adopt_map(None, now)
+        producer.core.claims.prepare_answer = self.update_map
 
     def update_map(self, now: Instant) -> None:
         """Follow the producer's view. Every entry point calls this first."""
