@@ -29,6 +29,28 @@ KAFKA_TOPIC = "readings"
 STALL_SIGNAL, RESUME_SIGNAL = signal.SIGUSR1, signal.SIGUSR2
 _MAX_QUEUED_TICKS = 60
 _CONNECTION_COUNT = 16
+_BALANCER_TIMEOUT_S, _BALANCER_PENALTY_S = 0.5, 1.0  # for one request, and for which a failed gateway is skipped
+
+
+class LatencyHistogram:
+    """The latencies of all senders' requests, in buckets of 2%."""
+
+    _MIN_S, _RATIO, _BUCKET_COUNT = 1e-4, 1.02, 700
+
+    def __init__(self):
+        self._counts = multiprocessing.get_context("spawn").Array("q", self._BUCKET_COUNT)
+
+    def record_latency(self, seconds):
+        bucket = min(int(math.log(max(seconds / self._MIN_S, 1), self._RATIO)), self._BUCKET_COUNT - 1)
+        with self._counts.get_lock():
+            self._counts[bucket] += 1
+
+    def take_quantiles_ms(self, quantiles):
+        """Return them since the previous call, or None without a request."""
+        with self._counts.get_lock():
+            totals, self._counts[:] = np.cumsum(self._counts[:]), [0] * self._BUCKET_COUNT
+        buckets = totals.searchsorted(np.array(quantiles) * totals[-1])
+        return (1000 * self._MIN_S * self._RATIO**buckets).round(1).tolist() if totals[-1] else None
 
 
 @dataclass(frozen=True)
@@ -40,7 +62,9 @@ class Traffic:
     sender_count: int = 4
     frames_per_write: int = 1  # of a device; it must divide PMU_FRAME_RATE
     is_lone_client: bool = False  # the HTTP senders share one IP address
+    is_balanced: bool = False  # an HTTP request goes to the next gateway in turn, instead of to each
     max_retry_delay_s: float = math.inf  # limits the Retry-After that an HTTP sender obeys
+    latencies: LatencyHistogram | None = None  # of HTTP requests
 
 
 class _Link:
@@ -112,40 +136,63 @@ async def _generate_ticks(model, traffic, sender_index):
             yield bodies, watermark if tick == schedule.tick_count - 1 else None
 
 
-async def _post_bodies(session, url, bodies, max_retry_delay_s):
-    for body in bodies:
+class _Poster:
+    """Posts each body to one of `urls`, in turn."""
+
+    def __init__(self, session, urls, parameters, max_retry_delay_s, latencies):
+        self._session, self._max_retry_delay_s, self._latencies = session, max_retry_delay_s, latencies
+        self._options = {"params": parameters, "raise_for_status": True}
+        if len(urls) > 1:
+            self._options["timeout"] = aiohttp.ClientTimeout(_BALANCER_TIMEOUT_S)
+        self._failure_times, self._counter = dict.fromkeys(urls, -math.inf), itertools.count()
+
+    async def post_ticks(self, queue):
+        """Post the ticks in order. A tick spans the allowed lateness, so its own requests may be concurrent."""
         while True:
-            try:
-                async with session.post(url, data=body, raise_for_status=True) as response:
-                    await response.read()
-                break
-            except aiohttp.ClientError as error:
-                headers = getattr(error, "headers", None) or {}
-                await asyncio.sleep(min(float(headers.get("Retry-After", 0.1)), max_retry_delay_s))
+            bodies, watermark = await queue.get()
+            remaining = iter(bodies)
+            await asyncio.gather(*(self._post_bodies("readings", remaining) for _ in range(_CONNECTION_COUNT)))
+            if watermark is not None:
+                await self._post_bodies("watermark", [watermark])
 
+    def _list_healthy_urls(self):
+        return [
+            url
+            for url, failure_time in self._failure_times.items()
+            if failure_time < time.monotonic() - _BALANCER_PENALTY_S
+        ]
 
-async def _post_ticks(session, url, queue, max_retry_delay_s):
-    """Post the ticks in order. A tick spans the allowed lateness, so its own requests may be concurrent."""
-    while True:
-        bodies, watermark = await queue.get()
-        remaining = iter(bodies)
-        await asyncio.gather(
-            *(_post_bodies(session, f"{url}/readings", remaining, max_retry_delay_s) for _ in range(_CONNECTION_COUNT))
-        )
-        if watermark is not None:
-            await _post_bodies(session, f"{url}/watermark", [watermark], max_retry_delay_s)
+    async def _post_bodies(self, path, bodies):
+        for body in bodies:
+            start_time = time.monotonic()
+            while True:
+                urls = self._list_healthy_urls() or list(self._failure_times)
+                url = urls[next(self._counter) % len(urls)]
+                try:
+                    async with self._session.post(f"{url}/{path}", data=body, **self._options) as response:
+                        await response.read()
+                    break
+                except (aiohttp.ClientError, TimeoutError) as error:
+                    self._failure_times[url], headers = time.monotonic(), getattr(error, "headers", None) or {}
+                    if not self._list_healthy_urls():
+                        await asyncio.sleep(min(float(headers.get("Retry-After", 0.1)), self._max_retry_delay_s))
+            if path == "readings" and self._latencies:
+                self._latencies.record_latency(time.monotonic() - start_time)
 
 
 async def _send_http(model, traffic, sender_index, addresses, token):
     content_type = "application/x-ndjson" if traffic.encoding == "json" else "application/vnd.apache.arrow.stream"
     headers = {"Authorization": f"Bearer {token}", "Content-Type": content_type}
-    queues, link = [asyncio.Queue() for _ in addresses], _Link()
+    urls = [f"http://{address}/v1/pipelines/{model.index.pipeline.name}" for address in addresses]
+    groups = [urls] if traffic.is_balanced else [[url] for url in urls]
+    parameters = {"redundant": "true"} if len(groups) > 1 else {}
+    queues, link = [asyncio.Queue() for _ in groups], _Link()
     # A gateway identifies a client by its token and IP address.
     connector = aiohttp.TCPConnector(local_addr=(f"127.0.0.{1 if traffic.is_lone_client else sender_index + 1}", 0))
     async with aiohttp.ClientSession(headers=headers, connector=connector) as session, asyncio.TaskGroup() as tasks:
-        for address, queue in zip(addresses, queues, strict=True):
-            url = f"http://{address}/v1/pipelines/{model.index.pipeline.name}"
-            tasks.create_task(_post_ticks(session, url, queue, traffic.max_retry_delay_s))
+        for group, queue in zip(groups, queues, strict=True):
+            poster = _Poster(session, group, parameters, traffic.max_retry_delay_s, traffic.latencies)
+            tasks.create_task(poster.post_ticks(queue))
         async for tick in _generate_ticks(model, traffic, sender_index):
             for queue in queues:
                 if queue.qsize() >= _MAX_QUEUED_TICKS:

@@ -28,6 +28,7 @@ from benchmarks.ingestion.gateway_load import (
     PMU_FRAME_RATE,
     RESUME_SIGNAL,
     STALL_SIGNAL,
+    LatencyHistogram,
     ResultLog,
     Traffic,
     read_scheduling_ms,
@@ -178,7 +179,7 @@ async def measure_cluster(traffic, model, inventory, settings, start_senders, ar
     """`settings` are each gateway's. `start_senders` is None if the senders are running already."""
     pipeline, duration_s = model.index.pipeline, arguments.duration
     async with contextlib.AsyncExitStack() as stack:
-        hosts = tuple(select_disjoint_clusters(inventory, 2 if arguments.fault else 1))
+        hosts = tuple(select_disjoint_clusters(inventory, arguments.gateways or (2 if arguments.fault else 1)))
         options = ClusterOptions(
             placer_count=5 if arguments.fault else 1,
             gateway_clusters=hosts,
@@ -201,10 +202,13 @@ async def measure_cluster(traffic, model, inventory, settings, start_senders, ar
             await log.wait_for_full_coverage(timeout_s=arguments.warm_up)
         await asyncio.sleep(-time.time() % 1)
         windows = range(round(time.time()), round(time.time()) + duration_s)
+        histogram = traffic.latencies or LatencyHistogram()
+        histogram.take_quantiles_ms(())
         initial_seconds = read_cpu_seconds(processes)
         await asyncio.sleep(windows.stop - time.time())
         seconds = read_cpu_seconds(processes) - initial_seconds
-        figures = {"lost_coverage_seconds": round(await log.measure_loss(windows), 4)}
+        figures = {"request_ms_median_p99": histogram.take_quantiles_ms((0.5, 0.99))}
+        figures["lost_coverage_seconds"] = round(await log.measure_loss(windows), 4)
         figures["gateway_mib"] = processes["gateway:0"].memory_info().rss >> 20
         if arguments.stall or arguments.fault:
             figures["disturbance_loss_by_window"] = await measure_disturbance(cluster, client, log, pipeline, arguments)
@@ -218,6 +222,7 @@ async def measure_cluster(traffic, model, inventory, settings, start_senders, ar
     return figures | {
         "readings_per_second": round(reading_count / duration_s),
         "cores": {kind: round(value / duration_s, 2) for kind, value in seconds.items()},
+        "gateway_ns_per_reading": round(seconds["gateway"] * 1e9 / max(reading_count, 1)),
         "cpu_seconds_per_million": round(cpu_seconds * 1e6 / max(reading_count, 1), 3),
         "median_latency_ms": statistics.median(latencies),
         "max_latency_ms": max(latencies),
@@ -233,6 +238,8 @@ def select_traffic(name, arguments):
         readings_per_second=arguments.rate or CASES[name].readings_per_second,
         sender_count=arguments.senders or CASES[name].sender_count,
         is_lone_client=arguments.lone_client,
+        is_balanced=arguments.balance,
+        latencies=LatencyHistogram(),
         frames_per_write=arguments.frames_per_write,
         max_retry_delay_s=arguments.max_retry_delay,
     )
@@ -246,6 +253,8 @@ def create_parser():
     parser.add_argument("--rate", type=int)
     parser.add_argument("--sources", type=int, help="default: one for each 50 readings/s")
     parser.add_argument("--senders", type=int, help="HTTP clients, Kafka partitions, or processes that serve devices")
+    parser.add_argument("--gateways", type=int, help="default: 1, or 2 with --fault")
+    parser.add_argument("--balance", action="store_true", help="send each request to one gateway, instead of to each")
     parser.add_argument("--lone-client", action="store_true", help="the HTTP senders are processes of one client")
     parser.add_argument("--frames-per-write", type=int, default=1, help="of a device")
     parser.add_argument("--all-outputs", action="store_true", help="archive every operator")

@@ -8,6 +8,9 @@ import pytest
 
 from ridethrough.client.producer.api import Producer
 from ridethrough.gateway.config import GatewayConfig, KafkaInput
+from ridethrough.gateway.connectors.http.submission import HttpInput
+from ridethrough.gateway.connectors.kafka.binding import SourceBinding
+from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
 from ridethrough.gateway.connectors.kafka.reader import _MessageReader
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.formats.json_lines import decode_json_lines
@@ -38,7 +41,9 @@ def open_pipeline(plane, tmp_path):
     config = GatewayConfig(placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={})
     record, client = EarlyReadingRecord(tmp_path / "early"), MemoryClient(plane)
     context = IngestContext(config, GatewayMetrics(), lambda: plane.now.wall, record, OverloadController(0, 0))
-    return PipelineInput("grid", Producer(plane.producers[0], client, client), context, START_NS + 500_000_000)
+    pipeline = PipelineInput("grid", Producer(plane.producers[0], client, client), context, START_NS + 500_000_000)
+    pipeline.http = HttpInput(pipeline, None, None, client)
+    return pipeline
 
 
 async def post_readings(pipeline, offset_ms, names, watermark_ms=None, client="first", after_decoding=lambda: None):
@@ -46,9 +51,7 @@ async def post_readings(pipeline, offset_ms, names, watermark_ms=None, client="f
     watermark_ns = START_NS + (offset_ms // 1000 * 1000 if watermark_ms is None else watermark_ms) * 10**6
     readings = await decode_json_lines(body, pipeline.get_request_schema(watermark_ns))
     after_decoding()
-    return pipeline.submit_request(
-        readings, watermark_ns, pipeline.streams.open_stream(client, pipeline.start_ns), body
-    )
+    return await pipeline.http.submit_readings(readings, watermark_ns, pipeline.http.open_stream(client, True), body)
 
 
 @pytest.mark.parametrize("event", ["add", "restore", "shed"])
@@ -118,7 +121,7 @@ async def test_a_repeated_body_gets_its_first_report_until_the_log_is_full(plane
     plane.run_at(3600)
     report = await post_readings(pipeline, 1000, "a", 2000)
     assert (report.accepted, report.late, report.duplicate) == (1, 0, True)
-    pipeline._request_log.max_bytes = 500
+    pipeline.http.request_log.max_bytes = 500
     await post_readings(pipeline, 3_600_000, "a")
     assert (await post_readings(pipeline, 1000, "a", 2000)).late == 1
 
@@ -148,8 +151,11 @@ async def test_a_kafka_watermark_applies_to_a_source_whose_rows_have_expired(pla
     plane.run_until(2)
     body = encode_json(make_rows(START_NS - 60 * 10**9, dict.fromkeys(["a", "b", *map(str, range(500))], 1)))
     headers = [("watermark_ns", str(START_NS + 2 * 10**9).encode())]
-    message = Mock(value=lambda: body, headers=lambda: headers, timestamp=lambda: (1, 0))
-    partitions = Mock(accept_message=lambda _: pipeline.streams.open_stream("first", 0))
-    reader = _MessageReader(KafkaInput(topic="readings", pipeline="grid"), pipeline, partitions, GatewayMetrics())
+    message = Mock(value=lambda: body, headers=lambda: headers, timestamp=lambda: (1, 0), partition=lambda: 0)
+    (progress := PartitionProgress()).extend_partitions(1)
+    partitions = Mock(get_stream=lambda _: pipeline.http.open_stream("first", True), binding=SourceBinding(progress))
+    reader = _MessageReader(
+        KafkaInput(topic="readings", pipeline="grid"), pipeline, partitions, GatewayMetrics(), False
+    )
     await reader.submit_messages([message])
     assert plane.wait_for_result(1).coverage == 1

@@ -9,6 +9,7 @@ experiments/models/http_forwarding.pml checks these rules.
 import logging
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
 from typing import NamedTuple
@@ -82,6 +83,7 @@ class Primary:
         self._sequences = sequences
         self._sessions: dict[int, _Session] = {}  # by route label
         self._commits: deque[_Commit] = deque()
+        self._logged_error = ""
         self._confirmed_times = NO_INDICES  # a backup knows that the windows before this time are closed
         self._backup_gaps = NO_INDICES  # bind only a backup, which lacks the producer's record of refused readings
         self._sent_closed_times = self._sent_gaps = NO_INDICES  # NEVER for a source that is not replicated
@@ -135,7 +137,9 @@ class Primary:
             try:
                 outcomes = self._producer.add_readings(operation, now)
             except RidethroughError as error:
-                logger.error("cannot apply readings: %s", error)
+                if str(error) != self._logged_error:
+                    self._logged_error = str(error)
+                    logger.warning("cannot apply readings: %s", error)
                 reply(np.full(len(operation.sources), FAILED, np.uint8))
                 return
             if shard_map.peers or operation.origin is None:  # its gateway may be about to join
@@ -143,7 +147,8 @@ class Primary:
             if len(outcomes):
                 outcomes[replayed] = REPLAYED
         if len(operation.watermark_sources):
-            self._producer.apply_watermark(operation, now)
+            with suppress(RidethroughError):  # the producer has failed, so no window can be sealed
+                self._producer.apply_watermark(operation, now)
         self._commits.append(_Commit(operation, outcomes, reply, now.monotonic + MAX_REQUEST_TIMEOUT, labels))
 
     def record_backup_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
