@@ -40,6 +40,8 @@ def test_demo_shows_a_ride_through_and_verifies_it():
     assert report["window_count"] == 6
     assert report["epoch_count"] >= 2
     assert 0 < report["max_commit_seconds"] < 10
+    assert report["cores"]["gateway"] > 0
+    assert report["steps"][0]["targets"] == ["power-3"]  # the domain of the first gateway
     assert "100.00% covered" in process.stderr
     assert "/#token=" in process.stderr
 

@@ -131,12 +131,12 @@ async def run_script(directory, script):
     return await _run_cluster(directory, make_workload(), None, play_script)
 
 
-async def _run_cluster(directory, workload, scenario, play_faults, **options):
+async def _run_cluster(directory, workload, scenario, play_faults, gateway_clusters=(), **options):
     """The logs and history stay in `directory`."""
     pipeline, inventory = workload
     write_documents(directory, pipeline, inventory)
     options = ScenarioOptions(
-        cluster=ClusterOptions(placer_count=5),
+        cluster=ClusterOptions(placer_count=5, gateway_clusters=gateway_clusters),
         history_directory=directory / "history",
         base_directory=directory,
         **options,

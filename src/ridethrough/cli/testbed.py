@@ -54,11 +54,10 @@ def run_demo(
     duration: Annotated[float, typer.Option(min=2, max=86_400, help="Seconds of load.")] = 20,
     as_json: JsonOption = False,
 ) -> None:
-    """Start a small cluster, drop the power domain that holds the root, and verify every result."""
-    from ridethrough.testbed.demo import make_demo_scenario, make_demo_workload
-    from ridethrough.testbed.scenario import ScenarioOptions
+    """Start a small cluster, drop the power domain that holds the root and a gateway, and verify every result."""
+    from ridethrough.testbed.demo import make_demo_options, make_demo_scenario, make_demo_workload
 
-    _run_and_report(*make_demo_workload(), make_demo_scenario(duration), ScenarioOptions(), as_json, is_live=True)
+    _run_and_report(*make_demo_workload(), make_demo_scenario(duration), make_demo_options(), as_json, is_live=True)
 
 
 @app.command("up", rich_help_panel=TESTBED_PANEL)

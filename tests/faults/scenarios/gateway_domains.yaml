@@ -1,0 +1,9 @@
+# Each of three power domains has a gateway. A fault follows once the previous one's shards have two owners again.
+duration_s: 24
+timeline:
+  - {at_s: 1, phase: 0.95, action: crash, target: power-0}
+  - {at_s: 4, action: restart, target: power-0}
+  - {at_s: 9, phase: 0.5, action: pause, target: power-1}
+  - {at_s: 12, action: resume, target: power-1}
+  - {at_s: 17, phase: 0.95, action: partition, target: power-2}
+  - {at_s: 20, action: heal, target: power-2}
