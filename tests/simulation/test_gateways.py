@@ -2,6 +2,7 @@
 
 import pytest
 
+from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
 from ridethrough.testbed.history.report import Promise
@@ -16,7 +17,7 @@ def run_restarts(producer_mode):
         yield run_schedule(Schedule(seed, RESTARTS, placer_count=1, deadline_ms=1000, producer_mode=producer_mode))
 
 
-@pytest.mark.parametrize("producer_mode", ["gateway", "redundant_gateways"])
+@pytest.mark.parametrize("producer_mode", ["gateway", "standalone_gateway", "redundant_gateways"])
 def test_no_result_lacks_or_repeats_a_reading_that_was_sent(producer_mode):
     for outcome in run_restarts(producer_mode):
         assert not outcome.violations, "\n".join(outcome.trace)
@@ -26,12 +27,17 @@ def test_no_result_lacks_or_repeats_a_reading_that_was_sent(producer_mode):
 @pytest.mark.parametrize("safeguard", [(StreamTable, "record_rows"), (EarlyReadingRecord, "record_timestamps")])
 def test_a_window_from_before_a_restart_is_reported_as_truncated(monkeypatch, safeguard):
     monkeypatch.setattr(*safeguard, lambda *_: None)
-    promises = (violation.promise for outcome in run_restarts("gateway") for violation in outcome.violations)
+    # The successor of a crashed owner would otherwise require a reading near the window's start.
+    monkeypatch.setattr(WindowSealer, "require_replay", lambda *_: None)
+    outcomes = run_restarts("standalone_gateway")
+    promises = (violation.promise for outcome in outcomes for violation in outcome.violations)
     assert Promise.EXACT_COVERAGE in promises
 
 
-@pytest.mark.parametrize("records_time", [True, False])
-def test_a_restart_after_fleet_time_steps_back_covers_no_earlier_window(monkeypatch, records_time):
+@pytest.mark.parametrize(
+    ("producer_mode", "records_time"), [("gateway", True), ("standalone_gateway", True), ("standalone_gateway", False)]
+)
+def test_a_restart_after_fleet_time_steps_back_covers_no_earlier_window(monkeypatch, producer_mode, records_time):
     def restart_after_step(cluster):
         cluster.scheduler.run_for(2.1 - cluster.scheduler.time % 0.4)
         cluster.network.crash_process(cluster.producers[0], loses_power=False)
@@ -42,6 +48,6 @@ def test_a_restart_after_fleet_time_steps_back_covers_no_earlier_window(monkeypa
 
     if not records_time:
         monkeypatch.setattr(EarlyReadingRecord, "record_time", lambda *_: None)
-    schedules = (Schedule(seed, placer_count=1, producer_mode="gateway") for seed in range(30))
+    schedules = (Schedule(seed, placer_count=1, producer_mode=producer_mode) for seed in range(30))
     violations = (item for schedule in schedules for item in run_schedule(schedule, restart_after_step).violations)
     assert not list(violations) if records_time else any(item.promise == Promise.EXACT_COVERAGE for item in violations)

@@ -5,7 +5,12 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.gateway.connectors.http.primary import Primary
+from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.gateway.membership import Membership
+from ridethrough.model.epoch.owners import InputKey
 from ridethrough.operators import aggregate
 from ridethrough.placer.detection.membership import MembershipPolicy
 from ridethrough.placer.detection.startup import StartupGuard
@@ -33,6 +38,11 @@ def has_violation(outcome, kind, text):
 def repeat_fault(action):
     faults = tuple(Fault(action, 0.3 * index, 0.25) for index in range(1, 5))
     return [Schedule(seed, faults) for seed in range(MAX_SCHEDULE_COUNT)]
+
+
+def list_receiver_faults(producer_mode, *faults):
+    fields = {"placer_count": 1, "deadline_ms": 1000, "producer_mode": producer_mode}
+    return [Schedule(seed, (*faults, Fault("slow_store", 2.0, 0.01)), **fields) for seed in range(MAX_SCHEDULE_COUNT)]
 
 
 @pytest.fixture
@@ -152,6 +162,34 @@ def test_sealing_a_partly_observed_window_overstates_coverage(monkeypatch, expec
 
     monkeypatch.setattr(WindowSealer, "collect_sealed", collect_unobserved)
     expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
+
+
+def test_owners_that_all_count_as_replicas_cover_parts_of_a_split_source(monkeypatch, expect_violation):
+    monkeypatch.setattr(InputKey, "is_shared", property(lambda _: True))
+    expect_violation(Promise.EXACT_COVERAGE, "", list_receiver_faults("standalone_gateways"))
+
+
+def test_a_successor_that_ignores_fences_covers_a_window_that_its_predecessor_began(monkeypatch, expect_violation):
+    monkeypatch.setattr(ClaimTable, "_apply_fences", lambda *_: None)
+    expect_violation(Promise.EXACT_COVERAGE, "", list_receiver_faults("moving_producers"))
+
+
+def test_answering_before_the_backup_has_a_reading_loses_it_in_a_failover(monkeypatch, expect_violation):
+    monkeypatch.setattr(Primary, "_find_required_sequence", lambda *_: 0)
+    schedules = list_receiver_faults("balanced_gateways", Fault("isolate_hosts", 1.5, 1.5, "producers"))
+    expect_violation(Promise.EXACT_COVERAGE, "", schedules)
+
+
+def test_without_a_lease_a_gateway_that_is_cut_off_acknowledges_readings_that_are_lost(monkeypatch, expect_violation):
+    monkeypatch.setattr(Membership, "has_lease", lambda *_: True)
+    schedules = list_receiver_faults("standalone_gateways", Fault("isolate_hosts", 1.0, 7.0, "producers"))
+    expect_violation(Promise.EXACT_COVERAGE, "", schedules)
+
+
+def test_a_shard_without_a_surviving_owner_must_wait_for_the_readings_that_led_the_clock(monkeypatch, expect_violation):
+    monkeypatch.setattr(ShardProducer, "close_windows", lambda *_: None)
+    faults = (Fault("kill_hosts", 1.5, 2.0, "producers"), Fault("kill_hosts", 1.5, 2.0, "producers"))
+    expect_violation(Promise.EXACT_COVERAGE, "", list_receiver_faults("three_gateways", *faults))
 
 
 def test_without_the_capacity_check_a_faulty_solver_overloads_a_cluster(monkeypatch, expect_violation):

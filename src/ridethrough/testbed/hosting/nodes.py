@@ -85,6 +85,7 @@ class NodeRunner:
         from ridethrough.gateway.config import GatewayConfig
         from ridethrough.gateway.server import run_gateway
 
+        os.environ["STATE_DIRECTORY"] = str(self.directory.path / "gateway-state")  # so that none remains elsewhere
         config = load_config(self.directory.get_gateway_config_path(node.index), GatewayConfig)
         run_gateway(msgspec.structs.replace(config, peer_listen=f"{self.config.listen_host}:{node.ports['frames']}"))
 
