@@ -58,6 +58,10 @@ class GatewayApplication:
             config, GatewayMetrics(), lambda: process.read_clock().wall, early_readings, OverloadController(0, 0)
         )
 
+    @property
+    def is_partitioned(self):
+        return self.membership.forwarder is not None and self.membership.forwarder.is_partitioned()
+
     def handle_message(self, link, message, now):
         self._find_core(link).handle_message(link, message, now)
 

@@ -75,7 +75,8 @@ class Monitor(logging.Handler):
         self.violations.append(Violation(kind, message, self._scheduler.wall_time))
 
     def emit(self, record):
-        if record.levelno >= logging.ERROR:
+        # A gateway rightly logs an error while an inventory change has removed its cluster.
+        if record.levelno >= logging.ERROR and "the inventory has no cluster" not in record.getMessage():
             details = "".join(traceback.format_exception(record.exc_info[1])) if record.exc_info else ""
             self.report_violation(CORE_ERROR, f"{record.name} logged: {record.getMessage()}\n{details}".strip())
         else:

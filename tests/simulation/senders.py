@@ -20,6 +20,7 @@ SOURCE_GROUPS = ([f"sub-{index}" for index in range(0, 7, 2)], [f"sub-{index}" f
 METRICS = ("value", "voltage")  # senders do not know the pipeline's version, so they send every name
 MAX_NETWORK_DELAY = 0.01
 RETRY_TIMEOUT = 0.1
+HEALTH_CHECK_INTERVAL = 0.2
 LOSS_RATE = 0.1  # of the first attempt's request, and of its reply
 MOVE_RATE = 0.15  # per sample
 
@@ -191,6 +192,7 @@ class Sender:
         self.is_redundant = routing == "redundant"
         self.is_settled = False  # it then stays with one receiver, unless the receivers are meant to share its sources
         self.move_count = 0
+        self._healthy_hosts, self._health_check_time = hosts, 0.0
         self._monitor = cluster.monitor
         self._unknown_rows = {}  # by process
         self._lead = generator.choice((0.0, 0.0, generator.uniform(0, 1)))
@@ -220,13 +222,23 @@ class Sender:
             self._record_refusals(self._unknown_rows.pop(key), has_all_metrics=False)
 
     def _select_host(self):
-        is_random = self._routing == "balanced" or (self._routing == "split" and not self.is_settled)
-        if is_random or (self._host.process is None and not self.is_settled):
+        if self._routing == "balanced":
+            return self._random.choice(self._list_healthy_hosts())
+        if not self.is_settled and (self._routing == "split" or self._host.process is None):
             self._move_to(self._random.choice(self._hosts))
         return self._host
 
+    def _list_healthy_hosts(self):
+        """The balancer skips only a gateway that reports a partition, so it still selects crashed and paused ones."""
+        if self._scheduler.time >= self._health_check_time:
+            self._health_check_time = self._scheduler.time + HEALTH_CHECK_INTERVAL
+            self._healthy_hosts = [
+                host for host in self._hosts if not (host.is_running and host.process.node.is_partitioned)
+            ]
+        return self._healthy_hosts or self._hosts
+
     def _move_to(self, host):
-        self.move_count += host is not self._host and self._routing != "balanced"
+        self.move_count += host is not self._host
         self._host = host
 
     def _record_refusals(self, rows, has_all_metrics):

@@ -9,8 +9,8 @@ from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.gateway.connectors.http.submission import HttpInput
 from ridethrough.gateway.membership import Membership
-from ridethrough.model.epoch.owners import InputKey
 from ridethrough.operators import aggregate
 from ridethrough.placer.detection.membership import MembershipPolicy
 from ridethrough.placer.detection.startup import StartupGuard
@@ -164,9 +164,11 @@ def test_sealing_a_partly_observed_window_overstates_coverage(monkeypatch, expec
     expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
 
 
-def test_owners_that_all_count_as_replicas_cover_parts_of_a_split_source(monkeypatch, expect_violation):
-    monkeypatch.setattr(InputKey, "is_shared", property(lambda _: True))
-    expect_violation(Promise.EXACT_COVERAGE, "", list_receiver_faults("standalone_gateways"))
+@pytest.mark.parametrize("producer_mode", ["balanced_gateways", "standalone_gateways"])
+def test_gateways_that_count_as_replicas_cover_parts_of_a_split_source(monkeypatch, expect_violation, producer_mode):
+    open_stream = HttpInput.open_stream
+    monkeypatch.setattr(HttpInput, "open_stream", lambda http, client_key, _: open_stream(http, client_key, True))
+    expect_violation(Promise.EXACT_COVERAGE, "", list_receiver_faults(producer_mode))
 
 
 def test_a_successor_that_ignores_fences_covers_a_window_that_its_predecessor_began(monkeypatch, expect_violation):
