@@ -31,6 +31,15 @@ async def count_chart_pixels(page, color_name):
     return await page.locator("#chart canvas").evaluate(script, f"--{color_name}")
 
 
+async def test_a_member_gateway_is_listed_until_and_after_its_failure(page):
+    async with start_cluster(gateway_clusters=("c2",)) as cluster:
+        await page.goto(cluster.get_dashboard_url())
+        await expect(page.locator("#gateways td")).to_have_text(["gateway:0 c2", "up", str(SOURCE_COUNT), "0"])
+        await cluster.inject_fault("crash", "gateway:0")
+        await expect(page.locator("#gateways .badge")).to_have_text("down")
+        await expect(page.locator("#history")).to_contain_text("gateway failed gateway:0")
+
+
 async def test_outage_is_explained_until_recovery(page):
     async with start_cluster(settings=PlacerSettings(gateway_clusters=(("c2", "c3"),))) as cluster:
         urls = []

@@ -7,7 +7,15 @@ import numpy as np
 
 from ridethrough.model.epoch import UNASSIGNED, Deployment
 from ridethrough.model.reports.outage import name_clusters
-from ridethrough.model.reports.status import ClusterStatus, LivenessStatus, MeasuredDemand, OperatorStatus, PlacerStatus
+from ridethrough.model.reports.status import (
+    ClusterStatus,
+    GatewayStatus,
+    LivenessStatus,
+    MeasuredDemand,
+    OperatorStatus,
+    PlacerStatus,
+)
+from ridethrough.placer.api.gateways import build_gateway_statuses
 from ridethrough.placer.api.liveness import build_liveness_status
 from ridethrough.placer.api.operator_health import list_unready_operators
 from ridethrough.placer.api.resources import list_measured_demands
@@ -45,6 +53,7 @@ class PlacementOverview(msgspec.Struct, frozen=True, kw_only=True):
     domain_kinds: dict[str, str]
     outage: list[str]  # the fewest domains and clusters that contain the clusters without a worker
     drained: tuple[str, ...]
+    gateways: dict[str, GatewayStatus]
 
 
 class Overview(PlacementOverview, frozen=True, kw_only=True):
@@ -99,19 +108,20 @@ def build_placement_overview(state: State) -> PlacementOverview:
         domain_kinds={domain.name: domain.kind for domain in state.specification.inventory.failure_domains},
         outage=name_clusters(down, down, epoch.cluster_names, state.domain_clusters),
         drained=epoch.drained_targets,
+        gateways=build_gateway_statuses(epoch),
     )
 
 
 def build_overview(core: PlacerCore, state: State, placement: PlacementOverview, now: Instant) -> Overview:
     health = build_health(core, now.monotonic)
-    agreed = core.election.count_votes(core.detector.get_votes())
     return Overview(
         **msgspec.structs.asdict(placement),
         time_ms=int(now.wall * 1000),
         placer=health.index,
         leader=health.leader,
         has_majority=health.has_majority,
-        is_membership_current=health.has_majority and agreed.failed.isdisjoint(core.detector.members),
+        is_membership_current=health.has_majority
+        and core.election.agreed_votes.failed.isdisjoint(core.detector.members),
         placers=build_placer_statuses(core),
         placer_urls=list(list_placer_urls(core).values()),
         clusters=build_cluster_statuses(core, state),

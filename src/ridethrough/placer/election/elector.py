@@ -55,6 +55,11 @@ class Election:
         return self.leader == self._index
 
     @property
+    def agreed_votes(self) -> Votes:
+        """The latest result of `count_votes`."""
+        return self._tally[1]
+
+    @property
     def rank(self) -> int:
         """The number of `peers` with a lower index."""
         return sum(index < self._index for index in self.peers)

@@ -1,7 +1,30 @@
-// The tables of operators that are not ready, of machine resources, and of conditions in the fleet.
+// The tables of operators that are not ready, of machine resources, of gateways, and of conditions in the fleet.
 
-import { createBadge, createElement, createNotedText, createTable, renderChildren, renderTable } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createNotedText,
+  createTable,
+  getElement,
+  renderChildren,
+  renderTable,
+} from "./dom.js";
 import { formatCount, formatDateTime, formatNumber, groupBy, sumBy } from "./format.js";
+
+const GATEWAY_SEVERITIES = { up: "good", draining: "neutral", down: "critical" };
+
+export function renderGateways({ overview }) {
+  const rows = Object.entries(overview.gateways).map(([name, status]) => ({ name, ...status }));
+  const createState = ({ state }) => (overview.has_majority ? createBadge(GATEWAY_SEVERITIES[state], state) : "Unknown");
+  const columns = [
+    ["Gateway", "text", (row) => createNotedText(row.name, row.cluster ?? "")],
+    ["State", "", createState],
+    ["First owner of", "number", (row) => formatNumber(row.first_source_count)],
+    ["Second owner of", "number", (row) => formatNumber(row.second_source_count)],
+  ];
+  getElement("gateways-card").hidden = !rows.length;
+  renderTable("gateways", rows, columns, "", "Sources of the HTTP shards");
+}
 
 export function renderOperators({ overview, betterViews }) {
   const createPhase = ({ phase }) => createBadge(phase === "failing" ? "critical" : "warning", phase);

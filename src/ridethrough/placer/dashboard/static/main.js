@@ -5,7 +5,7 @@ import { renderChart } from "./chart.js";
 import { renderClusters } from "./clusters.js";
 import { renderDetails } from "./details.js";
 import { getElement, moveFocus, renderChildren } from "./dom.js";
-import { renderConditions, renderOperators, renderResources } from "./health.js";
+import { renderConditions, renderGateways, renderOperators, renderResources } from "./health.js";
 import { NO_DETAILS, getSelected, renderChoice, updateSelection } from "./selection.js";
 import { Session } from "./session.js";
 import { exportSources, renderSources } from "./sources.js";
@@ -34,6 +34,7 @@ const SECTIONS = [
   renderOperators,
   renderResources,
   renderConditions,
+  renderGateways,
   renderDetails,
 ];
 

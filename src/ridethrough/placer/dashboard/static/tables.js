@@ -5,6 +5,7 @@ import { formatCount, formatDateTime, formatNumber, formatPercent, sumBy } from 
 import { createDetailsButton, renderChoice } from "./selection.js";
 
 const MIN_NOTED_STARTUP_LOSS = 0.01; // coverage-seconds
+const MIN_NOTED_SHARE = 1e-9; // above rounding errors
 const FAILURE_COUNTS = new Map([
   ["1", "One failure"],
   ["2", "Two domains"],
@@ -13,7 +14,7 @@ const FAILURE_COUNTS = new Map([
 export function renderHistory(session) {
   function createCause(entry) {
     const [kind, ...targets] = entry.cause.split(": ");
-    const severity = entry.detected_ms !== null ? "critical" : kind === "join" ? "good" : "neutral";
+    const severity = entry.detected_ms !== null ? "critical" : ["join", "gateway joined"].includes(kind) ? "good" : "neutral";
     return createNotedText(createBadge(severity, kind), targets.join(": "));
   }
   const columns = [
@@ -38,7 +39,7 @@ export function renderWhatIf({ whatIf, overview }) {
   }
   function createRemainingLoss(row) {
     if (row.loses_placer_majority) return createBadge("critical", "No majority");
-    return row.shed_operator_count || row.gateway_share ? createBadge("warning", formatPercent(row.shed_share)) : "0%";
+    return row.shed_operator_count || row.shed_share > MIN_NOTED_SHARE ? createBadge("warning", formatPercent(row.shed_share)) : "0%";
   }
   const columns = [
     ["Failure", "text", createFailure],

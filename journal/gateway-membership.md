@@ -1,0 +1,94 @@
+# Gateways as members, and their HTTP shards
+
+## Problem
+
+The placers did not know the gateways. None was replaced, the what-if table rated the only gateway's domain at 0% while
+its loss cost 100%, and behind a load balancer no gateway knew whether it had all of a source's readings. Forwarding each
+reading to an owner needs three things from the control plane: who is up, who owns what, and a bound on how long a
+deposed owner can go on acknowledging.
+
+All figures are from one machine with a load average of 20 to 30 from other work, on 3 or 4 of its cores.
+
+## Failure detection
+
+Workers are judged through relays and probes, because there are thousands. Gateways are few, so each sends a heartbeat to
+every placer every 50 ms, and the placers' existing majority vote carries two more sets.
+
+| Question | Options | Choice |
+|---|---|---|
+| Timeout | Fixed; following the heartbeats' gaps | Twice the longest recent gap, from 0.3 to 1 s. A heartbeat waits for the event loop. A thread would also keep a hung gateway in the cluster. |
+| A domain's failure | The gateway's own timeout; the workers' verdict | If every worker of its cluster has failed, 0.1 s of silence suffices. The vote then travels with the workers', and one epoch removes both. |
+| Flapping | A limit on epochs; a backoff for each name | 0.25 s × (2^failures − 1), up to 30 s, with a half-life of 60 s |
+| A gateway that nobody can replace | Keep it `up`; drop its shards; mark it `down` and keep its shards | The last. `status` is true, and a false eviction of the only gateway, or the placers' isolation, costs nothing. |
+
+`python benchmarks/ingestion/gateway_detection.py`, with 3 placers on etcd, 5 gateways, no readings and 5 faults of each
+kind, times the injection to a client's receipt of the epoch:
+
+| Fault | Median, maximum | In the workers' repair |
+|---|---|---|
+| A gateway crashes | 92, 107 ms | |
+| It pauses | 323, 354 ms | |
+| It is cut off | 332, 344 ms | |
+| Its cluster crashes | 149, 166 ms | 0 of 5 |
+| Its cluster pauses | 130, 171 ms | 5 of 5 |
+| Its cluster is cut off | 154, 334 ms | 4 of 5 |
+
+The run before it, on one core more, had medians of 65 and 70 ms for the crashes. In a crash the workers' repair is committed
+before the gateway's closed links are agreed on, 4 to 27 ms earlier in three traced cases, so the gateway gets its own
+epoch. Making the repair wait for a gateway that may be alive was not tried: it would delay every operator.
+
+False evictions, with `scenario --ingest http` and 40,000 sources:
+
+| Load | Gateways | Evictions without a fault |
+|---|---|---|
+| 2.04 million readings/s for 70 s, with a stop, a pause, their returns and a drain (LCS 0) | 3, using 0.62 cores | 0 |
+| 6.1 million for 40 s (LCS 0) | 2, using 1.0 cores | 0 |
+| 3 million for 120 s, every process on one core that other work also used. No result arrived at all. | 3 | 5, in 3 epochs |
+
+## The lease
+
+A gateway may acknowledge for 1 s from the *sending* of a ping that a majority of the placers have answered. A placer sends
+its epoch ahead of the answer. Placers alone would stop ingestion during their outage, so a majority of the three watched
+relays renews it too. Any one relay would not do: a domain that is cut off contains relays.
+
+The first design put the lease into a reply to each heartbeat. Gateways that are no members need a lease as well and send no
+heartbeats, so pings replaced it.
+
+**What remains.** If a gateway and two of its three relays are cut off together from the placers, it cannot tell that from
+the placers' outage, and goes on acknowledging readings that the new owner lacks. The relays are in different thirds of the
+fleet, so that takes a partition of several clusters. Ingestion without placers and safety in that partition exclude each other.
+
+## Shards
+
+| Option | Why not, or why |
+|---|---|
+| Greedy moves from the busiest gateway to the idlest | Not built. On paper it balances first owners but not second owners: after a return, each gateway's shards have one backup, whose load its failure then doubles. |
+| A target computed from the live gateways | Not built. Every failure shifts all ranges, and each step leaves a shard for one window without a complete backup, just when a second failure is likeliest. |
+| **Home ranges of all known gateways, each divided among its peers, with a fixed order of preference** | The state after a repair is the target, so nothing moves until the return, and the return undoes only that. The price is an uneven load after several failures, until a gateway is forgotten after an hour. |
+
+Planning a failure of 40,000 sources takes 0.1 ms with 3 gateways (6 shards), 0.3 ms with 6 (24) and 1.3 ms with 20 (120), so it
+runs inside a prepared repair.
+
+A second owner that shares a domain with the first is used if there is no other. The alternative, a sole owner, turns
+every crash or restart of one process into 1 s + `max_lead_ms` without coverage. `capacity` only weights the ranges: a second owner
+merely logs, and refusing one for a default value that nobody has measured would cost coverage.
+
+A restarted gateway at the same HTTP address skips that wait. It registers only after it has bound the port, which proves
+that its predecessor has ended, and it has that one's record of early readings.
+
+## Wrong guesses
+
+- A gateway that was removed with its paused cluster rejoined 25 to 70 ms later, and was removed again: 37 failures for 30 faults.
+  It had not reached its own timeout, so it counted as responsive. The unit tests had a timeout below the backoff, and missed it.
+  A join now needs a heartbeat after the removal, and the benchmark counts 30 for 30.
+- The backoff was capped at 1 s while no gateway is up, so the only gateway caused 119 epochs in 120 s of flapping. It keeps
+  its shards while it is `down`, so only a new process is now urgent.
+- For a partition between two gateways, it seemed enough not to pair them. The simulator showed that both then stay first
+  owners, and every request needs both. One side now gives up all of its shards.
+
+## The what-if table
+
+Each set of owners' clusters becomes one entry with its share of each pipeline's value. Until the repair, a shard is lost if all
+of its owners are. Afterwards it is lost if every gateway is, or, without a placer majority, if any owner is. A pinned
+input has no replacement. The table still takes a shard's value to be spread evenly over the leaves, the shortfall probability
+ignores the loss of one owner together with the placers, and the solver's expected loss ignores gateways.
