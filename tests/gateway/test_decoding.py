@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from ridethrough.gateway.formats import line_parser
+from ridethrough.gateway.formats import line_parser, yyjson_library
 from ridethrough.gateway.formats.arrow import decode_arrow
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
@@ -122,7 +122,7 @@ async def test_other_fields_are_ignored_by_the_record_decoder_the_filter_and_the
     lines = split_lines(data := np.frombuffer(body, np.uint8))
     outcomes = mark_skipped_lines(data, lines, schema, TIME_NS // 10**6)
     assert not outcomes.any()
-    if line_parser.IS_AVAILABLE:
+    if yyjson_library.IS_AVAILABLE:
         assert list_columns(line_parser.parse_lines(data, lines, outcomes, schema)) == EXPECTED_COLUMNS
 
 
@@ -172,7 +172,7 @@ async def test_a_name_with_a_newline_shifts_no_other_reading():
     assert (await decode_json_lines(encode_json(rows), SCHEMA)).sources.tolist() == [UNKNOWN, 1, 0, 1]
 
 
-@pytest.mark.skipif(not line_parser.IS_AVAILABLE, reason="yyjson is not installed")
+@pytest.mark.skipif(not yyjson_library.IS_AVAILABLE, reason="yyjson is not installed")
 @pytest.mark.parametrize("separators", [(",", ":"), (", ", ": "), (" , ", " : ")])
 async def test_only_lines_of_shed_sources_and_expired_windows_are_skipped(separators):
     generator, schema = random.Random(1), Schema(is_shed=np.array([True, False, False]), expiry_ms=TIME_NS // 10**6)
@@ -346,7 +346,7 @@ FIELD_TEXTS = {
 KEY_TEXTS = [*FIELD_TEXTS, r"\u0076alue", r"value\u0000", "sourcf", "timestamp_ms", "timestamp_ns_", ""]
 
 
-@pytest.mark.skipif(not line_parser.IS_AVAILABLE, reason="yyjson is not installed")
+@pytest.mark.skipif(not yyjson_library.IS_AVAILABLE, reason="yyjson is not installed")
 def test_the_column_parser_accepts_only_what_the_record_decoder_does_with_the_same_result():
     generator, accepted_count = random.Random(1), 0
     for _ in range(20_000):

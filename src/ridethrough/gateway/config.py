@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import Role, ServerConfig, split_address
 from ridethrough.model.fields import PositiveFloat, Probability
@@ -63,6 +64,11 @@ class KafkaInput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     topic: str
     pipeline: str
     format: Literal["json", "arrow"] = "json"
+    mapping: FieldMapping | None = None
+
+    def __post_init__(self) -> None:
+        if self.mapping is not None and self.format != "json":
+            raise ValueError(f"a mapping needs the format 'json', not {self.format!r}")
 
 
 class KafkaOutput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

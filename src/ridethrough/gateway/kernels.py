@@ -5,8 +5,10 @@ import numpy as np
 from ridethrough.client.producer import api
 from ridethrough.gateway.connectors.c37118 import receiver
 from ridethrough.gateway.connectors.kafka import binding
+from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
 from ridethrough.gateway.formats.line_parser import parse_lines
+from ridethrough.gateway.formats.mapped_json import MappedDecoder
 from ridethrough.gateway.formats.readings import Schema, select_used_rows
 from ridethrough.gateway.native import BLOCK_SIZE
 from ridethrough.gateway.streams import InputStream, StreamTable
@@ -17,6 +19,7 @@ def load_kernels() -> None:
     if lines := split_lines(data):
         parse_lines(data, lines, mark_skipped_lines(data, lines, schema, 1), schema)
         mark_skipped_lines(data, lines, Schema(is_shed=np.ones(1, np.bool_)), 0)
+    MappedDecoder(FieldMapping()).decode_inline([b""], [None], schema)
     select_used_rows(np.zeros(0, np.int32), schema.is_shed, np.zeros(0, np.int64))
     StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), np.zeros(0, np.int32), 0)
     binding.load_kernels()

@@ -55,7 +55,7 @@ def _compute_slot(table: NameTable, data: ByteArray, start: int, end: int) -> in
 
 
 @compile_inline
-def _is_name(table: NameTable, index: int, data: ByteArray, start: int, end: int) -> bool:
+def is_name(table: NameTable, index: int, data: ByteArray, start: int, end: int) -> bool:
     name_start, name_end = table.offsets[np.uint64(index)], table.offsets[np.uint64(index + 1)]
     if name_end - name_start != end - start:
         return False
@@ -70,7 +70,7 @@ def _is_name(table: NameTable, index: int, data: ByteArray, start: int, end: int
 def find_name(table: NameTable, data: ByteArray, start: int, end: int) -> int:
     """Return the index of the name `data[start:end]`, or UNKNOWN."""
     slot = _compute_slot(table, data, start, end)
-    while table.slots[slot] != UNKNOWN and not _is_name(table, table.slots[slot], data, start, end):
+    while table.slots[slot] != UNKNOWN and not is_name(table, table.slots[slot], data, start, end):
         slot = (slot + 1) & (len(table.slots) - 1)
     return int(table.slots[slot])
 
@@ -91,7 +91,7 @@ def _find_names(table: NameTable, data: ByteArray, starts: IntArray, ends: IntAr
     for row in range(len(indices)):  # a loop without branches lets the cache misses overlap
         indices[row] = table.slots[np.uint64(indices[row])]
     for row in range(len(indices)):
-        if indices[row] != UNKNOWN and not _is_name(table, indices[row], data, starts[row], ends[row]):
+        if indices[row] != UNKNOWN and not is_name(table, indices[row], data, starts[row], ends[row]):
             indices[row] = find_name(table, data, starts[row], ends[row])
 
 

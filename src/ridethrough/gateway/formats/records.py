@@ -2,13 +2,15 @@
 
 import math
 import re
-from typing import Annotated, Literal
+from collections.abc import Callable
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 import numpy as np
 
 from ridethrough.gateway.formats.readings import Readings, Schema, resolve_names
 
+DecodedT = TypeVar("DecodedT")
 TimestampNs = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Value = float | Literal["NaN", "Infinity", "-Infinity"] | None  # as JSON encoders write the non-finite numbers
 
@@ -28,24 +30,28 @@ class Reading(msgspec.Struct, omit_defaults=True, gc=False):
 _decode_lines = msgspec.json.Decoder(Reading).decode_lines
 
 
-def replace_non_finite(data: bytes | memoryview) -> bytes:
+def _replace_non_finite(data: bytes | memoryview) -> bytes:
     """Replace each bare NaN or Infinity, which Python writes but JSON lacks, and each overflowing number by null."""
     return _TOKEN_PATTERN.sub(
         lambda match: b"null" if match[1] and not math.isfinite(float(match[1])) else match[0], data
     )
 
 
-def decode_records(data: bytes | memoryview) -> list[Reading]:
-    """Raise ValueError if a line is invalid."""
+def decode_with_non_finite(decode: Callable[[bytes | memoryview], DecodedT], data: bytes | memoryview) -> DecodedT:
+    """Call one of msgspec's decoders. Raise ValueError if `data` is invalid."""
     try:
         try:
-            return _decode_lines(data)
+            return decode(data)
         except msgspec.DecodeError as error:
             if isinstance(error, msgspec.ValidationError) and "out of range" not in str(error):
                 raise
-            return _decode_lines(replace_non_finite(data))
+            return decode(_replace_non_finite(data))
     except RecursionError:
         raise ValueError("a field is nested too deeply") from None
+
+
+def decode_records(data: bytes | memoryview) -> list[Reading]:
+    return decode_with_non_finite(_decode_lines, data)
 
 
 def convert_records(records: list[Reading], schema: Schema) -> Readings:

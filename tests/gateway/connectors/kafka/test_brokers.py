@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 import ridethrough
 from ridethrough.gateway.config import KafkaConfig, KafkaInput, KafkaOutput
+from ridethrough.gateway.formats.field_mapping import FieldMapping
 from tests.gateway.connectors.kafka.brokers import PASSWORD
 from tests.gateway.encoding import encode_arrow, encode_json
 from tests.gateway.pipelines import (
@@ -177,6 +178,23 @@ async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_
             finally:
                 sending.cancel()
             assert status == 200 or re.search(expected, health["error"])
+
+
+async def test_a_mapping_reads_keyed_records_with_several_metrics(cluster, kafka, tmp_path):
+    await deploy_pipeline(cluster, make_pipeline("mapped", "ab", ("value", "volts")))
+    kafka.create_topic("mapped", [[0]] * 2)
+    mapping = FieldMapping(source="$key", timestamp="t", timestamp_unit="ms", metrics={"value": "m.p", "volts": "m.u"})
+    config = replace(
+        configure_input(kafka, "mapped"), inputs=(KafkaInput(topic="mapped", pipeline="mapped", mapping=mapping),)
+    )
+    async with start_gateway(cluster, tmp_path, kafka=config) as gateway, gateway.open_stream("mapped") as events:
+        producer, start_ms = kafka.create_producer(), get_next_window_ns() // 10**6 + 5 * WINDOW_MS
+        for partition, source in enumerate("ab"):
+            records = [{"t": start_ms + offset_ms, "m": {"p": 1 + partition, "u": 230}} for offset_ms in (0, 100)]
+            headers = {"watermark_ns": str((start_ms + WINDOW_MS) * 10**6)}
+            producer.produce("mapped", json.dumps(records), source, partition, headers=headers)
+        result = (await anext(events))[2]
+    assert (summarize_metric(result), result["metrics"]["volts"]["sum"]) == ((4, 6), 920)
 
 
 async def test_a_window_from_before_the_start_is_replayed_from_every_partition(cluster, kafka, tmp_path):

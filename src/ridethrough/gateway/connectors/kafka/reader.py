@@ -18,7 +18,8 @@ from ridethrough.gateway.connectors.kafka.binding import Instant, Timing
 from ridethrough.gateway.connectors.kafka.clients import PROTOCOL
 from ridethrough.gateway.connectors.kafka.partitions import PartitionSet
 from ridethrough.gateway.formats.json_lines import CHUNK_BYTES
-from ridethrough.gateway.formats.readings import Readings, concatenate_readings
+from ridethrough.gateway.formats.mapped_json import MappedDecoder
+from ridethrough.gateway.formats.readings import Readings, Schema, concatenate_readings
 from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput, load_decoder
 from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -127,6 +128,7 @@ class _MessageReader:
         self._metrics = metrics
         self._is_shared = is_shared
         self._decode = load_decoder(config.format)
+        self._mapped_decoder = MappedDecoder(config.mapping) if config.mapping is not None else None
         self._log_time = 0.0
         metrics.dropped_messages.labels(PROTOCOL, "malformed")  # an alert sees an increase only in an existing series
         self._reading_count = 0
@@ -150,9 +152,7 @@ class _MessageReader:
                     self._drop_message(message, invalid)
         parts, used_count = [], len(watermarks) + self._dropped_counts.total() + sum(map(len, groups.values()))
         for (partition, watermark_ns), bodies in groups.items():
-            decoded = []
-            for group in _group_json_bodies(bodies) if self._config.format == "json" else ([body] for body in bodies):
-                decoded += await self._decode_bodies(group, watermark_ns)
+            decoded = await self._decode_bodies(bodies, watermark_ns)
             parts += [(partition, readings) for readings in decoded]
             if watermark_ns is not None:
                 watermarks += [(partition, watermark_ns, readings.sources) for readings in decoded]
@@ -218,8 +218,8 @@ class _MessageReader:
                 self._reading_health.record_refusal(cause, count, self._describe_sample(cause, report, readings), now)
 
     def _describe_sample(self, cause: str, report: IngestReport, readings: Readings) -> str:
-        if cause == "unknown" and report.unknown_names:
-            return f"the pipeline lacks {quote_value(report.unknown_names[0])}"
+        if cause == "unknown":
+            return f"the pipeline lacks {quote_value(report.unknown_names[0]) if report.unknown_names else 'a metric'}"
         if not len(readings.sources):
             return "no sample"
         # The first row that is the most extreme for `cause`.
@@ -229,10 +229,22 @@ class _MessageReader:
         return f"{sample}, value {readings.values[row]}" + (f"; {report.hint}" if report.hint else "")
 
     async def _decode_bodies(self, bodies: list[_Body], watermark_ns: int | None) -> list[Readings]:
-        """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
         schema, decoded = self._pipeline.get_request_schema(watermark_ns), []
         if self._reading_count < _UNFILTERED_READING_COUNT:
             schema = replace(schema, expiry_ms=0)
+        if self._mapped_decoder is not None:
+            keys = [message.key() for _, message in bodies]
+            readings, errors = await self._mapped_decoder.decode_messages([body for body, _ in bodies], keys, schema)
+            for index, error in errors.items():
+                self._drop_message(bodies[index][1], error)
+            return [readings]
+        for group in _group_json_bodies(bodies) if self._config.format == "json" else ([body] for body in bodies):
+            decoded += await self._decode_group(group, schema)
+        return decoded
+
+    async def _decode_group(self, bodies: list[_Body], schema: Schema) -> list[Readings]:
+        """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
+        decoded = []
         if len(bodies) > 1:
             with suppress(InvalidInputError):
                 return [await self._decode(b"\n".join([body for body, _ in bodies]), schema)]
