@@ -1,0 +1,62 @@
+# Binding Kafka sources to partitions
+
+## Problem
+
+Kafka orders messages only within a partition. The sealer closes a source's window at the first reading past its end, so with a topic
+without keys, a broker's pause of 0.6 s left about 40 of 50 readings at coverage 1.0 ([W120](bugs/W120-kafka-unkeyed-topic.md)). A
+gateway's start had the same race without any fault, because it replays one partition before another.
+
+Waiting for every partition would be right, but would make one broker's outage cost every source of a keyed topic (H34, H35).
+
+## Design
+
+`connectors/kafka/binding.py` holds back each row that could seal a window, until the partitions that may have readings of that window
+have been read up to the row's arrival. `progress.py` proves that. Neither performs I/O. [docs/kafka.md](../docs/kafka.md#partitions)
+lists which partitions a row waits for.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Hold rows before the producer | A limit on sealing, inside the sealer | The sealer stays the same for every input, and gets rows that a gateway with one partition of a group could forward later |
+| Compare a partition's read position with the row's *arrival* | The newest timestamp in the partition | One sender's timestamps say nothing about another's that lags, and an idle partition has none |
+| The same | The newest timestamp of each source in each partition | It needs sources × partitions entries. A sticky partitioner leaves most of them stale, so the proof for idle partitions is needed anyway |
+| State for each source and metric | For each source | One metric's sender would release the rows of another's that lags |
+| Groups never split | A timeout | A sticky partitioner can return to a partition after any time. After a topic gains partitions, its groups merge until the gateways restart |
+
+A group is what a placer could later assign to one gateway. The binding needs from the other gateways only `proven_times`,
+`advance_times` and the sources that they have seen.
+
+## What a fetch proves
+
+An empty fetch at the high watermark would prove that an idle partition has been read, at no cost. librdkafka does not pass it on:
+`rdkafka_fetcher.c` raises `PARTITION_EOF` only once for each offset, and the cached watermark has no time. So the gateway sends ListOffsets
+requests, with one client for each broker, and waits until the consumer's position reaches the answer.
+
+- The request uses `read_uncommitted`. With the consumer's level it returns the last stable offset, which hides acknowledged messages
+  behind another producer's open transaction.
+- The position comes from the library, not from the last message. Transaction markers and aborted messages have offsets that no poll returns.
+- An answer does not prove that a *sent* message has been appended. It counts for the time 5% of the deadline, at most 100 ms, before its request.
+- A broker that resumes can answer before it appends its queued messages, and a sender's retries back off. So answers do not count for
+  as long as the outage took, at most 1 s.
+
+**Wrong guess.** At first a leader was asked only while a row waited for it. The simulation then truncated a window: a pause of 400 ms
+ended 60 ms after the wait began, so it looked like no outage. A partition that was awaited in the last 2 minutes is now also asked every 100 ms.
+
+## What cannot be known
+
+**A bound source's first reading in another, stalled partition.** Nothing that the gateway has read distinguishes that from a source that
+skipped a reading. Three things narrow it:
+
+1. A source is bound only after every responsive partition has been read past its first sealing row. One that is split by then waits for stalled ones too.
+2. With a declared `rate`, a window with fewer readings than usual waits for all partitions. So one absent reading of 50 is enough.
+   "Usual" starts at the declared count, halves its distance to each lower count that all partitions have confirmed, and rises by 1/64.
+   A fixed count would make a source with jitter wait in every other window, and uncover a slow one during any broker's outage.
+3. The sealer does not seal a regular source whose timestamps jump over a window's end.
+
+It remains for a source without a rate; `test_only_a_declared_rate_reveals_a_first_reading_in_another_stalled_partition` shows both
+outcomes. An observed rate was not used for those: an irregular source would lose many windows whenever an unrelated broker is down.
+
+**A sender that cannot reach one partition, while the gateway can.** That partition looks idle. Its readings are acknowledged only after
+the seal, and are counted as `late`. Refusing to cover a short window while a partition of its group is idle would close this for sources
+with a rate, but would uncover a slow source behind a sticky partitioner without any fault. `min_completeness` leaves that choice to the user.
+
+A partition that was added less than a second ago is not yet known, and is like a stalled one outside the group.
