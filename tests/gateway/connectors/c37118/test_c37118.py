@@ -144,10 +144,19 @@ def test_status_flags_refuse_only_their_own_station(status, invalid_count, untim
     assert ("angle" in values.get("sub-1", {})) == (invalid_count + untimed_count == 0)
 
 
-@pytest.mark.parametrize(("code", "untimed_count"), [(0, 0), (8, 0), (9, 14), (15, 14)])
+@pytest.mark.parametrize(("code", "untimed_count"), [(0, 0), (8, 0), (9, 7), (15, 7)])
 def test_a_frame_whose_clock_error_exceeds_the_limit_is_refused(code, untimed_count):
-    session = start_session(CONFIGURATION_FRAME, encode_data(TWO_STATIONS, [make_block()] * 2, time_quality=code))
-    assert decode_output(session)[2]["time_quality"] == untimed_count
+    source = make_configuration(NAMES[:1])
+    configuration = decode_configuration(encode_frame(source))
+    configuration = configuration._replace(stations=[configuration.stations[0]._replace(id_code=STREAM_ID)])
+    frame = encode_data(source, [make_block()], time_quality=code)
+    assert decode_frame(frame, configuration).unusable_counts["time_quality"] == untimed_count
+
+
+@pytest.mark.parametrize(("status", "untimed_count"), [(0, 0), (1 << 6, 0), (7 << 6, 7), (0x2000, 7), (0x1000, 7)])
+def test_a_concentrator_s_failed_clock_refuses_no_synchronized_station(status, untimed_count):
+    frame = encode_data(TWO_STATIONS, [make_block(), make_block(status)], time_quality=15)
+    assert decode_output(start_session(CONFIGURATION_FRAME, frame))[2]["time_quality"] == untimed_count
 
 
 @pytest.mark.parametrize("data_format", ALL_FORMATS)
@@ -188,6 +197,39 @@ def test_a_bad_checksum_or_a_header_frame_does_not_end_the_stream():
     corrupted = DATA_FRAME[:20] + b"\xff" + DATA_FRAME[21:]
     session = start_session(CONFIGURATION_FRAME, corrupted, encode_frame(HeaderFrame(STREAM_ID, "text")), DATA_FRAME)
     assert ([frame for frame, _ in session.output.frames], session.output.dropped) == ([DATA_FRAME], {"checksum": 1})
+
+
+@pytest.mark.parametrize("read_size", [1, 7, 10_000])
+def test_a_stream_is_resynchronized_after_a_partial_frame(read_size):
+    false_header = b"\xaa\x01\xff\xff"
+    for start in range(1, len(DATA_FRAME)):
+        for damage in (
+            DATA_FRAME[start:],
+            DATA_FRAME[: max(start, 6)],
+            false_header + DATA_FRAME[start + 6 :] + bytes(2),
+        ):
+            session, stream = start_session(CONFIGURATION_FRAME), damage + DATA_FRAME * 2
+            for offset in range(0, len(stream), read_size):
+                session.receive_data(stream[offset : offset + read_size])
+            assert [frame for frame, _ in session.output.frames] == [DATA_FRAME] * 2
+            assert session.output.dropped == {"checksum": 1} and session.is_steady
+
+
+def test_a_stream_without_any_valid_frame_is_an_error():
+    with pytest.raises(FrameError, match="no frame has a valid checksum"):
+        PmuSession(STREAM_ID).receive_data((b"\xaa\x01\x80\x00" + STREAM_ID.to_bytes(2)) * 10_000)
+
+
+@pytest.mark.parametrize(
+    ("data", "expected"), [(b"", []), (DATA_FRAME, [Command.STOP_DATA])], ids=["silent", "streaming"]
+)
+def test_a_streaming_device_that_does_not_answer_is_stopped_and_started_again(data, expected):
+    session = PmuSession(STREAM_ID)
+    session.receive_data(data)
+    session.repeat_request()
+    session.receive_data(CONFIGURATION_FRAME)
+    request = Command.SEND_CONFIGURATION_2
+    assert session.output.commands == [request, *expected, request, Command.START_DATA]
 
 
 def test_another_device_at_the_address_is_an_error():

@@ -53,6 +53,7 @@ async def test_a_silent_device_is_closed_after_exactly_its_timeout(monkeypatch):
         now = 109.9
         await asyncio.sleep(0.1)
         assert not connection.closed.done()
+        assert len(device.recv(100)) == 2 * 18  # the unanswered request, and its repetition
         now = 110.1
         assert "no data frame for 10 s" in await asyncio.wait_for(connection.closed, TIMEOUT_S)
         task.cancel()

@@ -21,8 +21,8 @@ logger = logging.getLogger(__name__)
 
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
-_CONNECT_INTERVAL_S = 0.002  # a handshake costs about half of this, and must not starve the open connections
-_CONNECT_BATCH_SIZE = 16  # an overloaded event loop has only a few iterations per second
+_CONNECT_INTERVAL_S = 0.0005  # about what a handshake costs; a burst of them would starve the open connections
+_CONNECT_BATCH_SIZE = 64  # an overloaded event loop has only a few iterations per second
 # A device that closes this many consecutive connections within this time each is serving another client instead.
 _DISPLACEMENT_COUNT = 2
 _DISPLACEMENT_TIME_S = 1.5

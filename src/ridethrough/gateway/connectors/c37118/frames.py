@@ -15,6 +15,8 @@ CHECKSUM_SIZE = 2
 SYNC_BYTE = 0xAA
 CHECKSUM_SEED = 0xFFFF
 _NAME_SIZE = 16
+_ID_CODE_OFFSET, _PREFIX_SIZE = 4, 6  # SYNC, FRAMESIZE and IDCODE
+_MAX_INVALID_BYTES = 2**20
 _CACHED_CONFIGURATION_COUNT = 256  # a readmitted concentrator repeats its own, which takes milliseconds to decode
 
 
@@ -29,6 +31,7 @@ class FrameType(IntEnum):
 
 
 class Command(IntEnum):
+    STOP_DATA = 1
     START_DATA = 2
     SEND_CONFIGURATION_2 = 5
 
@@ -67,10 +70,6 @@ def get_frame_type(frame: bytes) -> int:
     return frame[1] >> 4
 
 
-def has_valid_checksum(frame: bytes) -> bool:
-    return crc_hqx(frame, CHECKSUM_SEED) == 0
-
-
 def encode_frame(frame_type: FrameType, id_code: int, seconds: int, fraction: int, body: bytes) -> bytes:
     size = HEADER.size + len(body) + CHECKSUM_SIZE
     # Version 1: these frames are unchanged since the 2005 edition, so devices of both editions accept them.
@@ -83,23 +82,50 @@ def encode_command(command: Command, id_code: int, wall_time: float) -> bytes:
 
 
 class FrameSplitter:
-    """Splits a byte stream into frames. It buffers less than one frame, which is under 64 KiB."""
+    """Splits a byte stream into verified frames. It buffers less than one frame, which is under 64 KiB.
 
-    def __init__(self) -> None:
+    A serial line can start within a frame and lose bytes. So after an invalid frame, the splitter searches for the next
+    header with the stream's IDCODE.
+    """
+
+    def __init__(self, id_code: int) -> None:
         self.remainder = b""
+        self._id_code = id_code.to_bytes(2)
+        self._invalid_byte_count = 0  # skipped or checked in vain since the latest valid frame
 
-    def split_frames(self, data: bytes) -> Iterator[bytes]:
-        data = self.remainder + data
-        start = 0
-        while len(data) - start >= 4:
+    def split_frames(self, data: bytes) -> Iterator[bytes | None]:
+        """Yield None for each run of invalid bytes. Raise FrameError if one is too long."""
+        data, start = self.remainder + data, 0
+        while len(data) - start >= _PREFIX_SIZE:
             size = data[start + 2] << 8 | data[start + 3]
-            if data[start] != SYNC_BYTE or size < HEADER.size + CHECKSUM_SIZE:
-                raise FrameError(f"a frame starts with {data[start : start + 4].hex()}, not with SYNC and FRAMESIZE")
-            if start + size > len(data):
+            has_header = data[start] == SYNC_BYTE and size >= HEADER.size + CHECKSUM_SIZE
+            is_complete = start + size <= len(data)
+            if has_header and is_complete and crc_hqx(frame := data[start : start + size], CHECKSUM_SEED) == 0:
+                self._invalid_byte_count, start = 0, start + size
+                yield frame
+                continue
+            if has_header and not is_complete and data.startswith(self._id_code, start + _ID_CODE_OFFSET):
                 break
-            yield data[start : start + size]
-            start += size
+            next_start = self._find_header(data, start + 1)
+            if (
+                has_header and not is_complete and next_start > len(data) - _PREFIX_SIZE
+            ):  # another device's frame, which the caller reports
+                break
+            if not self._invalid_byte_count:
+                yield None
+            self._invalid_byte_count += max(next_start - start, size if has_header and is_complete else 0)
+            if self._invalid_byte_count > _MAX_INVALID_BYTES:
+                raise FrameError(f"no frame has a valid checksum; the stream has {data[start : start + 8].hex()}")
+            start = next_start
         self.remainder = data[start:]
+
+    def _find_header(self, data: bytes, start: int) -> int:
+        """Return the next SYNC that has the stream's IDCODE, or else the first position that has no whole prefix."""
+        while (position := data.find(self._id_code, start + _ID_CODE_OFFSET) - _ID_CODE_OFFSET) >= 0:
+            if data[position] == SYNC_BYTE:
+                return position
+            start = position + 1
+        return len(data) - _PREFIX_SIZE + 1
 
 
 def decode_configuration(frame: bytes) -> Configuration:

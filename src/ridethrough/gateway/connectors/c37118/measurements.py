@@ -391,7 +391,8 @@ def _decode_frames(
         fraction, period = _read_uint32(data, offset + 10) & 0xFFFFFF, device["period_ns"]
         fraction_ns, is_instant = _convert_fraction(fraction, device)
         timestamp = _read_uint32(data, offset + 6) * 10**9 + fraction_ns
-        frame_error = _FRAME_TIME_ERRORS[data[offset + 10] & 15] if fraction < device["time_base"] else math.inf
+        quality = 0 if device["is_concentrator"] else data[offset + 10] & 15
+        frame_error = _FRAME_TIME_ERRORS[quality] if fraction < device["time_base"] else math.inf
         is_tracked = timestamp <= latest_ns and period > 0 and not _is_outlier(device, timestamp, now_ns)
         is_consecutive = is_tracked and abs(timestamp - device["previous_ns"] - period) < period // 2
         boundary = (timestamp // window_ns + 1) * window_ns
@@ -417,7 +418,7 @@ def _decode_frames(
             status, value = read_uint16(data, offset + field["status_offset"]), _read_value(data, offset, field)
             is_valid = status & DATA_ERROR_BITS == 0 and math.isfinite(value)
             station_error = _STATION_TIME_ERRORS[status >> 6 & 7]
-            has_estimate = station_error > 0 or (frame_error > 0 and device["is_concentrator"] == 0)
+            has_estimate = station_error > 0 or frame_error > 0
             is_usable = (
                 is_valid
                 and status & field["refused_bits"] == 0

@@ -73,7 +73,8 @@ class FrameReceiver:
         session = PmuSession(config.id_code)
         connection = self._connections[device] = Connection(connected, session, asyncio.Future())
         self._poller.sockets[device] = (connected.fileno(), False)
-        self._due_times[device], self._probe_times[device] = time.monotonic(), math.inf
+        self._due_times[device] = now = time.monotonic()
+        self._probe_times[device] = now + _PROBE_INTERVAL_S
         self._send_commands(device)
         return connection
 
@@ -114,7 +115,6 @@ class FrameReceiver:
             self.close_connection(device, f"no data frame for {self._timeouts[device]:g} s; check id_code")
         for device in devices[self._probe_times[devices] < now].tolist():
             connection, self._probe_times[device] = self._connections[device], now + _PROBE_INTERVAL_S
-            connection.session.output.commands.append(Command.START_DATA)
             connection.session.repeat_request()
             self._send_commands(device)
 

@@ -11,7 +11,6 @@ from ridethrough.gateway.connectors.c37118.frames import (
     FrameType,
     decode_configuration,
     get_frame_type,
-    has_valid_checksum,
 )
 
 CONFIGURATION_CHANGE_BIT = 0x0400
@@ -38,7 +37,7 @@ class PmuSession:
         self.output = SessionOutput([Command.SEND_CONFIGURATION_2], [], Counter())
         self.configuration: Configuration | None = None
         self._id_code = id_code.to_bytes(2)
-        self._splitter = FrameSplitter()
+        self._splitter = FrameSplitter(id_code)
         self._is_requested = True
         self._is_changed = True  # the held frames belong to the next configuration
         self._held_frames: list[bytes] = []
@@ -65,7 +64,7 @@ class PmuSession:
     def receive_data(self, data: bytes) -> None:
         """Raise FrameError if the connection must be closed. `output` then has the frames before the error."""
         for frame in self._splitter.split_frames(data):
-            if not has_valid_checksum(frame):
+            if frame is None:
                 self.output.dropped["checksum"] += 1
             elif frame[4:6] != self._id_code:
                 received, expected = int.from_bytes(frame[4:6]), int.from_bytes(self._id_code)
@@ -76,7 +75,14 @@ class PmuSession:
                 self._handle_configuration(decode_configuration(frame))
 
     def repeat_request(self) -> None:
-        """Request the configuration again if it is outstanding. Its reply may have had a wrong checksum."""
+        """Ask again for data, and for an outstanding configuration, whose reply may have had a wrong checksum.
+
+        A device behind a serial line keeps streaming across connections, and may answer only while it is stopped.
+        """
+        if self.configuration is not None:
+            self.output.commands.append(Command.START_DATA)
+        elif self._held_frames:
+            self.output.commands.append(Command.STOP_DATA)
         if self._is_requested:
             self.output.commands.append(Command.SEND_CONFIGURATION_2)
 
