@@ -94,3 +94,11 @@ def test_period_shorter_than_the_horizon_is_refused():
 def test_clusters_that_were_never_down_together_are_no_domain_failure():
     estimates = estimate_by_name([Outage("a", 0, 10), Outage("b", 30, 40)])
     assert [estimates[name].failure_count for name in ("a", "b", "rack")] == [1, 1, 0]
+
+
+def test_a_long_period_of_which_the_log_observes_less_than_the_horizon_is_refused():
+    names = [*MEMBERS, *"abcde"]
+    with pytest.raises(InvalidInputError, match="more than 2 hours, which is shorter than the horizon of 24 hours"):
+        estimate_failures(INVENTORY, [], OPTIONS, [Outage(name, -math.inf, OPTIONS.until - 7200) for name in names])
+    estimates = estimate_failures(INVENTORY, [], OPTIONS, [Outage("e", -math.inf, OPTIONS.until - 7200)])
+    assert max(estimate.probability for estimate in estimates) < 0.01

@@ -184,3 +184,10 @@ def test_a_row_that_is_no_substation_is_refused(read_text, row):
 )
 def test_title_lines_and_repeated_headers_are_no_substations(read_text, content):
     assert [source.name for source in read_text(content).sources] == ["a", "Total-Refinery"]
+
+
+def test_similar_group_names_conflict_only_within_one_parent(read_text):
+    content = "name,region,district\na,West,San Jose\nb,West,Hill\nc,Island,San José\nd,Island,Coast\n"
+    assert read_text(content).labels_by_level["district"] == ["san-jose", "hill", "san-jose", "coast"]
+    with pytest.raises(InvalidInputError, match='line 6: district "San José" differs from "san jose" only in'):
+        read_text(content + "e,West,San José\n")

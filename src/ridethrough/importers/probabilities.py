@@ -65,6 +65,7 @@ def estimate_failures(
         domains_by_kind[domain.kind].append(domain.name)
     estimates = []
     for kind, names in [*domains_by_kind.items(), ("cluster", [cluster.name for cluster in inventory.clusters])]:
+        _check_observation(kind, [_compute_uptime(gaps[name], options) for name in names], options)
         uptimes = {name: _compute_uptime(excluded[name], options) for name in names}
         pooled_count = sum(failure_counts[name] for name in names) + _POOLED_PRIOR_FAILURE_COUNT
         prior_seconds = _PRIOR_FAILURE_COUNT * sum(uptimes.values()) / pooled_count
@@ -98,6 +99,16 @@ def _check_options(options: EstimationOptions) -> None:
         raise InvalidInputError(
             f"the observation period of {(options.until - options.since) / 3600:.3g} hours is shorter than the horizon "
             f"of {options.horizon_seconds / 3600:g} hours; extend it with --since and --until, or lower --horizon-hours"
+        )
+
+
+def _check_observation(kind: str, observed_seconds: list[float], options: EstimationOptions) -> None:
+    """Refuse a log that covers less than the horizon, however long the period is: only the prior would remain."""
+    if (longest := max(observed_seconds, default=math.inf)) < options.horizon_seconds:
+        raise InvalidInputError(
+            f'between --since and --until, the log observes no entry of the kind "{kind}" for more than '
+            f"{longest / 3600:.3g} hours, which is shorter than the horizon of {options.horizon_seconds / 3600:g} "
+            "hours; use a longer history, or lower --horizon-hours"
         )
 
 

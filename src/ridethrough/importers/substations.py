@@ -61,7 +61,9 @@ def read_substations(
         reject_placeholders(table, ["name", *found_levels])
         reject_summary_rows(table, found_levels)
         names = _read_names(table)
-        labels_by_level = {role: _read_labels(table, role) for role in found_levels}
+        labels_by_level: dict[str, list[str]] = {}
+        for role in found_levels:
+            labels_by_level[role] = _read_labels(table, role, list(labels_by_level.values()))
         if levels is None:
             _check_level_order(labels_by_level)
         sources = _read_sources(table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate")))
@@ -119,24 +121,31 @@ def _read_names(table: Table) -> list[str]:
     return names
 
 
-def _read_labels(table: Table, role: str) -> list[str]:
-    """Return lower-case labels of letters, digits and hyphens. Cells that differ in case or spacing are one group."""
+def _read_labels(table: Table, role: str, parent_labels: list[list[str]]) -> list[str]:
+    """Return lower-case labels of letters, digits and hyphens. Cells that differ in case or spacing are one group.
+
+    `parent_labels` has the labels of the wider levels. Only groups with the same parent need distinct labels.
+    """
     cells = table.require_cells(role, "repeat the group's name in every row, and remove summary rows")
     folded = {cell: " ".join(unicodedata.normalize("NFC", cell).casefold().split()) for cell in dict.fromkeys(cells)}
     labels = _separate_homophones(
         {cell: re.sub(r"[^a-z0-9]+", "-", anyascii(text).lower()).strip("-") for cell, text in folded.items()}
     )
-    spellings: dict[str, str] = {}
-    for cell, spelling in folded.items():
-        label = labels[cell]
+    spellings: dict[tuple[str, ...], str] = {}
+    row_indices: dict[tuple[str, ...], int] = {}
+    for row_index, row in enumerate(zip(cells, *parent_labels, strict=True)):
+        row_indices.setdefault(row, row_index)
+    for (cell, *parents), row_index in row_indices.items():
+        label, spelling = labels[cell], folded[cell]
+        path = (*parents, label)
         if not label:
-            table.reject_cell(role, cells.index(cell), "needs a letter or digit")
-        if spellings.setdefault(label, spelling) != spelling:
+            table.reject_cell(role, row_index, "needs a letter or digit")
+        if spellings.setdefault(path, spelling) != spelling:
             cause = (
-                f"differs from {quote_value(spellings[label])} only in punctuation or accents; "
+                f"differs from {quote_value(spellings[path])} only in punctuation or accents; "
                 "use one spelling for one group, and distinct letters or digits for two"
             )
-            table.reject_cell(role, cells.index(cell), cause)
+            table.reject_cell(role, row_index, cause)
     return [labels[cell] for cell in cells]
 
 
