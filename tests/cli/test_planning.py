@@ -112,3 +112,41 @@ def test_unknown_name_in_allowed_is_refused_as_deploy_refuses_it(run_command, ar
     status, _, error = run_command(*arguments, pipeline=pipeline)
     assert status == 2
     assert 'unknown cluster or domain "c9"' in error
+
+
+def evaluate_failures(run_command, *arguments, **documents):
+    status, output, _ = run_command("evaluate", "placement.json", "--json", *arguments, **documents)
+    assert status == 0
+    report = json.loads(output)
+    return report, {row["name"]: row for row in report["what_if"]}
+
+
+def test_evaluate_repairs_nothing_onto_a_failed_domain(run_command):
+    inventory = make_clusters([6, 6, 6], 3)
+    assert evaluate_failures(run_command, inventory=inventory)[1]["d1"]["shed_operator_count"] == 0
+    report, rows = evaluate_failures(run_command, "--failed", "d2", inventory=inventory)
+    assert (rows["d1"]["shed_operator_count"], report["repaired_operator_count"]) == (1, 0)
+    assert report["shortfall_probability"]["after_repair"] > 0.02
+    assert "c2" not in [gain["cluster"] for gain in report["machine_gains"]]
+
+
+def test_evaluate_first_repairs_a_placement_that_uses_a_failed_domain(run_command):
+    inventory = make_clusters([6, 6, 6], 3)
+    report, rows = evaluate_failures(run_command, "--failed", "d1", inventory=inventory)
+    assert (report["repaired_operator_count"], rows["d1"]["operator_count"]) == (1, 0)
+    assert rows["d2"]["shed_operator_count"] == 1
+    assert (
+        "After the repair of 1" in run_command("evaluate", "placement.json", "--failed", "d1", inventory=inventory)[1]
+    )
+
+
+def test_evaluate_counts_no_placer_or_gateway_of_a_failed_domain(run_command):
+    hosts = ["--placer", "c0", "--placer", "c1", "--placer", "c2", "--gateway", "c1,c2"]
+    for failed, expected in (([], (False, 0)), (["--failed", "d2"], (True, 1))):
+        row = evaluate_failures(run_command, *hosts, *failed, inventory=make_clusters([6, 6, 6], 3))[1]["d1"]
+        assert (row["loses_placer_majority"], row["gateway_share"]) == expected
+
+
+def test_evaluate_refuses_an_unknown_failed_name(run_command):
+    status, _, error = run_command("evaluate", "placement.json", "--failed", "c9")
+    assert status == 2 and '--failed "c9"' in error

@@ -22,6 +22,10 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+_FailedOption = Annotated[
+    list[str] | None, typer.Option(metavar="NAME", help="A cluster or failure domain that is down. Repeatable.")
+]
+
 
 class Solver(enum.StrEnum):
     AUTO = "auto"
@@ -63,9 +67,7 @@ def plan_placement(
     previous: Annotated[
         Path | None, typer.Option(metavar="PLACEMENT", help="Repair this placement as a placer would. May shed.")
     ] = None,
-    failed: Annotated[
-        list[str] | None, typer.Option(metavar="NAME", help="A cluster or failure domain that is down. Repeatable.")
-    ] = None,
+    failed: _FailedOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the placement as JSON.")] = False,
 ) -> None:
     """Place a pipeline's operators on clusters so that the expected loss of output quality is least."""
@@ -110,6 +112,7 @@ def evaluate_placement(
     pipeline_path: PipelineArgument,
     inventory_path: InventoryArgument,
     placement_path: Annotated[Path, typer.Argument(metavar="PLACEMENT", help="The output of plan --json.")],
+    failed: _FailedOption = None,
     failures: Annotated[int, typer.Option(min=1, max=2, help="With 2, also fail each pair of domains.")] = 1,
     placers: Annotated[
         list[str] | None, typer.Option("--placer", metavar="CLUSTER", help="The host of one placer. Repeatable.")
@@ -138,6 +141,7 @@ def evaluate_placement(
             pipeline,
             inventory,
             placement,
+            failed=failed or (),
             failures=failures,
             placers=placers or (),
             gateways=[shard.split(",") for shard in gateways or ()],

@@ -34,6 +34,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     violations: list[str]
     what_if: list[WhatIfRow]
     machine_gains: list[MachineGain]
+    repaired_operator_count: int = 0  # on the clusters of `failed`; the other fields describe the repaired placement
 
 
 def _build_problem(pipeline: Pipeline, inventory: Inventory) -> Problem:
@@ -141,6 +142,7 @@ def evaluate_placement(
     inventory: Inventory,
     placement: Placement,
     *,
+    failed: Sequence[str] = (),
     failures: int = 1,
     placers: Sequence[str] = (),
     gateways: Sequence[Sequence[str]] = (),
@@ -148,6 +150,7 @@ def evaluate_placement(
 ) -> Evaluation:
     """Score `placement`. With `failures=2`, pairs of domains fail too.
 
+    `failed` names clusters and domains that are already down. A placement that uses them is repaired first.
     `placers` names each placer's cluster, and `gateways` the clusters of each shard's redundant gateways.
     `startup_seconds` maps an operator kind to the time that it takes to load.
     """
@@ -166,8 +169,16 @@ def evaluate_placement(
         if not (math.isfinite(seconds) and seconds >= 0):
             raise InvalidInputError(f"start-up time of {quote_value(kind)} is {seconds}; expected at least 0 seconds")
     clusters, target = np.array(indices), pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
-    hosts = count_placer_hosts(inventory, placers, len(placers)) if placers else None
-    shards, capacities = create_equal_shards(gateways), _compute_degraded_capacities(problem, placement)
+    live_capacities = compute_live_capacities(problem, failed)
+    capacities = np.minimum(live_capacities, _compute_degraded_capacities(problem, placement))
+    context = _read_repair_context(problem, placement, clusters)
+    down = {index for name in failed for index in inventory.find_clusters(name)}
+    if repaired_count := sum(index in down for index in indices):
+        clusters = FailureRepair(problem, clusters, capacities, context).compute_clusters()
+    down_names = {inventory.clusters[index].name for index in down}
+    running_placers = [name for name in placers if name not in down_names]
+    hosts = count_placer_hosts(inventory, running_placers, len(placers)) if placers else None
+    shards = create_equal_shards([[name for name in shard if name not in down_names] for shard in gateways])
     startup = StartupTimes(np.array([startup_seconds.get(kind, 0.0) for kind in kinds]), np.full_like(clusters, SHED))
     return Evaluation(
         expected_loss=compute_expected_loss(problem, clusters),
@@ -183,9 +194,10 @@ def evaluate_placement(
             includes_pairs=failures == 2,
             gateways=shards,
             startup=startup,
-            context=_read_repair_context(problem, placement, clusters),
+            context=context,
         ),
-        machine_gains=estimate_machine_gains(problem, clusters),
+        machine_gains=estimate_machine_gains(problem, clusters, live_capacities),
+        repaired_operator_count=repaired_count,
     )
 
 

@@ -93,6 +93,8 @@ def print_capacity_plan(plan: CapacityPlan) -> None:
 
 def print_evaluation(inventory: Inventory, evaluation: Evaluation) -> None:
     what_if, shortfall = evaluation.what_if, evaluation.shortfall_probability
+    if count := evaluation.repaired_operator_count:
+        console.print(f"After the repair of {count:,} operator(s) on failed clusters:")
     console.print(_format_loss(evaluation.expected_loss, evaluation.expected_loss_is_estimate), style="bold")
     console.print(format_shortfall(evaluation.target_coverage, shortfall.until_repair, shortfall.after_repair))
     cluster_names = {cluster.name for cluster in inventory.clusters}

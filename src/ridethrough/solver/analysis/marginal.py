@@ -27,12 +27,12 @@ class MachineGain(msgspec.Struct, frozen=True):
     expected_loss_reduction: float  # after a rebalance that keeps the most important operators in place
 
 
-def estimate_machine_gains(problem: Problem, clusters: IntArray) -> list[MachineGain]:
+def estimate_machine_gains(problem: Problem, clusters: IntArray, capacities: IntArray) -> list[MachineGain]:
     """Return the best clusters for one more machine: its capacity times the Lagrange multiplier of the cluster's.
 
     The multipliers come from a deterministic annealing run or, if that would be too slow, from a fractional model.
     """
-    capacities, is_selected = problem.capacities, clusters != SHED
+    is_selected = clusters != SHED
     if (value := compute_live_value(problem, is_selected)) == 0:
         return []
     [prices] = estimate_prices(problem, capacities, is_selected, clusters[[find_root(problem, is_selected)]])[1]
