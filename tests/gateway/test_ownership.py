@@ -151,6 +151,7 @@ async def test_a_source_with_readings_of_one_input_refuses_the_others(cluster, g
         for query in ("?redundant=true", f"?watermark_ns={start_ns + WINDOW_NS}"):
             _, report = await gateways[0].send_request("POST", path + query, body)
             assert (report["accepted"], report["not_owner"], report["refused"]) == (0, 1, [[0, 1]])
+            assert "another input" in report["hint"]
         assert await gateways[0].read_metric("readings_total", pipeline="inputs", outcome="not_owner") == 2
         await post_window(gateways[0], "inputs", start_ns, dict.fromkeys(SOURCES[1:], 1))
         body = encode_json(make_rows(start_ns + 2, {"a": 1, "b": 1000}))

@@ -1,6 +1,8 @@
 """Applies a pipeline's HTTP requests, here or at the owners of their shards, and builds their reports."""
 
 import asyncio
+import logging
+import math
 from collections.abc import Hashable
 
 import msgspec
@@ -25,7 +27,14 @@ from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARD
 from ridethrough.transport.node import Instant
 from ridethrough.transport.tcp import TcpNetwork
 
+logger = logging.getLogger(__name__)
+
 PROTOCOL = "http"
+NOT_OWNER_HINT = (
+    "another input or gateway owns these sources; behind a load balancer, make every gateway a member, "
+    "and if each gateway gets every reading, add ?redundant=true"
+)
+_LOG_INTERVAL_S = 60.0
 MAX_REFUSED_RANGES = 10_000
 _LEASE_POLL_INTERVAL_S, _MAX_LEASE_POLL_COUNT = 0.01, 20  # after a stall, the lease takes a round trip to renew
 
@@ -97,6 +106,7 @@ class HttpInput:
         self._forwarder = forwarder
         self._network = network
         self._is_closed = False
+        self._next_log_time = -math.inf
         self._shards: PipelineForwarder | None = None
         if forwarder is not None:
             self._primary_input = _PrimaryInput(pipeline)
@@ -144,6 +154,8 @@ class HttpInput:
             pipeline.record_outcomes(kept, outcomes, report)
             if report.accepted < len(readings.sources):
                 report.refused = _encode_refused_ranges(readings.sources, outcomes.nonzero()[0])
+            if report.not_owner:
+                self._explain_refusal(report)
             report.duplicate = 0 < replayed_count == report.accepted
         if first is not None and not report.accepted:
             report = msgspec.structs.replace(first, duplicate=True)
@@ -169,6 +181,13 @@ class HttpInput:
                     return
                 await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
             raise HttpError(503, f"{CUT_OFF_REASON}; the request was not applied")
+
+    def _explain_refusal(self, report: IngestReport) -> None:
+        """A sender that ignores its reports would otherwise not notice that results lack these readings."""
+        report.hint = report.hint or NOT_OWNER_HINT
+        if (now := self._network.read_clock().monotonic) >= self._next_log_time:
+            self._next_log_time = now + _LOG_INTERVAL_S
+            logger.warning("readings were refused", extra={"pipeline": self.pipeline.name, "hint": NOT_OWNER_HINT})
 
     def _has_lease(self) -> bool:
         return self._membership.has_lease(self._network.read_clock().monotonic)
