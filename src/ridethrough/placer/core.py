@@ -298,6 +298,7 @@ class PlacerCore:
             min_number=self.evidence.min_number,
             member_placers=self.members.current.indices,
             configured_placers=self.members.configured.indices,
+            gateway_reports=self.gateway_detector.list_new_reports(now.monotonic),
         )
         self.members.record_heartbeat(heartbeat, now.monotonic)
         votes = self.gateway_detector.add_votes(self.detector.get_votes(), now.monotonic)
@@ -355,6 +356,8 @@ class PlacerCore:
             self._tasks.start_task("prepare", partial(self._prepare_repairs, state), now)
         if state.epoch.number != self._scanned_epoch:  # on every placer, because any of them may commit
             self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
+        peers = self.election.peers.values()
+        self.gateway_detector.relayed_reports = [item for peer in peers for item in peer.heartbeat.gateway_reports]
         self.reconciler.improve_fleet(state, agreed, self._find_obstacle(self._startup.permits_changes), now)
 
     def _find_obstacle(self, has_started: bool) -> str | None:

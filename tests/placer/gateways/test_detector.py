@@ -115,6 +115,18 @@ def test_a_flapping_gateway_causes_few_epochs_and_returns_once_it_is_stable(gate
     assert 100 in placer.detector.members
 
 
+def test_the_leader_acts_on_the_reports_of_gateways_that_only_the_other_placers_hear():
+    leader, follower = Placer(), Placer()
+    follower.members = {0: make_member(0, is_leaving=True), 1: make_member(1), 2: make_member(2)}
+    for index, member in follower.members.items():
+        follower.detector.record_heartbeat(follower.links[index], GatewayHeartbeat(member), follower.now)
+    leader.detector.relayed_reports = follower.detector.list_new_reports(follower.now)
+    now = Instant(leader.now + 2 * MAX_TIMEOUT, leader.fleet.now_ms / 1000)
+    assert leader.detector.add_votes(Votes(), now.monotonic).failed_gateways == {100, 101}
+    change = leader.policy.select_change(leader.fleet.state, Votes(joined_gateways=frozenset({102})), now).gateways
+    assert change.may_move and change.reported == (follower.members[2], follower.members[0])
+
+
 def test_a_new_placer_waits_for_the_members_to_connect():
     detector = GatewayDetector()
     detector.record_epoch(Fleet(make_member(0)).state.epoch, 0.0)

@@ -45,6 +45,7 @@ class GatewayDetector:
     def __init__(self) -> None:
         self.members: dict[int, GatewayMember] = {}  # that are up in the latest epoch, by incarnation
         self.suspects: frozenset[int] = frozenset()  # members that have missed heartbeats, or have failed
+        self.relayed_reports: list[GatewayMember] = []  # the other placers' `list_new_reports`
         self._processes: dict[int, _Process] = {}
         self._incarnations: dict[Link, int] = {}
         self._cluster_workers: dict[str, frozenset[int]] = {}  # of the members' clusters
@@ -54,16 +55,25 @@ class GatewayDetector:
         self._failed = self._joined = frozenset[int]()
         self._merged_votes = (Votes(), Votes())  # the workers' votes, and those with the gateways'
 
-    def get_report(self, incarnation: int) -> GatewayMember | None:
-        """Return the content of the gateway's latest heartbeat."""
-        return self._processes[incarnation].member if incarnation in self._processes else None
+    @property
+    def is_undecided(self) -> bool:
+        """Whether a member has missed heartbeats, but has not failed yet."""
+        return not self.suspects <= self._failed
+
+    def list_new_reports(self, now: float, includes_relayed: bool = False) -> tuple[GatewayMember, ...]:
+        """Return the latest heartbeats' content, where it differs from the epoch. Those heard directly prevail."""
+        reports = {item.incarnation: item for item in self.relayed_reports} if includes_relayed else {}
+        for incarnation, process in self._processes.items():
+            if process.member is not None and not process.has_timed_out(now):
+                reports[incarnation] = process.member
+        return tuple(report for _, report in sorted(reports.items()) if not self._is_recorded(report))
 
     def record_epoch(self, epoch: Epoch, now: float) -> None:
         previous, self.members = self.members, {item.incarnation: item for item in epoch.gateways if item.incarnation}
         names = {item.name for item in epoch.gateways}
         self._failure_counts = {name: count for name, count in self._failure_counts.items() if name in names}
         for incarnation, member in previous.items():
-            if incarnation not in self.members and not (self.get_report(incarnation) or member).is_leaving:
+            if incarnation not in self.members and not (self._processes[incarnation].member or member).is_leaving:
                 self._failure_counts.setdefault(member.name, DecayingValue(FAILURE_HALF_LIFE)).add_amount(1, now)
                 self._processes[incarnation].responsive_time = math.inf
         self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
@@ -116,6 +126,10 @@ class GatewayDetector:
             votes = replace(worker_votes, failed_gateways=self._failed, joined_gateways=self._joined)
             self._merged_votes = (worker_votes, votes)
         return self._merged_votes[1]
+
+    def _is_recorded(self, report: GatewayMember) -> bool:
+        member = self.members.get(report.incarnation)
+        return member is not None and replace(report, is_draining=member.is_draining, last_incarnation=0) == member
 
     def _may_join(self, process: _Process, now: float) -> bool:
         member = process.member

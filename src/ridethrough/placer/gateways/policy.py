@@ -2,8 +2,6 @@
 
 import math
 
-from msgspec.structs import replace
-
 from ridethrough.model.epoch import CauseKind
 from ridethrough.placer.detection.membership import FAILURE_QUIET_PERIOD, MembershipChange
 from ridethrough.placer.epochs.state import State
@@ -46,8 +44,8 @@ class GatewayPolicy:
         if self.failed or now.monotonic < self._next_change_time or not (epoch.gateways or agreed.joined_gateways):
             return None
         names = {item.name for item in detector.members.values()}
-        reports = filter(None, map(detector.get_report, sorted(agreed.joined_gateways - detector.members.keys())))
-        reported = [item for item in reports if item.name not in names]
+        reports = detector.list_new_reports(now.monotonic, includes_relayed=True)
+        reported = [item for item in reports if item.incarnation in agreed.joined_gateways and item.name not in names]
         self._join_time = min(self._join_time, now.monotonic) if reported else math.inf
         if not names and now.monotonic < self._join_time + CONNECTION_TIMEOUT:
             # If the placers were cut off, the other owners are about to return, and their shards lose no window.
@@ -55,14 +53,11 @@ class GatewayPolicy:
             absent = {item.last_incarnation for item in epoch.gateways if item.name not in returned}
             if any(shard.owners[0] in absent for item in epoch.ownerships for shard in item.shards):
                 return None
-        for incarnation, member in detector.members.items():
-            report = detector.get_report(incarnation)
-            if report and replace(report, is_draining=member.is_draining, last_incarnation=0) != member:
-                reported.append(report)
+        reported += [item for item in reports if item.incarnation in detector.members]
         if self._step_time[0] != epoch.number:
             self._step_time = (epoch.number, find_step_time(epoch, state.specification))
         # A step would leave a shard with one owner that has its open windows, which may be the one that is failing.
-        may_move = not detector.suspects
+        may_move = not detector.is_undecided
         if not reported and not (may_move and now.wall * 1000 >= self._step_time[1] + 1):
             return None
         self._next_change_time = now.monotonic + MIN_CHANGE_INTERVAL

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from ridethrough.model.epoch.membership import GatewayMember
 from ridethrough.model.placers import StoreReport
 from ridethrough.transport.messages.base import Message
 
@@ -41,3 +42,4 @@ class PlacerHeartbeat(Message, frozen=True):
     configured_placers: tuple[int, ...] = ()  # in the sender's file
     cluster: str | None = None  # that hosts the sender
     can_repair: bool = False  # it has heard the workers, and reaches the store
+    gateway_reports: tuple[GatewayMember, ...] = ()  # that its epoch lacks; the leader may not hear those gateways
