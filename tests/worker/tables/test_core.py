@@ -3,8 +3,10 @@ import contextlib
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.model.epoch.owners import Fence, Shard
 from ridethrough.operators import table_format as wire
 from ridethrough.transport.messages import Stage
 from ridethrough.transport.node import ProtocolError
@@ -241,3 +243,30 @@ def test_corrupted_frames_raise_only_protocol_errors_and_touch_no_other_window()
     plane.queue.clear()
     deliver_frames(plane, create_all_frames(views))
     assert 500 < refused_count < 2500 and plane.get_result().metrics["value"].sum == 4
+
+
+def test_a_delayed_frame_of_an_earlier_epoch_cannot_cover_a_fenced_window():
+    ownership = replace(make_ownership("grid", OWNERS), fences=(Fence(BitMap([1, 3]), 0, START_NS + 1),))
+    plane = start_plane(views := make_views([VERSION], (1, 2, 0, 3), [ownership], number=2))
+    deliver_frames(plane, create_frames(make_epoch(), 1, [0, 1]) + create_frames(views, 2, [2, 3]))
+    plane.activate_epochs(make_epoch(number=3))  # the fence has expired, but the row stays incomplete
+    plane.run_until(1.0)
+    for epoch in (2, 3):
+        assert plane.get_result(epoch=epoch).missing_reasons == {"sub-1": "incomplete"}
+
+
+def test_either_owner_of_a_shard_counts_and_does_not_wait_for_the_other():
+    ownership = replace(make_ownership("grid", {(): range(4)}), shards=(Shard(BitMap(range(4)), (1, 2), 1),))
+    for owner in (1, 2):
+        plane = start_plane(views := make_views([VERSION], (1, 2, 0, 3), [ownership]))
+        deliver_frames(plane, create_frames(views, owner, [0, 1, 2]))
+        assert get_stage(plane) == Stage.COMPLETE and list(plane.get_result().covered) == [0, 1, 2]
+
+
+def test_a_fence_names_the_latest_window_with_a_row_from_an_owner():
+    plane = start_plane(views := make_epoch((1, 1, 0, 3)))
+    foreign = create_frames(make_epoch((1, 1, 0, 3), {(1,): [3]}), 1, [3])
+    deliver_frames(plane, create_frames(views, 1, [0, 1]) + create_frames(views, 1, [1], window_index=1) + foreign)
+    fences = plane.workers["1"].describe_fences(VERSION[1].schema_digest, BitMap(range(4)))
+    assert fences == (Fence(BitMap([1]), START_NS + 2 * 10**9), Fence(BitMap([0]), START_NS + 10**9))
+    assert plane.workers["1"].describe_fences(b"unknown", BitMap([0])) is None

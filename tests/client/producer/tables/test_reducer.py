@@ -214,3 +214,15 @@ def test_a_removed_source_is_refused_and_has_a_gap_when_it_returns():
     add_readings(reducer, 3, [0.4])
     sealed = reducer.advance_watermark(START_NS + SECOND, np.array([2, 3, 4]), START_TIME + 1)
     assert describe_sealed(sealed) == {(0, 3): "incomplete", (0, 4): 2}
+
+
+def test_fence_times_describe_what_was_sealed_and_accepted_and_a_restart_gives_it_up():
+    reducer = open_reducer(deadline_ms=5000)
+    add_readings(reducer, 0, [0.5, 1.5])
+    reducer.advance_watermark(START_NS + SECOND, np.array([0]), START_TIME + 1.5)
+    closed_times, start_times = reducer.find_fence_times(np.array([0, 1]))
+    assert (closed_times - START_NS).tolist() == [SECOND, 0] and start_times.tolist() == [START_NS + 15 * 10**8 + 1, 1]
+    reducer.restart_observation(np.array([0]))
+    add_readings(reducer, 0, [2.5, 3.5])
+    sealed = reducer.advance_watermark(START_NS + 4 * SECOND, np.array([0]), START_TIME + 4)
+    assert describe_sealed(sealed) == {(2, 0): "incomplete", (3, 0): 1}

@@ -82,3 +82,15 @@ def test_large_raw_readings_are_split_between_frames(monkeypatch):
     frames = seal_window(TableProducer(view, 1), sources=range(5))
     assert [rows for _, rows in list_rows(frames)] == [[0, 1], [2], [3, 4], []]
     assert [len(frame.raw) // 16 for _, frame in frames] == [2, 1, 2, 0] and frames[-1][1].entries
+
+
+def test_a_release_limit_holds_rows_back_from_sending_and_from_replay():
+    producer = TableProducer(make_view([1, 1, 1]), 1)
+    producer.router.set_release_limits(np.array([0, 1, 2]), START_NS, START_TIME)
+    assert list_rows(seal_window(producer)) == [("1", [3, 4, 5])]
+    replay = producer.router.activate_epochs([make_view([2, 2, 2], number=2)], producer.indices, START_TIME + 1.1)
+    assert list_rows(replay) == [("2", [3, 4, 5])]
+    producer.router.discard_rows(np.array([1]))
+    released = producer.router.set_release_limits(np.array([0, 1]), START_NS + 10**9, START_TIME + 1.2)
+    assert list_rows(released) == [("2", [0]), ("1", [0])]
+    assert producer.router.set_release_limits(np.array([2]), START_NS + 10**9, START_TIME + 2.0) == []

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from ridethrough.client.producer.tables import cells, sealing, segments
 from ridethrough.client.producer.tables.cells import NEVER
-from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
+from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import Catalog, CompiledGraph
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS
@@ -38,6 +38,14 @@ class SealedRows(NamedTuple):
         counts = self.rows[:, 1 :: (self.rows.shape[1] - 1) // metric_count].view(np.float64).astype(np.int64)
         raw_counts: IntArray = counts * (self.rows[:, :1] & wire.ROW_HAS_RAW != 0)
         return raw_counts
+
+    def select_sources(self, is_selected: BoolArray, metric_count: int) -> "SealedRows":
+        """`is_selected` has an element for each of the producer's sources."""
+        is_kept = is_selected[self.rows[:, 0] & wire.INDEX_MASK]
+        raw = self.raw[is_kept.repeat(self.list_counts(metric_count).sum(axis=1))]
+        return SealedRows(
+            self.window, self.rows[is_kept], self.reports[is_selected[self.reports & wire.INDEX_MASK]], raw
+        )
 
 
 def _extend_rows(table: IntArray, row_count: int) -> IntArray:
@@ -182,7 +190,23 @@ class StreamReducer:
         open_times = self._series.reshape(len(self._sources), len(self._is_angle), -1)[..., cells.OPEN_TIME]
         open_times[selected] = np.maximum(open_times[selected], window * self._window_ns)
         np.maximum.at(self._sources[:, cells.NEXT_WINDOW], selected, window)
-        self.declare_gap(start_ns, selected)
+        self.declare_gap(max(closed_ns, start_ns), selected)
+
+    def find_fence_times(self, sources: IndexArray) -> tuple[IntArray, IntArray]:
+        """Return `Fence.closed_ns` and `Fence.start_ns` for each of `sources`."""
+        selected = self._check_sources(sources)
+        series = self._series.reshape(len(self._sources), len(self._is_angle), -1)[selected]
+        newest_times = np.maximum(
+            self._cells[series[..., cells.LATEST_CELL], cells.LAST], series[..., cells.OTHER_TIME]
+        )
+        open_times = np.where(series[..., cells.OPEN_TIME] == NEVER, 0, series[..., cells.OPEN_TIME]).max(axis=1)
+        closed_times = np.maximum(open_times, self._sources[selected, cells.NEXT_WINDOW] * self._window_ns)
+        return closed_times, newest_times.max(axis=1) + 1
+
+    def restart_observation(self, sources: IndexArray) -> None:
+        """Cover no unsealed window of `sources` that has a reading, and observe them anew."""
+        self.declare_gap(self.find_fence_times(sources)[1], sources)
+        self._series.reshape(len(self._sources), len(self._is_angle), -1)[sources, :, cells.FIRST_TIME] = NEVER
 
     def _check_sources(self, sources: IndexArray) -> IntArray:
         selected: IntArray = _convert_column(sources, np.int64)

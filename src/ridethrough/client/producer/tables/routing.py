@@ -10,6 +10,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from ridethrough.client.producer.tables.cells import NEVER
 from ridethrough.client.producer.tables.reducer import SealedRows
 from ridethrough.model.arrays import FloatArray, IntArray, compute_offsets, find_run_starts
 from ridethrough.model.data.result import PipelineView, convert_bitmap
@@ -157,6 +158,8 @@ class TableRouter:
         self._schedule = WindowSchedule.from_graph(views[-1].graph)
         self._draining: list[tuple[int, RoutingTable]] = []  # with the last window of each
         self._retained: deque[SealedRows] = deque()
+        self._release_limits: IntArray | None = None  # by source, in nanoseconds; for output commit
+        self._held: list[SealedRows] = []  # by those limits
 
     def list_addresses(self) -> set[str]:
         return {address for _, table in (*self._draining, (0, self._table)) for address in table.addresses}
@@ -167,6 +170,8 @@ class TableRouter:
         """Return the frames to replay. `pipeline_indices` may have further sources, and -1 for removed ones."""
         previous, self._table = self._table, compile_routes(views, pipeline_indices, self._owner)
         self._schedule, epoch = WindowSchedule.from_graph(views[-1].graph), views[-1].record.epoch
+        if (limits := self._release_limits) is not None:
+            self._release_limits = np.append(limits, np.full(len(pipeline_indices) - len(limits), NEVER))
         last_window, draining = int(wall_time * 1000 // self._schedule.window_ms), []
         for window, table in (*self._draining, (last_window, previous)):
             keys = table.select_new_keys(self._table)
@@ -184,25 +189,47 @@ class TableRouter:
         return [frame for sealed in awaited for frame in added.create_frames(sealed, self._owner)]
 
     def route_rows(self, sealed: SealedRows, wall_time: float) -> list[tuple[str, RowFrame]]:
-        first_window = self._schedule.find_first_open_window(wall_time)
+        first_window, metric_count = (
+            self._schedule.find_first_open_window(wall_time),
+            len(self._table.view.graph.metrics),
+        )
         while self._retained and self._retained[0].window < first_window:
             self._retained.popleft()
         self._draining = [item for item in self._draining if item[0] >= first_window]
-        if sealed.window < first_window or not (len(sealed.rows) or len(sealed.reports)):
+        if sealed.window < first_window:
             return []
-        parts = list(_split_rows(sealed, len(self._table.view.graph.metrics)))
+        if self._release_limits is not None and (is_held := self._release_limits < self._get_end_ns(sealed)).any():
+            self._held = [item for item in self._held if item.window >= first_window]
+            held, sealed = (sealed.select_sources(mask, metric_count) for mask in (is_held, ~is_held))
+            self._held += [held] if len(held.rows) or len(held.reports) else []
+        parts = list(_split_rows(sealed, metric_count)) if len(sealed.rows) or len(sealed.reports) else []
         self._retained += parts
         tables = [self._table, *(table for window, table in self._draining if sealed.window <= window)]
         return [frame for table in tables for part in parts for frame in table.create_frames(part, self._owner)]
 
-    def discard_rows(self, sources: IntArray, start_ns: int) -> None:
-        """Never replay a window of `sources` that starts before `start_ns`, because a fence marks it as not whole."""
-        metric_count, window_ns = len(self._table.view.graph.metrics), self._schedule.window_ms * 1_000_000
-        retained, self._retained = self._retained, deque()
-        for sealed in retained:
-            if sealed.window * window_ns < start_ns:
-                is_kept = ~np.isin(sealed.rows[:, 0] & wire.INDEX_MASK, sources)
-                raw = sealed.raw[is_kept.repeat(sealed.list_counts(metric_count).sum(axis=1))]
-                discarded = sealed.rows[~is_kept, 0] & wire.INDEX_MASK | wire.INCOMPLETE << wire.KIND_SHIFT
-                sealed = SealedRows(sealed.window, sealed.rows[is_kept], np.append(sealed.reports, discarded), raw)
-            self._retained.append(sealed)
+    def set_release_limits(
+        self, sources: IntArray, limits_ns: IntArray | int, wall_time: float
+    ) -> list[tuple[str, RowFrame]]:
+        """Hold back the windows of `sources` that end after `limits_ns`, and return the frames that this releases."""
+        if self._release_limits is None:
+            self._release_limits = np.full(len(self._table.pipeline_indices), NEVER)
+        self._release_limits[sources] = limits_ns
+        held, self._held = self._held, []
+        return [frame for sealed in held for frame in self.route_rows(sealed, wall_time)]
+
+    def discard_rows(self, sources: IntArray, start_ns: int = NEVER) -> None:
+        """Replace each stored row of `sources` whose window starts before `start_ns` with an INCOMPLETE report."""
+        is_kept = np.ones(len(self._table.pipeline_indices), np.bool_)
+        is_kept[sources] = False
+
+        def discard_window(sealed: SealedRows) -> SealedRows:
+            if sealed.window * self._schedule.window_ms * 1_000_000 >= start_ns:
+                return sealed
+            discarded = np.setdiff1d(sealed.rows[:, 0] & wire.INDEX_MASK, is_kept.nonzero()[0])
+            reports = np.append(sealed.reports, discarded | wire.INCOMPLETE << wire.KIND_SHIFT)
+            return sealed.select_sources(is_kept, len(self._table.view.graph.metrics))._replace(reports=reports)
+
+        self._retained, self._held = deque(map(discard_window, self._retained)), list(map(discard_window, self._held))
+
+    def _get_end_ns(self, sealed: SealedRows) -> int:
+        return (sealed.window + 1) * self._schedule.window_ms * 1_000_000

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from ridethrough.model.arrays import IntArray, compute_offsets, take_ranges
+from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.moments import SourceWindows
@@ -13,7 +14,7 @@ from ridethrough.transport.node import ProtocolError
 from ridethrough.transport.table_frames import RecordFrame, RowFrame
 from ridethrough.worker.dataflow.tables import kernels, layout
 from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
-from ridethrough.worker.dataflow.tables.owners import UNCHECKED_MASK, compile_owner_masks
+from ridethrough.worker.dataflow.tables.owners import UNCHECKED_MASK, Permission, compile_owner_masks
 
 MAX_SPARE_STATES = 2  # reusing a large state avoids its page faults
 _WORD = np.dtype(np.int64)
@@ -47,13 +48,18 @@ class RowTarget:
         self._ownership: Ownership | None = None
         self._masks: dict[int, IntArray] = {}
 
-    def find_masks(self, ownership: Ownership | None, owner: int) -> IntArray | None:
-        """Return None if `owner` has none of the sources. Without `ownership`, it has all."""
+    def find_masks(self, permission: Permission, owner: int) -> IntArray | None:
+        """Return None if `owner` has none of the sources."""
+        ownership, fenced_sources = permission
         if ownership is None:
             return np.full(len(self.part.sources), UNCHECKED_MASK)
         if ownership is not self._ownership:
             self._ownership, self._masks = ownership, compile_owner_masks(ownership, self.part.sources)
-        return self._masks.get(owner)
+        masks = self._masks.get(owner)
+        if masks is None or not fenced_sources:
+            return masks
+        is_fenced = np.isin(self.part.sources, convert_bitmap(fenced_sources)) & (masks != 0)
+        return np.where(is_fenced, masks | layout.IS_FENCED, masks)
 
 
 class Computation:

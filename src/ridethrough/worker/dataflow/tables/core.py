@@ -14,11 +14,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
+import numpy as np
+from pyroaring import BitMap
+
 from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.model.data.result import convert_sources
 from ridethrough.model.epoch import Deployment, EpochRecord
-from ridethrough.model.epoch.owners import Ownership
+from ridethrough.model.epoch.owners import Fence, Ownership
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators.moments import SourceWindows
+from ridethrough.operators.table_format import INDEX_MASK, WORD_BYTES, compute_row_width
 from ridethrough.transport.backlog import Backlog
 from ridethrough.transport.messages import Partial
 from ridethrough.transport.node import Instant, ProtocolError
@@ -26,6 +31,7 @@ from ridethrough.transport.table_frames import RecordFrame, RowFrame
 from ridethrough.worker.dataflow.tables import layout
 from ridethrough.worker.dataflow.tables.compiler import HostDestination, OutputDestination, compile_tables
 from ridethrough.worker.dataflow.tables.computation import Computation, RowTarget, TableRunner
+from ridethrough.worker.dataflow.tables.owners import Permission, find_fenced_sources
 
 logger = logging.getLogger(__name__)
 
@@ -54,14 +60,16 @@ class Emission(NamedTuple):
 @dataclass(slots=True)
 class _RetainedRows:
     frames: list[RowFrame] = field(default_factory=list)
-    ownerships: list[Ownership | None] = field(default_factory=list)  # under which each frame was accepted
+    permissions: list[Permission] = field(default_factory=list)  # of each frame
     byte_count: int = 0
 
 
 @dataclass(slots=True)
 class _Schema:
     schedule: WindowSchedule  # with the longest deadline among the running epochs
+    row_width: int
     ownership: Ownership  # of the latest epoch with this schema
+    epoch: int = 0  # that one
     targets: list[RowTarget] = field(default_factory=list)
     windows: dict[int, _RetainedRows] = field(default_factory=dict)
 
@@ -113,15 +121,19 @@ class TableDataflow:
         if not schema.schedule.is_window_open(frame.window, now.wall):
             self.due_frame_count += 1
             return
-        ownership, retained = None if frame.epoch > self._epoch else schema.ownership, schema.windows.get(frame.window)
+        permission = Permission(None if frame.epoch > schema.epoch else schema.ownership)
+        if frame.epoch < schema.epoch and schema.ownership.fences:
+            start_ns = frame.window * schema.schedule.window_ms * 1_000_000
+            permission = Permission(schema.ownership, find_fenced_sources(schema.ownership, start_ns))
+        retained = schema.windows.get(frame.window)
         for target in schema.targets:
-            self._merge_rows(target, frame, ownership, len(retained.frames) if retained else 0, now)
+            self._merge_rows(target, frame, permission, len(retained.frames) if retained else 0, now)
         if retained is None:
             retained = schema.windows[frame.window] = _RetainedRows()
             self._expiry_time = min(self._expiry_time, schema.schedule.get_deadline(frame.window))
         size = FRAME_OVERHEAD_BYTES + len(frame.rows) + len(frame.entries) + len(frame.raw)
         retained.frames.append(frame)
-        retained.ownerships.append(ownership)
+        retained.permissions.append(permission)
         retained.byte_count += size
         self._state_bytes += size
         if self._state_bytes > self._max_state_bytes:
@@ -139,6 +151,22 @@ class TableDataflow:
             self._pending[computation] = None
             if self._state_bytes > self._max_state_bytes:
                 self._evict_windows(now.wall)
+
+    def describe_fences(self, schema_digest: bytes, sources: BitMap) -> tuple[Fence, ...] | None:
+        """Return the end of each source's latest window with an owner's row, or None for an unknown schema."""
+        if (schema := self._schemas.get(schema_digest)) is None:
+            return None
+        fences = []
+        for window, retained in sorted(schema.windows.items(), reverse=True):
+            counted = BitMap()
+            for frame, (ownership, _) in zip(retained.frames, retained.permissions, strict=True):
+                words = np.frombuffer(frame.rows, np.int64, len(frame.rows) // WORD_BYTES)
+                sent = BitMap(convert_sources(words[:: schema.row_width] & INDEX_MASK)) & sources
+                counted |= sent & ownership.find_sources(frame.owner) if sent and ownership else sent
+            if counted:
+                fences.append(Fence(counted, (window + 1) * schema.schedule.window_ms * 1_000_000))
+                sources = sources - counted
+        return tuple(fences)
 
     def resend_output(self, destination: OutputDestination) -> None:
         """Emit the output's open windows again, for a new subscriber."""
@@ -208,7 +236,9 @@ class TableDataflow:
             graph = record.graphs[deployment.graph_digest]
             ownership = ownerships.get(deployment.name) or Ownership(deployment.name)
             schedule = WindowSchedule.from_graph(graph)
-            schema = self._schemas.setdefault(graph.schema_digest, _Schema(schedule, ownership))
+            row_width = compute_row_width(len(graph.metrics), bool(graph.angle_metrics))
+            schema = self._schemas.setdefault(graph.schema_digest, _Schema(schedule, row_width, ownership))
+            schema.epoch = self._epoch
             schedules = [schedule, *(target.runner.schedule for target in schema.targets)]
             schema.schedule, schema.ownership = max(schedules, key=lambda item: item.deadline_ms), ownership
             self._current_schemas.add(graph.schema_digest)
@@ -226,16 +256,16 @@ class TableDataflow:
     def _replay_rows(self, schema: _Schema, target: RowTarget, now: Instant) -> None:
         for window, retained in schema.windows.items():
             if now.wall < target.runner.schedule.get_release_time(window):
-                for number, (frame, ownership) in enumerate(zip(retained.frames, retained.ownerships, strict=True)):
+                for number, (frame, permission) in enumerate(zip(retained.frames, retained.permissions, strict=True)):
                     try:
-                        self._merge_rows(target, frame, ownership, number, now)
+                        self._merge_rows(target, frame, permission, number, now)
                     except ProtocolError as error:  # it arrived before any local leaf could validate it
                         logger.warning("dropped a frame", extra={"reason": str(error)})
 
     def _merge_rows(
-        self, target: RowTarget, frame: RowFrame, ownership: Ownership | None, frame_number: int, now: Instant
+        self, target: RowTarget, frame: RowFrame, permission: Permission, frame_number: int, now: Instant
     ) -> None:
-        masks = target.find_masks(ownership, frame.owner)
+        masks = target.find_masks(permission, frame.owner)
         if masks is not None and (computation := self._open_computation(target.runner, frame.window, now.wall)):
             computation.merge_rows(target.part, masks, frame, frame_number)
             self._pending[computation] = None

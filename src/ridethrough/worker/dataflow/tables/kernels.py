@@ -94,8 +94,9 @@ def _report_edge(state: IntArray, edge: int, offset: int, kind: int, owner_mask:
     """Record that an owner has no usable row for `edge`. It is final once all of its owners have sealed it."""
     word = state[edge]
     previous_kind = word >> layout.EDGE_KIND_SHIFT & layout.EDGE_KIND_MASK
+    required_owners = owner_mask >> layout.OWNER_BITS & layout.OWNER_MASK
     sealed_owners = (word | (owner_mask if is_sealed else 0)) & layout.OWNER_MASK
-    has_become_final = not word & layout.IS_FINAL and not owner_mask >> layout.OWNER_BITS & ~sealed_owners
+    has_become_final = not word & layout.IS_FINAL and not required_owners & ~sealed_owners
     final_bit = layout.IS_FINAL if has_become_final else word & layout.IS_FINAL
     state[edge] = sealed_owners | final_bit | max(kind, previous_kind) << layout.EDGE_KIND_SHIFT
     if kind <= previous_kind and not has_become_final:
@@ -150,7 +151,7 @@ def merge_rows(
     """Apply a `RowFrame` to one pipeline's edges. Return the highest CHANGE that it caused, or an error.
 
     `owner_masks` has a word for each of those edges: 0 if the frame's sender is no owner of it, and otherwise the
-    sender's bit, with the bits of all of its owners shifted by OWNER_BITS.
+    sender's bit, with the bits of all of its owners shifted by OWNER_BITS. With IS_FENCED, a row is incomplete.
     """
     metric_count, moment_width = len(is_angle), wire.ROW_Y_SUM
     for metric in range(metric_count):
@@ -173,7 +174,8 @@ def merge_rows(
             if not owner_mask or _is_covered(word):
                 continue
             offset = nodes[node, layout.NODE_STATE_OFFSET]
-            if nodes[node, layout.NODE_NEEDS_RAW] and not rows[start] & wire.ROW_HAS_RAW:
+            lacks_raw = nodes[node, layout.NODE_NEEDS_RAW] and not rows[start] & wire.ROW_HAS_RAW
+            if lacks_raw or owner_mask & layout.IS_FENCED:
                 change = max(change, _report_edge(state, edge, offset, wire.INCOMPLETE, owner_mask, True))
                 continue
             for metric in range(metric_count):

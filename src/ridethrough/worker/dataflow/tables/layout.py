@@ -41,5 +41,6 @@ SEQUENCE, STAGE, IS_UNSENT, RECORD_STATE_WIDTH = range(4)  # a record's state
 OWNER_BITS = 31
 OWNER_MASK = (1 << OWNER_BITS) - 1
 IS_FINAL = 1 << OWNER_BITS
+IS_FENCED = 1 << 2 * OWNER_BITS  # not in the state, but in an owner's mask
 EDGE_KIND_SHIFT, EDGE_KIND_MASK = 32, 15
 EDGE_FRAME_SHIFT = 36  # the number of the frame whose row counts

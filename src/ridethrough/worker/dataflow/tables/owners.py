@@ -1,5 +1,7 @@
 """Compiles a pipeline's ownership into the masks with which `kernels.merge_rows` checks each row."""
 
+from typing import NamedTuple
+
 import numpy as np
 from pyroaring import BitMap
 
@@ -13,12 +15,31 @@ MAX_RANK = OWNER_BITS - 3  # further replicas share a bit, so a source may be fi
 UNCHECKED_MASK = 1 << MAX_RANK + 1 | 1 << MAX_RANK + 2 + OWNER_BITS
 
 
+class Permission(NamedTuple):
+    """What a frame may cover. It is decided once, on arrival, so that every epoch counts the same rows."""
+
+    ownership: Ownership | None  # None if the sender has a later epoch, in which it has checked its sources itself
+    fenced_sources: BitMap | None = None
+
+
+def find_fenced_sources(ownership: Ownership, start_ns: int) -> BitMap:
+    """Return the sources whose window at `start_ns` a frame of an earlier epoch may not cover.
+
+    An owner obeys the fences itself, but its frame may have been delayed while it lost and regained a source.
+    """
+    fences = [fence for fence in ownership.fences if start_ns < max(fence.closed_ns, fence.start_ns)]
+    pairs = ((fence, group) for fence in fences for group in ownership.groups if fence.is_binding(group.input))
+    return BitMap().union(*(fence.sources & group.sources for fence, group in pairs))
+
+
 def compile_owner_masks(ownership: Ownership, edge_sources: IntArray) -> dict[int, IntArray]:
     """Return, for each owner of one of `edge_sources`, a mask for each edge."""
     local, masks = BitMap(convert_sources(edge_sources)), dict[int, IntArray]()
     forwarded = BitMap().union(*(group.sources & local for group in ownership.groups if not group.owners))
-    owner_sets = [(group.sources & local, group.owners) for group in ownership.groups]
-    for sources, owners in (*owner_sets, *((shard.sources & forwarded, shard.owners) for shard in ownership.shards)):
+    replica_sets = [(group.sources & local, group.owners) for group in ownership.groups]
+    # Only one of a shard's owners sends rows, so none waits for another.
+    replica_sets += [(shard.sources & forwarded, (owner,)) for shard in ownership.shards for owner in shard.owners]
+    for sources, owners in replica_sets:
         if sources and owners:
             is_owned = np.isin(edge_sources, convert_bitmap(sources))
             all_bits = (2 << min(len(owners) - 1, MAX_RANK)) - 1
