@@ -37,7 +37,7 @@ def run_window(workload, plane, producers, window_index, stopwatch):
         _, frame, *_ = queue.popleft()
         frames.append(frame)
         (worker.accept_rows if type(frame) is RowFrame else worker.accept_records)(frame, plane.now)
-        queue += worker.collect_emission(plane.now).frames
+        queue += worker.collect_emission(plane.now)[0]
         if len(queue) > 1 and queue[0][0] not in plane.workers:
             queue.rotate(-1)
     stopwatch.seconds["workers"] += time.thread_time() - start

@@ -32,6 +32,7 @@ class TableRunner:
 
     def __init__(self, table: Table) -> None:
         self.table = table
+        self.frame_header = table.record.epoch.placement.number, table.record.placement_digest, table.index
         self.schedule = table.schedule  # with the measured round trip
         self.last_window = math.inf  # once superseded: the last window that drains in this epoch
         self.computations: dict[int, Computation] = {}  # by window

@@ -39,6 +39,7 @@ MAX_DRAINING_COMMITS = 2
 MAX_STATE_BYTES = 2 << 30  # counts each state at its largest size, of which a complete window touches little
 EVICTION_TARGET_SHARE = 0.9  # of that limit, so that not every frame causes an eviction
 FRAME_OVERHEAD_BYTES = 512
+_UNCHECKED = Permission(None)
 
 
 class HostInput(NamedTuple):
@@ -51,10 +52,7 @@ class HostInput(NamedTuple):
     readings: list[SourceWindows]  # for a leaf that needs raw ones
 
 
-class Emission(NamedTuple):
-    frames: list[tuple[str | OutputDestination, RecordFrame, WindowSchedule]]
-    host_inputs: list[HostInput]
-    next_time: float  # monotonic; of the next call
+OutgoingFrame = tuple[str | OutputDestination, RecordFrame, WindowSchedule]
 
 
 @dataclass(slots=True)
@@ -70,6 +68,7 @@ class _Schema:
     row_width: int
     ownership: Ownership  # of the latest epoch with this schema
     epoch: int = 0  # that one
+    permission: Permission = _UNCHECKED  # of a frame that no fence affects
     targets: list[RowTarget] = field(default_factory=list)
     windows: dict[int, _RetainedRows] = field(default_factory=dict)
 
@@ -121,7 +120,7 @@ class TableDataflow:
         if not schema.schedule.is_window_open(frame.window, now.wall):
             self.due_frame_count += 1
             return
-        permission = Permission(None if frame.epoch > schema.epoch else schema.ownership)
+        permission = _UNCHECKED if frame.epoch > schema.epoch else schema.permission
         if frame.epoch < schema.epoch and schema.ownership.fences:
             start_ns = frame.window * schema.schedule.window_ms * 1_000_000
             permission = Permission(schema.ownership, find_fenced_sources(schema.ownership, start_ns))
@@ -175,30 +174,31 @@ class TableDataflow:
                 computation.mark_for_resend(destination)
                 self._pending[computation] = None
 
-    def collect_emission(self, now: Instant) -> Emission:
-        """Call this after each group of frames. It also frees expired windows, for which it requests no timer."""
+    def collect_emission(self, now: Instant) -> tuple[list[OutgoingFrame], list[HostInput], float]:
+        """Return what is ready, and the monotonic time of the next flush. Call this after each group of frames.
+
+        It also frees the expired windows, for which it requests no timer.
+        """
         if now.wall >= self._expiry_time:
             self._expire_windows(now.wall)
             self._backlog.remove_expired(now.monotonic)
-        frames: list[tuple[str | OutputDestination, RecordFrame, WindowSchedule]] = []
+        frames: list[OutgoingFrame] = []
         host_inputs, next_time, pending = [], math.inf, self._pending
         for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
             runner, window = computation.runner, computation.window
             is_flush = now.monotonic >= computation.flush_time
             if is_flush or computation.change == layout.READY:
-                record = runner.table.record
-                header = (
-                    self._incarnation,
-                    record.epoch.placement.number,
-                    record.placement_digest,
-                    runner.table.index,
-                    window,
-                )
                 for destination, data in computation.emit_records(layout.CHANGED if is_flush else layout.READY):
                     if isinstance(destination, HostDestination):
                         host_inputs += self._decode_host_inputs(computation, destination.deployment, data)
                     else:
-                        frames.append((destination, RecordFrame(*header, data), runner.schedule))
+                        frames.append(
+                            (
+                                destination,
+                                RecordFrame(self._incarnation, *runner.frame_header, window, data),
+                                runner.schedule,
+                            )
+                        )
                 computation.flush_count += is_flush
             if computation.change == layout.UNCHANGED:
                 computation.flush_time = math.inf
@@ -208,7 +208,7 @@ class TableDataflow:
                 delay = runner.schedule.compute_flush_delay(window, now.wall, computation.flush_count)
                 computation.flush_time = now.monotonic + delay
             next_time = min(next_time, computation.flush_time)
-        return Emission(frames, host_inputs, next_time)
+        return frames, host_inputs, next_time
 
     def _replace_tables(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
         for runner in self._runners.values():
@@ -219,7 +219,7 @@ class TableDataflow:
             for runner in dropped:
                 runner.last_window = -math.inf
         self._commits = [*self._commits[-MAX_DRAINING_COMMITS:], runners]
-        self._runners |= {(runner.table.record.placement_digest, runner.table.index): runner for runner in runners}
+        self._runners |= {runner.frame_header[1:]: runner for runner in runners}
         self.set_round_trip(self._round_trip)
         self._adopt_ownership(records[-1])
         for runner in runners:
@@ -238,7 +238,7 @@ class TableDataflow:
             schedule = WindowSchedule.from_graph(graph)
             row_width = compute_row_width(len(graph.metrics), bool(graph.angle_metrics))
             schema = self._schemas.setdefault(graph.schema_digest, _Schema(schedule, row_width, ownership))
-            schema.epoch = self._epoch
+            schema.epoch, schema.permission = self._epoch, Permission(ownership)
             schedules = [schedule, *(target.runner.schedule for target in schema.targets)]
             schema.schedule, schema.ownership = max(schedules, key=lambda item: item.deadline_ms), ownership
             self._current_schemas.add(graph.schema_digest)
@@ -271,9 +271,9 @@ class TableDataflow:
             self._pending[computation] = None
 
     def _open_computation(self, runner: TableRunner, window: int, wall_time: float) -> Computation | None:
-        if window > runner.last_window or not runner.schedule.is_window_open(window, wall_time):
-            return None
         if (computation := runner.computations.get(window)) is None:
+            if window > runner.last_window or not runner.schedule.is_window_open(window, wall_time):
+                return None
             computation = runner.computations[window] = Computation(runner, window)
             self._state_bytes += computation.state.nbytes
             self._expiry_time = min(self._expiry_time, runner.schedule.get_deadline(window))
