@@ -15,8 +15,8 @@ from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.epoch import Deployment, Epoch, EpochRecord
 from ridethrough.model.epoch.owners import InputKey, InputKind, OwnerGroup, Ownership
 from ridethrough.model.graph import build_graph
+from ridethrough.transport.messages.table_frames import RowFrame
 from ridethrough.transport.node import Instant
-from ridethrough.transport.table_frames import RowFrame
 from ridethrough.worker.dataflow.tables.compiler import OutputDestination
 from ridethrough.worker.dataflow.tables.core import TableDataflow
 

@@ -35,6 +35,7 @@ def main():
     parser.add_argument("--producers", type=int, default=4)
     parser.add_argument("--duration", type=float, default=10, help="seconds on sockets; 0 skips that part")
     parser.add_argument("--classifiers", action="store_true", help="also carry and decode the classifiers' inputs")
+    parser.add_argument("--pause", type=float, default=0, help="seconds for which all workers and producers stop")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--acknowledge-each-frame", action="store_true", help="as the old path does")
     parser.add_argument("--prototype", type=Path, help="then run this script in the parent directory of --workload")

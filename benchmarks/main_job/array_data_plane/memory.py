@@ -3,7 +3,7 @@
 import collections
 import time
 
-from ridethrough.transport.table_frames import RowFrame
+from ridethrough.transport.messages.table_frames import RowFrame
 from tests.table_plane import START_TIME, TablePlane
 
 

@@ -8,6 +8,8 @@ import gc
 import math
 import mmap
 import multiprocessing
+import os
+import signal
 import tempfile
 import time
 from pathlib import Path
@@ -16,18 +18,19 @@ import numpy as np
 import uvloop
 
 from ridethrough.client.subscriber.delivery import ResultSelector
-from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.client.subscriber.record_decoding import LatestFrames, RecordDecoder
 from ridethrough.deployment.credentials import Authority, ensure_credentials
 from ridethrough.model.config import Role, ServerConfig, TlsConfig, hash_token
 from ridethrough.process.setup import retain_freed_memory
 from ridethrough.transport import framing, messages
 from ridethrough.transport.delivery.cumulative import SendLog
-from ridethrough.transport.table_frames import RecordFrame, RowFrame
+from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
 from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.dataflow.tables.core import TableDataflow
 
 TOKEN = "benchmark"
 WARM_UP_SECONDS = 2.0
+CLOCK_OFFSET = time.time() - time.monotonic()  # a process that is preempted between these two calls needs a placer
 
 
 class Node:
@@ -60,7 +63,7 @@ class Node:
             self.accept_frame(message, now)
 
     def handle_close(self, link, now):
-        pass
+        """Nothing reconnects, so a lost link shows as lost coverage."""
 
 
 class WorkerNode(Node):
@@ -105,14 +108,16 @@ class SubscriberNode(Node):
     def start(self, workload, connection, now):
         self._workload, self._connection = workload, connection
         self._decoder = RecordDecoder(workload.view.record, workload.view.deployment)
-        self._selector, self._results = ResultSelector("root", 1.0), []
+        self._frames, self._selector, self._results = LatestFrames(), ResultSelector("root", 1.0), []
         asyncio.get_running_loop().add_reader(connection.fileno(), self._report_results)
 
     def accept_frame(self, frame, now):
-        for partial in self._decoder.decode_records(frame.records):
-            self._selector.add_candidate(self._workload.view, frame.window, partial)
+        self._frames.add_frame(frame)
 
     def advance(self, now):
+        for frame in self._frames.take_frames():
+            for partial in self._decoder.decode_records(frame.records):
+                self._selector.add_candidate(self._workload.view, frame.window, partial)
         results, release_time = self._selector.collect_results(now.wall)
         self._results += results
         return now.monotonic + release_time - now.wall
@@ -127,6 +132,7 @@ class SubscriberNode(Node):
 def run_node(node_type, workload, argument, config, ports, port_index, acknowledges_each_frame):
     async def serve():
         network = TcpNetwork(config)
+        network.clock.set_fleet_offset((CLOCK_OFFSET, CLOCK_OFFSET))
         if port_index is not None:
             ports[port_index] = await network.listen("127.0.0.1:0")
         while not ports.all():
@@ -154,8 +160,14 @@ def read_proportional_bytes(processes):
     return sum(int(text.split("\nPss:")[1].split()[0]) << 10 for text in texts)
 
 
+def pause_processes(processes, seconds):
+    for signal_number, delay in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)) if seconds else ():
+        for process in processes:
+            os.kill(process.pid, signal_number)
+        time.sleep(delay)
+
+
 def run_on_sockets(workload, arguments, frame_count):
-    """Return the workers' cores and the median latency."""
     permit_table_frames()
     context, ports = (
         multiprocessing.get_context("fork"),
@@ -183,7 +195,9 @@ def run_on_sockets(workload, arguments, frame_count):
                 process.start()
             time.sleep(WARM_UP_SECONDS + workload.worker_count / 100)
             start_time, before = time.time(), [read_cpu_seconds(group) for group in (workers, producers)]
-            time.sleep(arguments.duration)
+            time.sleep(arguments.duration / 2)
+            pause_processes(workers + producers, arguments.pause)
+            time.sleep(arguments.duration / 2)
             end_time, after = time.time(), [read_cpu_seconds(group) for group in (workers, producers)]
             time.sleep(workload.graph.deadline_ms / 1000)
             connection.send(None)
@@ -203,6 +217,7 @@ def run_on_sockets(workload, arguments, frame_count):
     print(
         f"on sockets, {len(ends)} checked windows: "
         f"on-time coverage {(coverages * (latencies <= deadline_ms)).mean():.2%}, "
+        f"{((coverages < 1) | (latencies > deadline_ms)).sum()} windows late or incomplete, "
         f"latency {median:.1f} ms, slowest 1% {slowest:.1f} ms\n"
         f"  workers: {worker_cores:.3f} cores, {worker_cores * window_ms:.1f} ms per window, "
         f"{worker_cores * window_seconds / frame_count * 1e6:.0f} us per frame, {worker_bytes / 1e6:.0f} MB (PSS)\n"
@@ -211,4 +226,3 @@ def run_on_sockets(workload, arguments, frame_count):
         "per reading, with the load's generation and the transport",
         flush=True,
     )
-    return worker_cores, median

@@ -77,13 +77,14 @@ class WindowSchedule:
     def compute_flush_delay(self, window: int, wall_time: float, flush_count: int) -> float:
         """Return how long a worker holds a changed partial that still lacks inputs.
 
-        The delay doubles with each of the window's `flush_count` earlier flushes, so late inputs cause few frames. It
-        is at most one hop's part of the remaining slack, so the partial arrives in time even if every hop waits.
+        The delay doubles with each of the window's `flush_count` earlier flushes, so late inputs cause few frames.
+        Until the release, it is at most one hop's part of the remaining slack, so the partial arrives in time even if
+        every hop waits. The last eighth of the slack is not divided further, which bounds the number of flushes.
         """
-        remaining = self.get_end_time(window) + self.slack - wall_time
-        return max(
-            min(self.short_wait / 2 * 2.0 ** min(flush_count, 32), remaining / self.hop_count), self.batching_delay
-        )
+        delay, elapsed = self.short_wait / 2 * 2.0 ** min(flush_count, 32), wall_time - self.get_end_time(window)
+        if elapsed < self.release_delay:
+            delay = min(delay, max(self.slack - elapsed, self.slack / 8) / self.hop_count)
+        return max(delay, TIMER_RESOLUTION)
 
     def find_first_open_window(self, wall_time: float) -> int:
         """Return the first window whose deadline is after `wall_time`."""

@@ -5,12 +5,12 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.client.subscriber.record_decoding import LatestFrames, RecordDecoder
 from ridethrough.model.epoch.owners import Fence, Shard
 from ridethrough.operators import table_format as wire
 from ridethrough.transport.messages import Stage
+from ridethrough.transport.messages.table_frames import RecordFrame
 from ridethrough.transport.node import ProtocolError
-from ridethrough.transport.table_frames import RecordFrame
 from ridethrough.worker.dataflow.tables.compiler import OutputDestination
 from tests.pipelines import make_pipeline
 from tests.table_plane import (
@@ -164,6 +164,16 @@ def test_trickling_inputs_cause_few_records_and_the_last_is_on_time():
     plane.run_until(1.9)
     assert len(plane.get_result().covered) == 75
     assert [address for address, _ in plane.delivered].count("0") <= 6
+
+
+def test_a_subscriber_decodes_only_the_latest_of_a_window_s_waiting_records():
+    plane, frames = start_plane(views := make_epoch()), LatestFrames()
+    deliver_frames(plane, create_frames(views, 1, [0, 1]), 1.2)
+    deliver_frames(plane, create_frames(views, 2, [2, 3]), 1.2)
+    early, late = (frame for address, frame in plane.delivered if address == ROOT)
+    for frame in (early, late, early, later := replace(early, window=early.window + 1)):
+        frames.add_frame(frame)
+    assert frames.take_frames() == [late, later] and frames.take_frames() == []
 
 
 def test_frames_of_a_due_window_cause_no_work():

@@ -16,6 +16,7 @@ from ridethrough.model.fused_graph import fuse_operators
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.aggregate import EMPTY_BITMAP
 from ridethrough.transport.messages import Partial, Stage
+from ridethrough.transport.messages.table_frames import RecordFrame
 from ridethrough.transport.node import ProtocolError
 
 _EMPTY_MOMENTS = (0.0, 0.0, math.inf, -math.inf, 0.0, 0.0, 0.0, 0.0)
@@ -23,6 +24,25 @@ _EMPTY_MOMENTS = (0.0, 0.0, math.inf, -math.inf, 0.0, 0.0, 0.0, 0.0)
 
 def _convert_indices(indices: IntArray) -> BitMap:
     return BitMap(convert_sources(indices))
+
+
+class LatestFrames:
+    """Holds an output's frames until they are decoded. A backlog then costs one decoding for each window and epoch."""
+
+    def __init__(self) -> None:
+        self._frames: dict[tuple[object, ...], tuple[int, RecordFrame]] = {}
+
+    def add_frame(self, frame: RecordFrame) -> None:
+        """A frame for a subscriber has one record."""
+        operator, start = frame.records[: wire.WORD_BYTES], wire.RECORD_SEQUENCE * wire.WORD_BYTES
+        sequence = int.from_bytes(frame.records[start : start + wire.WORD_BYTES], "little", signed=True)
+        key = frame.incarnation, frame.epoch_digest, frame.window, operator
+        if key not in self._frames or self._frames[key][0] < sequence:
+            self._frames[key] = sequence, frame
+
+    def take_frames(self) -> list[RecordFrame]:
+        frames, self._frames = self._frames, {}
+        return [frame for _, frame in frames.values()]
 
 
 class RecordDecoder:

@@ -18,7 +18,7 @@ from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators import table_format as wire
 from ridethrough.solver.jit import compile_inline, compile_kernel
-from ridethrough.transport.table_frames import RowFrame
+from ridethrough.transport.messages.table_frames import RowFrame
 
 TARGET_FRAME_BYTES = 8 << 20  # only a frame with one source's raw readings may exceed twice this
 DESTINATION, PIPELINE_INDEX, NEEDS_RAW = range(3)  # an edge's columns

@@ -10,8 +10,8 @@ from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.moments import SourceWindows
+from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
 from ridethrough.transport.node import ProtocolError
-from ridethrough.transport.table_frames import RecordFrame, RowFrame
 from ridethrough.worker.dataflow.tables import kernels, layout
 from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
 from ridethrough.worker.dataflow.tables.owners import UNCHECKED_MASK, Permission, compile_owner_masks

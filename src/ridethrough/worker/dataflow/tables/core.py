@@ -26,8 +26,8 @@ from ridethrough.operators.moments import SourceWindows
 from ridethrough.operators.table_format import INDEX_MASK, WORD_BYTES, compute_row_width
 from ridethrough.transport.backlog import Backlog
 from ridethrough.transport.messages import Partial
+from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
 from ridethrough.transport.node import Instant, ProtocolError
-from ridethrough.transport.table_frames import RecordFrame, RowFrame
 from ridethrough.worker.dataflow.tables import layout
 from ridethrough.worker.dataflow.tables.compiler import HostDestination, OutputDestination, compile_tables
 from ridethrough.worker.dataflow.tables.computation import Computation, RowTarget, TableRunner

@@ -1,6 +1,6 @@
 """The array data plane's messages. `operators.table_format` defines their contents. No role may send them yet."""
 
-from ridethrough.transport.messages import DataMessage
+from ridethrough.transport.messages.base import DataMessage
 
 
 class RowFrame(DataMessage, frozen=True):
