@@ -43,6 +43,7 @@ class PlacementOrigin(msgspec.Struct, frozen=True):
     number: int
     created_ms: int
     cause_kind: CauseKind
+    solve_seconds: float
 
 
 class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
@@ -108,7 +109,9 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     @property
     def placement(self) -> PlacementOrigin:
         """Epochs with equal values differ only in their gateways and their sources' owners."""
-        return self.inherited_placement or PlacementOrigin(self.number, self.created_ms, self.cause_kind)
+        return self.inherited_placement or PlacementOrigin(
+            self.number, self.created_ms, self.cause_kind, self.solve_seconds
+        )
 
     def find_ownership(self, pipeline: str) -> Ownership:
         return next((item for item in self.ownerships if item.pipeline == pipeline), Ownership(pipeline))

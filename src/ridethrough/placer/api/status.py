@@ -62,7 +62,7 @@ def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
             shed=[operator for operator, cluster in clusters.items() if cluster is None],
             expected_loss=state.expected_losses[name],
             lower_bound=epoch.lower_bound if len(epoch.deployments) == 1 else None,
-            solve_seconds=epoch.solve_seconds,
+            solve_seconds=epoch.placement.solve_seconds,
             standbys=list_standbys(state, name),
             cold_standbys=_list_cold_standbys(state, name),
             repair_state=_describe_repair_state(state, name),

@@ -55,7 +55,7 @@ class State:
         epoch = self.epoch
         if not (settings.repair and epoch.deployments and epoch.schedulable.any()) or self.is_rebalanced:
             return False
-        is_solved = epoch.solve_seconds > 0 and len(epoch.deployments) == 1
+        is_solved = epoch.placement.solve_seconds > 0 and len(epoch.deployments) == 1
         is_solved &= epoch.placement.cause_kind is not CauseKind.REBALANCE
         return self.shed_count > 0 or (settings.solver == "auto" and not is_solved)
 

@@ -25,6 +25,7 @@ def build_ownership_state(
         cause_kind=CauseKind.OWNERSHIP,
         created_ms=int(wall_time * 1000),
         detected_ms=change.detected_ms,
+        solve_seconds=0.0,
         inherited_placement=base.epoch.placement,
         inherited_digest=base.record.placement_digest,
         **build_ownership_fields(base, base.specification, change, number, wall_time, updated),
