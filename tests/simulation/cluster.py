@@ -95,6 +95,13 @@ class VirtualCluster:
                 return f"{host.name} has not loaded epoch {epoch.number}"
         return None if len(self.list_leaders()) == 1 else f"{len(self.list_leaders())} placers lead"
 
+    def find_pending_claim(self):
+        ownership = self.monitor.head.find_ownership(workload.MAIN_PIPELINE)
+        for host in () if self.senders else self.producers:
+            if not ownership.find_sources(host.process.node.owner):
+                return f"{host.name} owns no source"
+        return self.find_control_plane_defect()
+
     def find_defect(self, start_wall_time):
         """Return why service is not fully restored for a window that ends after `start_wall_time`, or None."""
         if defect := self.find_control_plane_defect():

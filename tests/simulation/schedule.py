@@ -46,8 +46,9 @@ PRODUCER_MODE_WEIGHTS = {
     "moving_producers": 0.5,
     "mixed_inputs": 0.5,
 }
+MOVING_MODES = ("standalone_gateways", "moving_producers", "mixed_inputs")  # a sender changes a source's owner
 # For `draw_ownership_schedule`: half of its faults address the receivers.
-OWNERSHIP_MODES = ("balanced_gateways", "three_gateways", "standalone_gateways", "moving_producers", "mixed_inputs")
+OWNERSHIP_MODES = ("balanced_gateways", "three_gateways", *MOVING_MODES)
 RECEIVER_FAULTS = ("kill_hosts", "cut_power", "pause_hosts", "isolate_hosts", "cut_one_way", "stop_producer")
 
 
@@ -125,8 +126,14 @@ def draw_schedule(seed, is_long=False):
 def draw_ownership_schedule(seed, is_long=False):
     """Senders move, split and repeat readings among receivers, which fail more often than in `draw_schedule`."""
     generator, schedule = random.Random(f"ownership {seed}"), draw_schedule(seed, is_long)
+    max_duration = 8.0 if is_long else 2.5  # the first exceeds a lease and `max_lead_ms`
     faults = [
-        Fault(generator.choice(RECEIVER_FAULTS), generator.uniform(0.1, 4.0), generator.uniform(0.01, 2.5), "producers")
+        Fault(
+            generator.choice(RECEIVER_FAULTS),
+            generator.uniform(0.1, 4.0),
+            generator.uniform(0.01, max_duration),
+            "producers",
+        )
         for _ in range(generator.randint(1, 4))
     ]
     offset = generator.uniform(0, 3)  # so that the other faults also meet established owners
