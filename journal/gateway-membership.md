@@ -85,6 +85,11 @@ that its predecessor has ended, and it has that one's record of early readings.
   its shards while it is `down`, so only a new process is now urgent.
 - For a partition between two gateways, it seemed enough not to pair them. The simulator showed that both then stay first
   owners, and every request needs both. One side now gives up all of its shards.
+- Only the leader's own heartbeats could admit a gateway or record its reports. With the leader's domain cut from the gateways,
+  the simulator saw no epoch until the heal. The other placers now pass on the reports that their epoch lacks.
+- Replacing one owner at a time loses no window by itself, but a test that paused a first owner's domain 0.16 s after such a step
+  lost 0.33 coverage-seconds, because the new second owner lacked the open window. No order of steps avoids that with two
+  owners; the first owner has to send its open windows.
 
 ## The what-if table
 
