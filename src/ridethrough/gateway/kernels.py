@@ -4,6 +4,8 @@ import numpy as np
 
 from ridethrough.client.producer import api
 from ridethrough.gateway.connectors.c37118 import receiver
+from ridethrough.gateway.connectors.http.operation_log import match_readings
+from ridethrough.gateway.connectors.http.operations import NO_READINGS
 from ridethrough.gateway.connectors.kafka import binding
 from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
@@ -21,7 +23,9 @@ def load_kernels() -> None:
         mark_skipped_lines(data, lines, Schema(is_shed=np.ones(1, np.bool_)), 0)
     MappedDecoder(FieldMapping()).decode_inline([b""], [None], schema)
     select_used_rows(np.zeros(0, np.int32), schema.is_shed, np.zeros(0, np.int64))
-    StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), np.zeros(0, np.int32), 0)
+    for sources in (np.zeros(0, np.int32), np.frombuffer(b"", np.int32)):  # forwarded columns are read-only
+        StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), sources, 0)
+    match_readings([], NO_READINGS)
     binding.load_kernels()
     receiver.load_kernels()
     api.load_kernels()

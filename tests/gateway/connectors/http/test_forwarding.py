@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from ridethrough.client.producer.reports import Outcome
 from ridethrough.gateway.connectors.http import dispatcher
-from ridethrough.gateway.connectors.http.operations import REPLAYED
+from ridethrough.gateway.connectors.http.operation_log import match_readings
+from ridethrough.gateway.connectors.http.operations import REPLAYED, Operation
 from ridethrough.transport.messages import Forward
 from ridethrough.transport.node import ProtocolError
 from tests.epochs import RecordingLink
@@ -113,6 +114,28 @@ def test_a_retry_at_another_gateway_gets_the_first_outcomes_after_a_failover(clu
     completions = backup.submit_request(operation)
     cluster.deliver_events()
     assert completions[0].outcomes.tolist() == [Outcome.LATE, REPLAYED, Outcome.LATE, REPLAYED]
+
+
+def test_a_backup_answers_a_repeated_request_from_its_log(cluster):
+    primary, backup = cluster.list_owners(0)
+    primary.submit_request(operation := make_operation([0], [0, 100]))
+    cluster.deliver_events()
+    primary.is_running = False
+    requests = [backup.submit_request(item) for item in (operation, make_operation([0], [0, 100], watermark_ms=1000))]
+    cluster.deliver_events()
+    assert (requests[0][0].outcomes.tolist(), requests[1]) == ([REPLAYED] * 2, [])
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_matching_finds_the_first_row_of_each_logged_reading(seed):
+    generator = np.random.default_rng(seed)
+    first, second, operation = (
+        Operation(*generator.integers(-1, 8, (2, count), np.int32), generator.integers(0, 8, count), np.zeros(count))
+        for count in (100, 50 * seed, 500)
+    )
+    logged = {key for item in (first, second) for key in zip(*item[:3], strict=True)}
+    keys = list(zip(*operation[:3], strict=True))
+    assert match_readings([first, second], operation).tolist() == sorted(map(keys.index, logged.intersection(keys)))
 
 
 def test_a_lost_reply_is_invisible_to_the_sender(cluster):

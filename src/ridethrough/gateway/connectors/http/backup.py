@@ -46,5 +46,10 @@ class Backup:
             self.start_times[sources] = np.maximum(self.start_times[sources], fence.start_ns)
         return True
 
+    def has_readings(self, operation: Operation) -> bool:
+        """Whether the primary has accepted all of `operation` already, and so both owners have it."""
+        is_replayed = len(self.log.find_replayed_rows(operation)) == len(operation.sources)
+        return is_replayed and not len(operation.watermark_sources)
+
     def _record_loss(self, operation: Operation) -> None:
         np.maximum.at(self.start_times, operation.sources, operation.timestamps + 1)

@@ -15,7 +15,7 @@ import numpy as np
 from ridethrough.client.producer.reports import NO_OUTCOMES, OutcomeArray
 from ridethrough.gateway.connectors.http.backup import Backup
 from ridethrough.gateway.connectors.http.dispatcher import Dispatcher
-from ridethrough.gateway.connectors.http.operations import NO_READINGS, Completion, Operation
+from ridethrough.gateway.connectors.http.operations import NO_READINGS, REPLAYED, Completion, Operation
 from ridethrough.gateway.connectors.http.peers import PeerLinks
 from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.reordering import ReorderBuffer
@@ -54,6 +54,7 @@ class PipelineForwarder:
         self._membership = membership
         self._find_link = peers.find_link
         self._incoming = ReorderBuffer()
+        self._logged_parts: list[tuple[int, int]] = []  # the sequence and the length of each that needs no frame
         self._has_new_primaries = False  # which wait for the end of this gateway's backlog
         self._sealer = producer.sealer
         self._compared: tuple[EpochRecord | None, ShardMap | None, bool] = (None, None, False)
@@ -98,6 +99,9 @@ class PipelineForwarder:
             self.dispatcher.fail_requests(CUT_OFF_REASON)
         elif self.may_accept(now.monotonic):
             self.dispatcher.send_parts()
+            while self._logged_parts:
+                sequence, row_count = self._logged_parts.pop()
+                self._record_local_reply(sequence, np.full(row_count, REPLAYED, np.uint8))
             if self._has_new_primaries:
                 self._has_new_primaries = False
                 for link in filter(None, map(self._find_link, self.map.peers)):
@@ -121,6 +125,8 @@ class PipelineForwarder:
     def _send_part(self, primary: int, sequence: int, operation: Operation) -> bool:
         if primary == self._producer.core.owner:
             self._incoming.add_operation(operation, partial(self._record_local_reply, sequence))
+        elif self.backup.has_readings(operation):  # a sender to two gateways then costs the primary nothing more
+            self._logged_parts.append((sequence, len(operation.sources)))
         elif (link := self._find_link(primary)) is not None:
             link.send(self.map.create_frame(sequence, operation))
         else:

@@ -8,8 +8,10 @@ import numpy as np
 
 from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
+from ridethrough.solver.jit import compile_kernel
 
 MAX_LOGGED_READINGS = 2**24  # 24 bytes each
+_MULTIPLIER = 0x5851F42D4C957F2D
 _ENTRY_OVERHEAD = 64  # the memory of an entry's objects, in readings
 
 
@@ -51,18 +53,13 @@ class OperationLog:
     def list_operations(self, is_selected: BoolArray) -> list[Operation]:
         return [_select_sources(entry.operation, is_selected) for entry in self._entries]
 
-    def find_replayed_rows(self, operation: Operation, metric_count: int) -> IntArray:
+    def find_replayed_rows(self, operation: Operation) -> IntArray:
         """Return the rows of `operation` that an operation with the same digest has added."""
         if not operation.digest or not (entries := self._by_digest.get(operation.digest)):
             return NO_INDICES
         if any(all(map(np.array_equal, entry.operation[:3], operation[:3])) for entry in entries):
             return np.arange(len(operation.sources))
-        logged = concatenate_operations([entry.operation for entry in entries])
-        both = concatenate_operations([operation, logged])
-        time_ranks = np.unique(both.timestamps, return_inverse=True)[1]
-        keys = (both.sources.astype(np.int64) * (metric_count + 1) + both.metrics) * len(time_ranks) + time_ranks
-        row_count = len(operation.sources)
-        return np.intersect1d(keys[:row_count], keys[row_count:], return_indices=True)[1].astype(np.int64)
+        return match_readings([entry.operation for entry in entries], operation)
 
     def _remove_oldest(self) -> Operation:
         operation = self._entries.popleft().operation
@@ -76,6 +73,35 @@ class OperationLog:
         entries, self._entries, self._by_digest, self._size = self._entries, deque(), {}, 0
         for entry in entries:
             self.add_operation(rewrite(entry.operation))
+
+
+def match_readings(logged: list[Operation], operation: Operation) -> IntArray:
+    """Return the first row of `operation` with the source, metric and timestamp of each reading in `logged`."""
+    both = concatenate_operations([*logged, operation])
+    logged_count = len(both.sources) - len(operation.sources)
+    slots, rows = np.zeros(1 << (2 * logged_count).bit_length(), np.int32), np.empty(logged_count, np.int64)
+    series = both.sources.astype(np.int64) + (both.metrics.astype(np.int64) << 40)
+    return rows[: _match_rows(series, both.timestamps, logged_count, slots, rows)]
+
+
+@compile_kernel
+def _match_rows(series: IntArray, timestamps: IntArray, logged_count: int, slots: IndexArray, rows: IntArray) -> int:
+    """A hash join of the first `logged_count` rows with the others. A slot has a row plus 1, negated once matched."""
+    match_count, mask = 0, np.uint64(len(slots) - 1)
+    for row in range(len(series)):
+        word = (np.uint64(series[row]) * np.uint64(_MULTIPLIER) ^ np.uint64(timestamps[row])) * np.uint64(_MULTIPLIER)
+        slot = word >> np.uint64(32) & mask
+        while slots[slot]:
+            other = abs(slots[slot]) - 1
+            if series[other] == series[row] and timestamps[other] == timestamps[row]:
+                break
+            slot = (slot + np.uint64(1)) & mask
+        if row < logged_count:
+            slots[slot] = row + 1
+        elif slots[slot] > 0:
+            slots[slot], rows[match_count] = -slots[slot], row - logged_count
+            match_count += 1
+    return match_count
 
 
 def _select_sources(operation: Operation, is_selected: BoolArray) -> Operation:

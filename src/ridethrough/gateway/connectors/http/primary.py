@@ -131,11 +131,13 @@ class Primary:
         if any(shard_map.routes[label].primary != self._producer.core.owner for label in labels):
             reply(None)
             return
-        replayed = self.log.find_replayed_rows(operation, len(shard_map.view.graph.metrics))
-        outcomes = np.full(len(replayed), REPLAYED, np.uint8)
+        replayed = self.log.find_replayed_rows(operation)
+        outcomes = np.full(len(operation.sources) if len(replayed) else 0, REPLAYED, np.uint8)
         if len(replayed) < len(operation.sources):
+            rows = np.delete(np.arange(len(outcomes)), replayed) if len(replayed) else None
+            new = operation if rows is None else operation.select_rows(rows)
             try:
-                outcomes = self._producer.add_readings(operation, now)
+                new_outcomes = self._producer.add_readings(new, now)
             except RidethroughError as error:
                 if str(error) != self._logged_error:
                     self._logged_error = str(error)
@@ -143,9 +145,11 @@ class Primary:
                 reply(np.full(len(operation.sources), FAILED, np.uint8))
                 return
             if shard_map.peers or operation.origin is None:  # its gateway may be about to join
-                self._replicate_readings(operation, outcomes, labels, now)
-            if len(outcomes):
-                outcomes[replayed] = REPLAYED
+                self._replicate_readings(new, new_outcomes, labels, now)
+            if rows is None:
+                outcomes = new_outcomes
+            else:
+                outcomes[rows] = new_outcomes if len(new_outcomes) else Outcome.ACCEPTED
         if len(operation.watermark_sources):
             with suppress(RidethroughError):  # the producer has failed, so no window can be sealed
                 self._producer.apply_watermark(operation, now)
