@@ -71,7 +71,7 @@ def test_a_window_that_the_predecessor_has_sealed_is_late_for_its_successor(clus
         first.close() if ending == "close" else first.crash(ending == "power loss")
     second = cluster.open_producer(**options)
     second.set_watermark(1)
-    report = second.send(ALL, 1.5, 10.0)
+    report = second.send(ALL, 1.01, 10.0)
     assert (report.late, report.accepted) == (4, 2)
     second.set_watermark(2)
     assert cluster.get_result(1) == (ALL, 24.0)
