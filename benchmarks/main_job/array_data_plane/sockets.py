@@ -10,6 +10,7 @@ import mmap
 import multiprocessing
 import os
 import signal
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -40,10 +41,10 @@ class Node:
         self._network, self._ports, self._is_urgent = network, ports, acknowledges_each_frame
         self._peers, self._logs = {}, {}
 
-    def connect_peer(self, destination):
+    def connect_peer(self, destination, log=None):
         """A destination is a worker's slot as a string, or else the subscriber."""
         link = self._network.connect(f"127.0.0.1:{self._ports[int(destination) if type(destination) is str else -1]}")
-        self._logs[link] = SendLog()
+        self._logs[link] = log or SendLog()
         self._peers[destination] = link, self._logs[link]
         return self._peers[destination]
 
@@ -63,7 +64,11 @@ class Node:
             self.accept_frame(message, now)
 
     def handle_close(self, link, now):
-        """Nothing reconnects, so a lost link shows as lost coverage."""
+        for destination in [key for key, (other, _) in self._peers.items() if other is link]:
+            print(f"reconnecting to {destination}", file=sys.stderr)
+            new_link, log = self.connect_peer(destination, self._logs.pop(link))
+            for frame in log.restart_link(now.monotonic):
+                new_link.send(frame)
 
 
 class WorkerNode(Node):
@@ -205,8 +210,12 @@ def run_on_sockets(workload, arguments, frame_count):
                 raise AssertionError("the subscriber has failed its check, or has stopped")
             results, worker_bytes = connection.recv(), read_proportional_bytes(workers)
         finally:
-            for process in filter(lambda process: process.pid, processes):
+            started = [process for process in processes if process.pid]
+            for process in started:
+                os.kill(process.pid, signal.SIGSTOP)  # so that none reconnects to a killed one
+            for process in started:
                 process.kill()
+            for process in started:
                 process.join()
     window_ms, deadline_ms = workload.graph.window_ms, workload.graph.deadline_ms
     ends = range(math.ceil(start_time * 1000 / window_ms) * window_ms, int(end_time * 1000), window_ms)

@@ -26,6 +26,7 @@ ROW_COUNT, ROW_SUM, ROW_MINIMUM, ROW_MAXIMUM, ROW_SQUARES, ROW_X_SUM, ROW_Y_SUM 
 
 RECORD_OPERATOR, RECORD_SEQUENCE, RECORD_STAGE, RECORD_ENTRY_COUNT, RECORD_MEAN_COUNT, RECORD_HEADER_WIDTH = range(6)
 COUNT, SUM, MINIMUM, MAXIMUM, SQUARES, TOTAL, X_SUM, Y_SUM, MOMENT_WIDTH = range(9)
+MAX_COUNT = 2.0**53
 MAX_MOMENT = 1e250  # above the squares of any readings that a producer accepts, and far from an overflow
 
 # The kinds of an entry. Its indices are sources, except that ABSENT names a group from which no record has arrived.

@@ -280,3 +280,14 @@ def test_a_fence_names_the_latest_window_with_a_row_from_an_owner():
     fences = plane.workers["1"].describe_fences(VERSION[1].schema_digest, BitMap(range(4)))
     assert fences == (Fence(BitMap([1]), START_NS + 2 * 10**9), Fence(BitMap([0]), START_NS + 10**9))
     assert plane.workers["1"].describe_fences(b"unknown", BitMap([0])) is None
+
+
+def test_extreme_moments_of_a_sender_never_make_an_honest_worker_s_record_invalid():
+    plane = start_plane(views := make_epoch())
+    for address, frame in create_all_frames(views):
+        rows = np.frombuffer(frame.rows).reshape(2, 7).copy()
+        rows[:, 1:] = np.array([[2.0**53, 1, -1, 1, 1, 1], [2.0**53, 1, 1, 1, 1, -1]])
+        rows[:, 2:] *= wire.MAX_MOMENT
+        plane.queue.append((address, replace(frame, rows=rows.tobytes())))
+    plane.run_until(1.0)
+    assert plane.get_result().metrics["value"].sum == wire.MAX_MOMENT

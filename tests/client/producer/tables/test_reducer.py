@@ -226,3 +226,12 @@ def test_fence_times_describe_what_was_sealed_and_accepted_and_a_restart_gives_i
     add_readings(reducer, 0, [2.5, 3.5])
     sealed = reducer.advance_watermark(START_NS + 4 * SECOND, np.array([0]), START_TIME + 4)
     assert describe_sealed(sealed) == {(2, 0): "incomplete", (3, 0): 1}
+
+
+def test_a_window_whose_readings_expired_is_not_whole_after_the_clock_steps_back():
+    reducer = open_reducer()
+    add_readings(reducer, 0, [0.2])
+    reducer.report_unsealed(START_TIME + 1, START_TIME + 2.4)
+    assert add_readings(reducer, 0, [0.7]) == [Outcome.ACCEPTED]
+    sealed = reducer.advance_watermark(START_NS + SECOND, np.array([0]), START_TIME + 1)
+    assert describe_sealed(sealed) == {(0, 0): "incomplete"}

@@ -188,7 +188,9 @@ def report_unsealed(state: State, window: int, window_ns: int, expiry_ns: int, r
             is_observed |= series[index, layout.FIRST_TIME] != NEVER
             if series[index, layout.LATEST_CELL] != NO_CELL:
                 expired = _detach_cells(series, cells, index, expiry_ns)
-                counters[layout.UNSEALED_COUNT] += _free_cells(series, cells, arena, counters, index, expired)
+                if expired != NO_CELL:  # the gap matters only if the clock steps back
+                    counters[layout.UNSEALED_COUNT] += _free_cells(series, cells, arena, counters, index, expired)
+                    sources[source, layout.GAP_END] = max(sources[source, layout.GAP_END], expiry_ns)
                 cell = series[index, layout.LATEST_CELL]
                 while cells[cell, layout.START] > window * window_ns:
                     cell = cells[cell, layout.NEXT_CELL]

@@ -38,7 +38,7 @@ def _are_moments_valid(values: FloatArray, start: int, width: int) -> bool:
     count = values[start + wire.COUNT]
     if count == 0:
         return True
-    is_valid = 1 <= count <= 2.0**53 and count == math.floor(count) and values[start + wire.SQUARES] >= 0
+    is_valid = 1 <= count <= wire.MAX_COUNT and count == math.floor(count) and values[start + wire.SQUARES] >= 0
     for index in range(start + 1, start + width):
         is_valid &= abs(values[index]) <= wire.MAX_MOMENT
     return bool(is_valid)
@@ -69,6 +69,15 @@ def _merge_moments(
     target[offset + wire.TOTAL] += total
     target[offset + wire.X_SUM] = previous_x + x
     target[offset + wire.Y_SUM] += y
+
+
+@compile_inline
+def _clamp_moments(values: FloatArray, start: int, stop: int) -> None:
+    """Only a faulty sender's moments overflow. They must not make the receiver refuse this worker's whole frame."""
+    for index in range(start, stop):
+        limit = wire.MAX_COUNT if (index - start) % wire.MOMENT_WIDTH == wire.COUNT else wire.MAX_MOMENT
+        if not abs(values[index]) <= limit:
+            values[index] = -limit if values[index] < 0 else limit
 
 
 @compile_inline
@@ -356,6 +365,7 @@ def _write_record(
                 _merge_moments(values, target, values, first, total, x, y, is_angle[metric])
         _copy_words(state, end, state, data + fixed_width, state[data + wire.RECORD_ENTRY_COUNT])
         end += state[data + wire.RECORD_ENTRY_COUNT]
+    _clamp_moments(values, first_moment, start + fixed_width)
     first_mean = end
     if records[record, layout.HAS_MEANS]:
         for link in range(nodes[node, layout.NODE_EDGE_START], nodes[node, layout.NODE_INPUT_START]):
