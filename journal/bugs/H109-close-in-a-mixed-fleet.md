@@ -8,3 +8,6 @@
 
 **Fix:** None in the code: the old worker lacks those readings, so covering the window would be W94, a wrong result. The upgrade steps now
 put the workers before producers and gateways, which avoids the trigger. No test has workers of both versions and redundant producers.
+
+**Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
+A closing producer hands nothing over, and no fleet mixes protocol versions.

@@ -32,3 +32,6 @@ alternated on an otherwise idle VM, whose host was busy at times. No checked res
 | It returns | 0 to 0.15 | 0.09 to 1.8 |
 
 In an earlier series, 62745e0 lost up to 0.77 at a return and once timed out, on a starved VM. W101's fix is kept, because its wrong results are worse.
+
+**Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
+A lagging or returning replica sends each window once and never its raw readings, and no leaf waits for it (`tests/worker/test_replicas.py`).

@@ -37,3 +37,6 @@ On real processes, both of the tester's cases have 16 of 16 windows, at about 81
 
 **Tests:** `tests/worker/test_wait_times.py`, whose `test_a_slow_consumer_covers_one_waiting_source_among_many` is expected to fail, and
 `tests/worker/test_unreported_parts.py::test_a_split_source_does_not_wait_longer_for_a_producer_that_has_closed`
+
+**Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
+No complete copy waits any longer, and predictions are gone. `tests/worker/test_replicas.py` runs the slow operators.

@@ -28,7 +28,7 @@ Cost: after such a pause, the window is sealed one reading later. That wait ends
 remaining time. Irregular sources jump in many windows, so theirs ends at 35%, and leaves time for slow operators and a failover.
 Of 1,500 random senders with pauses, losses or irregular readings, the same number sealed in time (1,398), on average 16 ms later.
 
-**Still open.** No fix is possible if the next reading comes after the result is due. Take readings at 0, 100 and 200 ms, and one of
+**What the waits left open.** No fix is possible if the next reading comes after the result is due. Take readings at 0, 100 and 200 ms, and one of
 1,200 ms that arrives at 1,200 ms, with the result due at 1,900 ms. In one run the source paused and sends nothing more, and its window
 must be covered with 3 readings. In the other, the sender stalled, the fourth timestamp is wrong, and seven more readings of the window
 arrive at 1,950 ms. Every process has the same input in both runs until after the result.
@@ -37,15 +37,9 @@ Two cases could be narrowed only by delaying correct senders, so they remain too
 above. The other is a wrong timestamp that continues the previous interval exactly, as the sealing reading of every regular source
 does. In all three, the omitted readings are refused as `late`, so the sender learns of them.
 
-**Tests:**
+**Final fix:** The proof above assumed that the paused source must be covered. It no longer is: a jump of a regular source seals
+nothing, and the window counts only if the backlog or a watermark arrives. That replaced all of the waits; see
+[the design decision](../deleted-reconciliation.md) for its costs. A wrong timestamp of an irregular source, or one that continues the
+usual interval, still seals, and the omitted readings are refused as `late`.
 
-- `tests/client/producer/test_sealer.py::test_one_future_timestamp_affects_no_other_reading`
-- `tests/client/producer/test_sealer.py::test_one_future_timestamp_seals_nothing_between_two_batches`
-- `tests/client/producer/test_sealer.py::test_one_leading_timestamp_of_a_lagging_sender_truncates_no_window`
-- `tests/client/producer/test_sealer.py::test_a_jump_that_nothing_refutes_seals_before_the_deadline_or_on_close`
-- `tests/client/producer/test_sealer.py::test_a_timestamp_that_leads_by_one_interval_truncates_no_window`
-- `tests/client/producer/test_sealer.py::test_a_leading_timestamp_at_any_position_truncates_no_window`
-- `tests/client/producer/test_sealer.py::test_a_leading_timestamp_that_arrives_as_late_as_it_leads_truncates_no_window`
-- `tests/client/producer/test_sealer.py::test_a_stalled_sender_that_resumes_with_a_wrong_timestamp_truncates_no_window`
-- `tests/client/producer/test_sealer.py::test_a_source_that_resumes_after_a_pause_seals_its_window_in_time`
-- `tests/client/producer/test_sealer.py::test_a_wrong_timestamp_whose_next_reading_follows_the_result_truncates_no_window` (expected to fail)
+**Tests:** `tests/client/producer/test_jumps.py`, and the tests of future timestamps in `tests/client/producer/test_sealer.py`.

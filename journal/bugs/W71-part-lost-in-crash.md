@@ -57,3 +57,6 @@ suffice, since a power domain takes gateways and workers together. C37.118 has n
 - `tests/worker/test_unreported_parts.py::test_a_successor_with_a_late_first_reading_covers_the_window_after_a_close`
 - `tests/worker/test_unreported_parts.py::test_a_sender_that_moves_from_a_crashed_producer_does_not_cover_that_window`
 - `tests/worker/test_unreported_parts.py::test_a_sender_that_moves_from_a_producer_that_crashes_with_its_leaf_does_not_cover_that_window` (expected to fail)
+
+**Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
+A crashed owner's successor covers only windows that it observed whole or replayed (`tests/worker/test_succession.py`).

@@ -38,3 +38,6 @@ Waiting until the deadline for every source would narrow this, but leave no time
 part either: a third run, in which B is the source's only producer and lags, looks the same to B.
 
 **Tests:** `tests/worker/test_lagging_parts.py`
+
+**Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
+Only a recorded owner accepts a source's readings, so no unknown part can lag (`tests/worker/test_succession.py`).

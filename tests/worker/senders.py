@@ -30,16 +30,19 @@ class Schedule:
     fields: dict = field(default_factory=dict)  # of the pipeline
     watermark_ticks: int = 0  # with each reading, its producer gets the latest multiple of this as a watermark
     window_count: int = 7
+    allowed_lateness_ms: int = 100
 
 
 class Senders(DataPlane):
     """Four producers and four workers. The first source is the one that is sent."""
 
-    def __init__(self, schedule, is_redundant, **options):
+    def __init__(self, schedule, is_redundant):
         pipeline = make_pipeline(1, 1)
         pipeline = replace(pipeline, operators=pipeline.operators[:2], outputs=(Output("root"),))
         self.pipeline, self.schedule = replace(pipeline, **schedule.fields), schedule
-        super().__init__(self.pipeline, 4, 4, is_redundant=is_redundant, **options)
+        super().__init__(
+            self.pipeline, 4, 4, is_redundant=is_redundant, allowed_lateness_ms=schedule.allowed_lateness_ms
+        )
         self.results = self.add_subscriber().add_subscription("root").results
         self.cores, self.accepted = list(self.producers), set()  # timestamps in milliseconds
         self._queues, self._stalled, self._undeployed = defaultdict(list), set(), None

@@ -60,7 +60,9 @@ MOVES = {
     "close_with_watermarks": create_close(35, watermark_ticks=10),
     "close_after_seal": create_close(30, {30: [("send_watermark", 0, 3000), ("close", 0)]}, (), watermark_ticks=10),
     "close_and_replay": create_close(35, {35: [("close", 0), ("replay_readings", 1, 2900, 3500)]}),
-    "close_with_open_windows": create_close(35, fields={"deadline_ms": 10_000}),
+    "close_with_open_windows": create_close(
+        45, (), (2, 3, 4), fields={"deadline_ms": 10_000}, allowed_lateness_ms=2000
+    ),
     "close_and_delayed_reading": create_close(27, {27: [("close", 0), ("queue_reading", 1, 1990)]}),
     **{
         f"close_and_{change}_{tick}": create_close(43, CHANGES[change](tick))
