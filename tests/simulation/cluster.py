@@ -25,6 +25,7 @@ from tests.simulation.store import StoreClient, VirtualStore
 # Each producer's share index, share count and redundancy. The other modes are those of `receivers.INGESTIONS`.
 PRODUCER_SHARES = {"single": [(0, 1, False)], "split": [(0, 2, False), (1, 2, False)], "redundant": [(0, 1, True)] * 2}
 SUBSCRIPTIONS = (("root", 1.0), ("classifier", 1.0), ("root", 0.6))  # output and min_coverage
+CLAIM_TIMEOUT = 5.0
 UNUSED_ETCD_CONFIG = EtcdConfig([EtcdMember("unused", "", "http://127.0.0.1:1")], 0, external=True)
 
 
@@ -95,12 +96,15 @@ class VirtualCluster:
                 return f"{host.name} has not loaded epoch {epoch.number}"
         return None if len(self.list_leaders()) == 1 else f"{len(self.list_leaders())} placers lead"
 
-    def find_pending_claim(self):
-        ownership = self.monitor.head.find_ownership(workload.MAIN_PIPELINE)
-        for host in () if self.senders else self.producers:
-            if not ownership.find_sources(host.process.node.owner):
-                return f"{host.name} owns no source"
-        return self.find_control_plane_defect()
+    def wait_for_claims(self):
+        """Call this in a script that counts epochs from its start, because the producers' first claims add some."""
+        end_time = self.scheduler.time + CLAIM_TIMEOUT
+        while self.find_control_plane_defect() or not all(
+            self.monitor.head.find_ownership(workload.MAIN_PIPELINE).find_sources(host.process.node.owner)
+            for host in self.producers
+        ):
+            assert self.scheduler.time < end_time
+            self.scheduler.run_for(0.05)
 
     def find_defect(self, start_wall_time):
         """Return why service is not fully restored for a window that ends after `start_wall_time`, or None."""

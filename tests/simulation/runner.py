@@ -49,7 +49,7 @@ class RecoveryTimeoutError(Exception):
 
 
 def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_type=Monitor):
-    """`script(cluster)` runs after the deployment and the producers' claims, before the faults of `schedule`."""
+    """`script(cluster)` runs after the deployment, before the faults of `schedule`."""
     scheduler = Scheduler(schedule.seed)
     monitor = monitor_type(scheduler)
     simulation = Simulation(cluster_type(schedule, scheduler, monitor))
@@ -118,7 +118,6 @@ class Simulation:
         cluster.start_clients(workload.MAIN_PIPELINE)
         self._wait_until_resolved(cluster.find_control_plane_defect)
         if script is not None:
-            self._wait_until_resolved(cluster.find_pending_claim)  # so that it can count on its own epochs
             script(cluster)
         self._run_faults(schedule.faults)
         if schedule.restores_backup:

@@ -99,6 +99,7 @@ def test_relays_show_that_an_epoch_on_one_absent_disk_was_not_acknowledged(liste
     """`listener_count` of the three remaining placers hear of that epoch."""
 
     def lose_only_copy(cluster):
+        cluster.wait_for_claims()
         network, run_for, (leader,) = cluster.network, cluster.scheduler.run_for, cluster.list_leaders()
         others, number = [host for host in cluster.placers if host is not leader], cluster.monitor.head.number
         run_for(1.0)

@@ -110,6 +110,7 @@ def fetch_status_epoch(core):
 
 def test_restored_placers_answer_no_status_with_the_backups_epoch():
     def restore_backup(cluster):
+        cluster.wait_for_claims()
         backup = dict(cluster.store.values)
         cluster.administrator.deploy_pipeline(workload.build_main_pipeline(cluster.schedule, 1))
         cluster.scheduler.run_for(1.0)
@@ -251,6 +252,7 @@ def test_quarantine_survives_a_leader_change():
 
 def test_graceful_stop_is_not_recorded_as_a_failure():
     def stop_worker(cluster):
+        cluster.wait_for_claims()
         host = cluster.workers[0]
         host.process.call_later(0, host.process.node.leave_cluster)
         cluster.scheduler.run_for(0.5)
@@ -403,6 +405,7 @@ def test_a_follower_reads_only_the_blobs_that_it_lacks_and_each_once(monkeypatch
         return read_blob(log, digest)
 
     def update_pipeline(cluster):
+        cluster.wait_for_claims()
         [leader], [previous] = cluster.list_leaders(), cluster.monitor.head.deployments
         monkeypatch.setattr(EpochLog, "read_blob", count_read)
         cluster.store.extra_delay = 0.1

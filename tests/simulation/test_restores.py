@@ -65,6 +65,7 @@ def run_script(script, **fields):
 @pytest.mark.parametrize("has_restore_file", [False, True])
 def test_an_empty_store_is_not_founded_while_a_process_holds_an_epoch(holder, has_restore_file):
     def lose_disk(cluster):
+        cluster.wait_for_claims()
         backup, number = dict(cluster.store.values), cluster.monitor.head.number
         cluster.scheduler.run_for(1.0)
         cluster.replace_disk({}, cluster.workers if holder == "clients" else (), backup if has_restore_file else None)
