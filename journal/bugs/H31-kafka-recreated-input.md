@@ -12,5 +12,5 @@ s from a broker with further messages is reported and replaced.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written`
-- `tests/gateway/kafka/test_log_faults.py::test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap`

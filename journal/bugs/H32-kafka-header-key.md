@@ -11,4 +11,4 @@ used without its headers.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_a_header_key_that_is_not_utf_8_is_ignored`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_header_key_that_is_not_utf_8_is_ignored`

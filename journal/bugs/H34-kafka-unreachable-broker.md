@@ -12,6 +12,6 @@ metadata was never refreshed.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_an_unreachable_broker_is_reported_and_blocks_only_its_partitions`
-- `tests/gateway/kafka/test_log_faults.py::test_an_unreachable_broker_blocks_no_output_of_another_partition`
-- `tests/gateway/kafka/test_log_faults.py::test_an_added_partition_is_read`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_an_unreachable_broker_is_reported_and_blocks_only_its_partitions`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_an_unreachable_broker_blocks_no_output_of_another_partition`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_an_added_partition_is_read`

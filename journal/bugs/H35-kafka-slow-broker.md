@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/gateway/kafka/test_brokers.py::test_a_paused_broker_delays_no_other_partition`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_a_paused_broker_delays_no_other_partition`

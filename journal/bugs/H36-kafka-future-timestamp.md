@@ -11,4 +11,4 @@ and declares a gap up to the message that it finds.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_a_message_with_a_future_timestamp_causes_no_replay_of_the_history_after_it`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_message_with_a_future_timestamp_causes_no_replay_of_the_history_after_it`

@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_an_expired_message_causes_no_seek`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_an_expired_message_causes_no_seek`

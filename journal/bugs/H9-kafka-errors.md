@@ -12,7 +12,7 @@ it unreported.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_brokers.py::test_a_fatal_producer_error_restarts_only_the_output`
-- `tests/gateway/kafka/test_brokers.py::test_an_open_transaction_is_reported_and_blocks_only_its_partition`
-- `tests/gateway/kafka/test_brokers.py::test_the_output_follows_a_paused_broker_s_replacement`
-- `tests/gateway/kafka/test_brokers.py::test_a_denied_read_is_reported_as_unauthorized_until_it_is_granted`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_a_fatal_producer_error_restarts_only_the_output`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_an_open_transaction_is_reported_and_blocks_only_its_partition`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_the_output_follows_a_paused_broker_s_replacement`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_a_denied_read_is_reported_as_unauthorized_until_it_is_granted`

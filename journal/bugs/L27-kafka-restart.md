@@ -12,4 +12,4 @@ count still loses the oldest open window.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_brokers.py::test_an_expired_reading_shows_that_a_replayed_window_is_whole`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_an_expired_reading_shows_that_a_replayed_window_is_whole`

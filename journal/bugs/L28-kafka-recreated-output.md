@@ -13,4 +13,4 @@ back, and would be written twice.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written`

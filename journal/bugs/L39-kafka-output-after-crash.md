@@ -11,4 +11,4 @@ topic has no result of the last hour, or cannot be read.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_a_new_sink_writes_the_archived_results_that_its_predecessor_had_queued`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_new_sink_writes_the_archived_results_that_its_predecessor_had_queued`

@@ -20,5 +20,5 @@ that was read makes the sink read again.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_a_new_sink_writes_an_old_backlog_without_a_recent_message_or_a_new_result`
-- `tests/gateway/kafka/test_log_faults.py::test_a_sink_that_read_its_topic_without_a_result_repeats_no_older_window`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_new_sink_writes_an_old_backlog_without_a_recent_message_or_a_new_result`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_sink_that_read_its_topic_without_a_result_repeats_no_older_window`

@@ -6,4 +6,4 @@
 
 **Cause and fix:** Those of [L67](L67-kafka-backlog-without-a-recent-message.md). The tester's script passes in both forms.
 
-**Test:** `tests/gateway/kafka/test_log_faults.py::test_a_new_sink_writes_an_old_backlog_without_a_recent_message_or_a_new_result`
+**Test:** `tests/gateway/connectors/kafka/test_log_faults.py::test_a_new_sink_writes_an_old_backlog_without_a_recent_message_or_a_new_result`

@@ -8,4 +8,4 @@
 
 **Fix:** It has a start for each output, and is rewritten when one is added. The tester's script passes.
 
-**Test:** `tests/gateway/kafka/test_backlog.py::test_the_record_has_the_first_queued_window_of_each_output_across_restarts`
+**Test:** `tests/gateway/connectors/kafka/test_backlog.py::test_the_record_has_the_first_queued_window_of_each_output_across_restarts`

@@ -15,4 +15,4 @@ only the first run's one afterwards.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_a_restarted_reader_holds_no_thread_local_key_until_a_garbage_collection`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_restarted_reader_holds_no_thread_local_key_until_a_garbage_collection`

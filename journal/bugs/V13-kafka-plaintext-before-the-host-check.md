@@ -18,5 +18,9 @@ Running clients also followed a leader that was advertised later, for good. The 
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_no_client_is_created_while_a_broker_advertises_a_remote_host`
-- `tests/gateway/kafka/test_log_faults.py::test_running_clients_stop_when_a_leader_advertises_an_unchecked_host`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_no_client_is_created_while_a_broker_advertises_a_remote_host`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_running_clients_stop_when_a_leader_advertises_an_unchecked_host`
+
+**Why the limit remains:** Only librdkafka's `connect_cb` or `resolve_cb` could refuse a connection before its first byte. The Python
+client 2.16 sets neither, and the library has no property for a bind address or a list of hosts. A plugin could set them, but needs a compiled
+shared object. Writing the callback into a running client through ctypes would depend on the layout of private structures. Neither was built.

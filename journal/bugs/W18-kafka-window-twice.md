@@ -48,7 +48,7 @@ all results by `connections.max.idle.ms`, 10 minutes by default.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_brokers.py::test_a_restarted_gateway_writes_no_window_twice`
-- `tests/gateway/kafka/test_earlier_writes.py`
-- `tests/gateway/kafka/test_log_faults.py::test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark`
-- `tests/gateway/kafka/test_log_faults.py::test_a_request_that_arrives_after_the_successor_s_write_repeats_no_window` (expected to fail)
+- `tests/gateway/connectors/kafka/test_brokers.py::test_a_restarted_gateway_writes_no_window_twice`
+- `tests/gateway/connectors/kafka/test_earlier_writes.py`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_request_that_arrives_after_the_successor_s_write_repeats_no_window` (expected to fail)

@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/gateway/kafka/test_brokers.py::test_a_redeployed_pipeline_reads_its_open_window_again`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_a_redeployed_pipeline_reads_its_open_window_again`

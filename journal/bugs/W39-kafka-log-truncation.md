@@ -12,5 +12,5 @@ and the case still failed on a Kafka 3.9 broker that is its own controller.
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_an_offset_that_was_reused_in_one_leader_epoch_is_a_gap`
-- `tests/gateway/kafka/test_log_faults.py::test_a_truncated_log_is_a_gap_and_an_intact_one_is_none`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_an_offset_that_was_reused_in_one_leader_epoch_is_a_gap`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_truncated_log_is_a_gap_and_an_intact_one_is_none`

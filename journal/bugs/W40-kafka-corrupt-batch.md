@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/gateway/kafka/test_log_faults.py::test_a_batch_with_a_wrong_checksum_is_a_gap_and_blocks_no_later_message`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_batch_with_a_wrong_checksum_is_a_gap_and_blocks_no_later_message`

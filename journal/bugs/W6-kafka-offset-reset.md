@@ -14,4 +14,4 @@ covered a window with 4 of 10 readings; now two windows are uncovered and the ot
 
 **Tests:**
 
-- `tests/gateway/kafka/test_brokers.py::test_a_window_with_deleted_messages_is_not_covered`
+- `tests/gateway/connectors/kafka/test_brokers.py::test_a_window_with_deleted_messages_is_not_covered`
