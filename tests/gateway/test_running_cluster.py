@@ -27,6 +27,8 @@ from ridethrough.gateway.config import (
     PmuChannel,
     PmuConfig,
 )
+from ridethrough.gateway.connectors.c37118.frames import FrameType
+from ridethrough.gateway.connectors.c37118.frames import encode_frame as encode_raw_frame
 from ridethrough.gateway.connectors.http.handlers import IngestHandlers
 from ridethrough.gateway.inputs import InputRegistry
 from ridethrough.gateway.kernels import load_kernels
@@ -269,7 +271,8 @@ async def test_pmu_readings_count_once_through_redundant_streams_bad_frames_and_
         events = await stack.enter_async_context(gateway.open_stream("pmu"))
         await check_results_until(time.time() + 0.5)
         primary.send_bytes(encode_data(configuration, make_blocks(0), timestamp_ns=YEAR_2099_NS))
-        backup.send_bytes(b"GET / HTTP/1.1\r\n\r\n")
+        primary.send_bytes(b"GET / HTTP/1.1\r\n\r\n")
+        backup.send_bytes(encode_raw_frame(FrameType.DATA, STREAM_ID + 1, 0, 0, b""))
         await check_results_until(time.time() + 0.5)
         primary.reset_connections()
         backup.reset_connections()
@@ -279,6 +282,7 @@ async def test_pmu_readings_count_once_through_redundant_streams_bad_frames_and_
         assert [await gateway.read_metric("pmu_up", address=device.address) for device in devices] == [1, 1, 0]
         assert await gateway.read_metric("readings_total", outcome="future") == 6
         assert await gateway.read_metric("dropped_messages_total", reason="malformed") == 1
+        assert await gateway.read_metric("dropped_messages_total", reason="checksum") == 1
 
 
 @pytest.mark.parametrize("interruption", ["restart", "redeploy"])

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 
 from ridethrough.gateway.config import PmuConfig
-from ridethrough.gateway.connectors.c37118.fields import find_refused_channels
+from ridethrough.gateway.connectors.c37118.health import report_health
 from ridethrough.gateway.connectors.c37118.receiver import CLOSED_BY_DEVICE, PROTOCOL, SHED, FrameReceiver
 from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
 from ridethrough.gateway.ingest import PipelineInput
@@ -33,15 +33,13 @@ async def receive_pmu_streams(
     pipeline: PipelineInput, configs: Sequence[PmuConfig], standby: StandbyMonitor, metrics: GatewayMetrics
 ) -> None:
     """Feed `pipeline` from the devices in `configs` until cancelled."""
-    schema = pipeline.get_schema()
-    for problem in {text for config in configs for text in find_refused_channels(config, schema).values()}:
-        logger.error("refused a PMU channel", extra={"pipeline": pipeline.name, "cause": problem})
     receiver = FrameReceiver(pipeline, configs, metrics)
     receiver.decoder.allowed_lateness_ms = pipeline.allowed_lateness_ms
     connector = _Connector(receiver, standby, metrics)
     async with asyncio.TaskGroup() as tasks:
         for device, config in enumerate(configs):
             tasks.create_task(connector.maintain_connection(device, config))
+        tasks.create_task(report_health(pipeline, configs, receiver.health))
         await receiver.receive_frames()
 
 

@@ -20,6 +20,7 @@ from ridethrough.gateway.connectors.c37118.polling import CLOSED, SocketPoller
 from ridethrough.gateway.connectors.c37118.session import PmuSession
 from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.ingest import PipelineInput
+from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets
 from ridethrough.model.epoch.owners import InputKey, InputKind
@@ -50,6 +51,7 @@ class Connection:
 class FrameReceiver:
     def __init__(self, pipeline: PipelineInput, configs: Sequence[PmuConfig], metrics: GatewayMetrics) -> None:
         self.decoder = FrameDecoder(len(configs))
+        self.health = InputHealth("readings")
         self._pipeline = pipeline
         self._configs = configs
         self._metrics = metrics
@@ -245,7 +247,16 @@ class FrameReceiver:
         decoded = self.decoder.decode_frames(data, frames, pipeline.required_metrics, window_ns, times)
         if late_count := decoded.unusable_counts["late"]:
             pipeline.record_lag(self._stream, late_count, int(self.decoder.devices["previous_ns"][frames[:, 0]].max()))
+        self._record_outcomes(decoded, int(frames[-1, 0]) if len(frames) else 0)
         return decoded
+
+    def _record_outcomes(self, decoded: DecodedFrames, last_device: int) -> None:
+        """Shedding has its own alert."""
+        now, counts = time.monotonic(), decoded.unusable_counts
+        self.health.record_use(len(decoded.readings.sources) + counts["shed"], now)
+        for cause, count in counts.items():
+            if count and cause != "shed":
+                self.health.record_refusal(cause, count, f"in a poll of {self._configs[last_device].address}", now)
 
     def _send_commands(self, device: int) -> None:
         connection, now = self._connections[device], time.monotonic()
