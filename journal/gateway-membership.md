@@ -55,8 +55,9 @@ The first design put the lease into a reply to each heartbeat. Gateways that are
 heartbeats, so pings replaced it.
 
 **What remains.** If a gateway and two of its three relays are cut off together from the placers, it cannot tell that from
-the placers' outage, and goes on acknowledging readings that the new owner lacks. The relays are in different thirds of the
-fleet, so that takes a partition of several clusters. Ingestion without placers and safety in that partition exclude each other.
+the placers' outage, and goes on acknowledging readings that the new owner lacks. At first the relays came from any third of
+the fleet, so two could share the gateway's own power domain. They now share none of its domains if any relay does not, so that takes a
+partition of several domains, or a gateway without a `cluster`. Ingestion without placers and safety in that partition exclude each other.
 
 ## Shards
 

@@ -9,7 +9,7 @@ from ridethrough.transport.feed import encode_update
 from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.messages import GatewayHeartbeat, Pong
 from ridethrough.transport.node import Instant, ProtocolError
-from tests.epochs import RecordingNetwork
+from tests.epochs import RecordingNetwork, replace_epoch_fields
 from tests.placer.gateways.fleet import Fleet, make_member
 from tests.transport.test_keychain import DIGESTS, PLACERS, connect_to_placer, make_placer
 
@@ -94,6 +94,19 @@ def test_the_relays_renew_the_lease_without_placers():
     assert not membership.has_lease(now)
     answer_pings(membership, pinged, relays[1:2], now)
     assert membership.has_lease(now) and not membership.hears_placers(now)
+
+
+@pytest.mark.parametrize("position", [0.0, 0.5, 0.99])
+def test_no_watched_relay_is_cut_off_with_the_gateway_s_domain(position):
+    membership = Membership(make_config(), network := RecordingNetwork())
+    membership.probe.follower.relay_position = position
+    membership.advance(Instant(0, 0))
+    record = Fleet(make_member(0, membership.owner), make_member(1)).state.record
+    last = len(record.epoch.cluster_names) - 1
+    record = replace_epoch_fields(record, cluster_domains=((0,),) * last + ((1,),))
+    membership.handle_message(network.links[PLACER_ADDRESSES[0]], encode_update(record, None), Instant(0, 0))
+    expected = record.epoch.list_relay_addresses(record.epoch.cluster_names[last])
+    assert expected and membership.probe.follower.relay_addresses == set(expected)
 
 
 def test_heartbeats_report_a_leave_and_for_a_while_an_unreachable_peer():

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from ridethrough.client.confirmation import EpochConfirmation
+from ridethrough.model.arrays import IndexArray
 from ridethrough.model.compiled_graph import Catalog
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import compute_digest, decode_blob
@@ -32,11 +33,24 @@ CATALOG_RETRY_INTERVAL = 0.25
 CATALOG_SECONDS_PER_SOURCE = 6e-6  # a large catalog takes longer, and each retry makes another placer send it
 
 
+def _list_independent_relays(epoch: Epoch, cluster_name: str | None) -> IndexArray:
+    """Return the slots of the relays that share the fewest domains with that cluster, which counts as one itself."""
+    if cluster_name not in epoch.cluster_names or not len(epoch.relay_slots):
+        return epoch.relay_slots
+    own = epoch.cluster_names.index(cluster_name)
+    domains = epoch.cluster_domains or ((),) * len(epoch.cluster_names)
+    shared_counts = np.array([len(set(domains[own]).intersection(item)) for item in domains])
+    shared_counts[own] += 1
+    counts = shared_counts[epoch.find_clusters(epoch.relay_slots)]
+    return epoch.relay_slots.compress(counts == counts.min())
+
+
 class EpochFollower:
     """A `Node` that keeps `feed` current. With a `pipeline` name it also keeps `view`."""
 
     def __init__(self, placer_addresses: Sequence[str], pipeline: str | None, network: Network) -> None:
         self.relay_position = 0.5  # in [0, 1); selects the relay to watch within each part of the fleet
+        self.host_cluster: str | None = None  # if possible, no watched relay shares a failure domain with it
         self.feed = EpochFeed()
         self.on_epoch: Callable[[Epoch], None] = lambda _: None
         self.on_placer_link: Callable[[Link], None] = lambda _: None
@@ -157,7 +171,8 @@ class EpochFollower:
 
     def _watch_relays(self, record: EpochRecord, now: Instant) -> None:
         """Watch one relay in each part of the fleet. A watched relay stays selected, so a failover opens few links."""
-        parts = [part.tolist() for part in np.array_split(record.epoch.relay_slots, WATCHED_RELAY_COUNT) if len(part)]
+        slots = _list_independent_relays(record.epoch, self.host_cluster)
+        parts = [part.tolist() for part in np.array_split(slots, WATCHED_RELAY_COUNT) if len(part)]
         self._relay_slots = {
             min(self._relay_slots.intersection(part), default=part[int(self.relay_position * len(part))])
             for part in parts

@@ -2,7 +2,8 @@
 
 The *lease* bounds how long a gateway can miss an epoch unknowingly. Placers and relays send each epoch ahead of
 their answer to a ping. A majority of the placers renew the lease, or, so that ingestion outlasts them, a majority of
-the watched relays. It runs from the time of the ping, so an answer that was buffered during a pause renews nothing.
+the watched relays, which are outside the gateway's failure domains. It runs from the time of the ping, so an answer
+that was buffered during a pause renews nothing.
 """
 
 import logging
@@ -54,6 +55,7 @@ class Membership:
         self.refusal: str | None = None  # why the placers do not admit this gateway
         self._config = config
         self._follower = self.probe.follower
+        self._follower.host_cluster = config.cluster
         self._identity: GatewayMember | None = None
         self._addresses: dict[int, str] = {}  # of the gateways that are up, by incarnation
         self._unreachable: dict[int, float] = {}  # by incarnation: when the report expires

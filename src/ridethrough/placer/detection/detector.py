@@ -164,10 +164,12 @@ class FailureDetector:
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
         self.members = previous if members == previous else members  # caches compare an identical set in constant time
+        if self._epoch is None or self._epoch.placement != epoch.placement:  # otherwise no worker has work to do
+            self._epoch_time = now.monotonic
         self._epoch, self._relay_addresses, self._cluster_members, self._groups = epoch, {}, {}, []
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
-        self._epoch_time, self._next_vote_time = now.monotonic, 0.0
+        self._next_vote_time = 0.0
         if not previous and now.monotonic < self._grace_end_time:
             self._extend_grace_period()
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
