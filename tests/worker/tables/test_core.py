@@ -95,9 +95,10 @@ def test_silence_delays_no_result_once_every_owner_has_reported_it():
 
 
 @pytest.mark.parametrize(("frame_epoch", "covered"), [(1, [2, 3]), (2, [0, 1, 2, 3])])
-def test_rows_count_only_from_an_owner_or_from_a_later_epoch(frame_epoch, covered):
-    plane = start_plane(make_epoch())
-    deliver_frames(plane, create_frames(make_epoch(owners={(2,): range(4)}, number=frame_epoch), 2, range(4)), 1.8)
+@pytest.mark.parametrize("slots", [(1, 2, 0, 3), (1, 1, 0, 3)])
+def test_rows_count_only_from_an_owner_or_from_a_later_epoch(slots, frame_epoch, covered):
+    plane = start_plane(make_epoch(slots))
+    deliver_frames(plane, create_frames(make_epoch(slots, {(2,): range(4)}, frame_epoch), 2, range(4)), 1.8)
     assert list(plane.get_result().covered) == covered
 
 

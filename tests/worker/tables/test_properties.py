@@ -32,15 +32,17 @@ def draw_pipeline(generator, name):
     operators, scopes = [], {}
     for _ in range(generator.integers(1, 3)):
         order = generator.permutation(len(sources)) if generator.random() < 0.5 else np.arange(len(sources))
-        for part in np.array_split(order, generator.integers(2, min(9, len(sources)))):
-            kind = generator.choice(["aggregate", "anomaly", "custom"], p=[0.8, 0.1, 0.1]) if operators else "aggregate"
+        for part in np.array_split(order, generator.integers(2, min(16, len(sources)))):
+            kind = (
+                generator.choice(["aggregate", "anomaly", "custom"], p=[0.9, 0.05, 0.05]) if operators else "aggregate"
+            )
             operators.append(Operator(f"o{len(operators)}", str(kind), 1, tuple(f"s{index}" for index in part)))
             scopes[operators[-1].name] = set(part.tolist())
     unused = [operator.name for operator in operators]
-    for _ in range(generator.integers(1, 12)):
+    for _ in range(generator.integers(1, 10)):
         kind, inputs, scope = "anomaly" if generator.random() < 0.15 else "aggregate", [], set()
-        candidates = unused if generator.random() < 0.8 else list(scopes)
-        for child in generator.permutation(candidates)[: generator.integers(1, 4)].tolist():
+        candidates = unused if generator.random() < 0.85 else list(scopes)
+        for child in generator.permutation(candidates)[: generator.integers(1, 8)].tolist():
             if kind != "aggregate" or not scope & scopes[child]:
                 inputs.append(child)
                 scope |= scopes[child]
@@ -187,7 +189,7 @@ def draw_slots(generator, pipeline):
 def test_every_output_and_host_input_equals_the_naive_computation(seed):
     generator = np.random.default_rng(seed)
     pipelines = [draw_pipeline(generator, f"p{index}") for index in range(generator.integers(1, 4))]
-    versions, failed_slots = list(map(compile_version, pipelines)), {1} if generator.random() < 0.4 else set()
+    versions, failed_slots = list(map(compile_version, pipelines)), {1} if generator.random() < 0.5 else set()
     naives = [NaivePipeline(generator, item, draw_slots(generator, item), failed_slots) for item in pipelines]
     ownerships = []
     for naive in naives:
