@@ -29,7 +29,8 @@ typedef Gateway {
 Gateway gateways[GATEWAYS];
 
 /* One frame from each first owner is in transit at a time. It has everything since the previous one. */
-typedef Frame { byte epoch; byte receiver; byte readings; bool is_closed; bool has_gap; bool is_snapshot; bool is_applied };
+typedef Frame { byte epoch; byte receiver; byte readings; bool is_closed; bool has_gap; bool is_snapshot; bool is_applied;
+    bool copies_log };
 Frame frames[GATEWAYS];
 
 bool has_begun;  /* the clock has come within max_lead_ms of the window */
@@ -69,7 +70,8 @@ inline check_property() { assert(!is_covered || (acknowledged & ~counted) == 0) 
 
 inline clear_frame() {
     FRAME.epoch = 0; FRAME.receiver = 0; FRAME.readings = 0;
-    FRAME.is_closed = false; FRAME.has_gap = false; FRAME.is_snapshot = false; FRAME.is_applied = false
+    FRAME.is_closed = false; FRAME.has_gap = false; FRAME.is_snapshot = false; FRAME.is_applied = false;
+    FRAME.copies_log = false
 }
 
 inline restart_session() {
@@ -136,9 +138,10 @@ end:
     :: d_step { has_begun && IS_FIRST && HAS_LEASE && !SELF.is_closed -> apply_reading() }
     /* A later reading, a watermark or the clock seals the window. */
     :: d_step { has_begun && IS_FIRST && HAS_LEASE && !SELF.is_closed -> SELF.is_closed = true }
-    :: d_step { IS_FIRST && VIEW.second != NONE && !FRAME.epoch ->
+    :: atomic { IS_FIRST && VIEW.second != NONE && !FRAME.epoch ->
         FRAME.epoch = SELF.epoch; FRAME.receiver = VIEW.second; FRAME.readings = SELF.readings;
         FRAME.is_closed = SELF.is_closed; FRAME.has_gap = SELF.has_gap; FRAME.is_snapshot = !SELF.has_sent_snapshot;
+        if :: FRAME.is_snapshot && FRAME.readings -> FRAME.copies_log = true :: skip fi;
         SELF.has_sent_snapshot = true }
     :: d_step { FRAME.epoch && !FRAME.is_applied && IS_CURRENT ->
         FRAME.is_applied = true;
@@ -152,11 +155,12 @@ end:
             PEER.is_closed = PEER.is_closed || FRAME.is_closed;
 #endif
             if
-            :: FRAME.is_snapshot ->  /* has no readings */
+            :: FRAME.is_snapshot && !FRAME.copies_log ->
                 PEER.synced = FRAME.epoch;
 #ifndef NO_SNAPSHOT_GAP
                 PEER.has_gap = PEER.has_gap || FRAME.readings
 #endif
+            :: FRAME.is_snapshot && FRAME.copies_log -> PEER.synced = FRAME.epoch; PEER.readings = PEER.readings | FRAME.readings
             :: else -> PEER.readings = PEER.readings | FRAME.readings
             fi
         fi }

@@ -152,13 +152,29 @@ def test_a_lost_reply_is_invisible_to_the_sender(cluster):
     assert is_accepted(completions)
 
 
-def test_a_new_backup_covers_no_window_that_began_before_its_snapshot(cluster):
+def test_a_backup_that_replaces_a_failed_owner_covers_no_window_that_began_before_its_snapshot(cluster):
     post_readings(cluster, 1300)
     for end_ms in (1600, 3500):
         cluster.crash_gateway(primary := cluster.list_owners(0)[0])
         cluster.commit(failed=[primary.owner])
         assert all(map(is_accepted, post_readings(cluster, end_ms)))
     assert list_whole_windows(cluster) == [0, 2]
+
+
+@pytest.mark.parametrize(("max_size", "expected"), [(10**6, [0, 1, 2, 3, 4]), (300, [0, 1, 2, 4])])
+def test_a_backup_that_replaces_a_live_one_gets_the_logged_readings(max_size, expected):
+    cluster = Cluster(2)
+    for gateway in cluster.gateways:
+        gateway.pipeline.primary.log.max_size = max_size
+    post_readings(cluster, 3500)
+    joined = cluster.start_gateway(2)
+    cluster.commit(reported=[joined.member], may_move=True)
+    cluster.deliver_events()
+    source = next(source for source in SOURCES if cluster.list_owners(source)[1] is joined)
+    cluster.crash_gateway(primary := cluster.list_owners(source)[0])
+    cluster.commit(failed=[primary.owner])
+    post_readings(cluster, 5500)
+    assert list_whole_windows(cluster, source) == expected
 
 
 @pytest.mark.parametrize("is_simultaneous", [True, False])

@@ -13,7 +13,7 @@ from ridethrough.transport.node import Instant, Link
 from ridethrough.transport.pool import LinkPool
 
 PROBE_INTERVAL = 0.2  # aligned in fleet time, so that the placers get all reports of one partition together
-UNREACHABLE_TIMEOUT = 0.9  # seconds; a stall this long is the placers' to detect, so it is no overload
+UNREACHABLE_TIMEOUT = 0.7  # seconds; a gateway that is itself cut off has noticed that by then
 
 
 class PeerLinks:

@@ -1,8 +1,9 @@
 """A shard's first owner: applies operations, replicates them, and commits them. Reads no clock.
 
 An operation is answered once the backups of its sources have everything that preceded the answer. A sealed row leaves
-once the backup knows that its window is closed. A *session* with a backup starts with a snapshot, which has no readings
-but fences the windows that the backup lacks. So nothing is ever sent twice: after any loss, a new session starts.
+once the backup knows that its window is closed. A *session* with a backup starts with a snapshot, which has the logged
+readings and fences the windows that they do not complete. No frame is sent twice: after a loss, a new session starts.
+After a failure, a snapshot has only fences, because the open windows' rows wait for it and are already late.
 experiments/models/http_forwarding.pml checks these rules.
 """
 
@@ -18,13 +19,14 @@ import numpy as np
 
 from ridethrough.client.producer.kernels import NEVER
 from ridethrough.client.producer.reports import Outcome, OutcomeArray
-from ridethrough.gateway.connectors.http.dispatcher import MAX_REQUEST_TIMEOUT
+from ridethrough.gateway.connectors.http.dispatcher import MAX_FRAME_READINGS, MAX_REQUEST_TIMEOUT
 from ridethrough.gateway.connectors.http.operation_log import OperationLog
 from ridethrough.gateway.connectors.http.operations import (
     FAILED,
     NO_READINGS,
     REPLAYED,
     Operation,
+    concatenate_operations,
     list_labels,
     list_source_labels,
     split_operation,
@@ -54,6 +56,7 @@ class _Session:
     sources: IntArray
     link: Link | None = None  # on which the snapshot was sent
     min_epoch: int = 0  # of the latest refusal
+    copies_log: bool = False
     unsent: list[Operation] = field(default_factory=list)
     unacknowledged: deque[_SentFrame] = field(default_factory=deque)
     acknowledged_sequence: int = 0
@@ -77,7 +80,7 @@ class Primary:
     """Arrays are by the producer's own source index."""
 
     def __init__(self, producer: ShardProducer, shard_map: ShardMap, sequences: "count[int]") -> None:
-        self.log = OperationLog(lambda _: None)  # identifies the readings of a repeated request
+        self.log = OperationLog(self._record_loss)  # also identifies the readings of a repeated request
         self._producer = producer
         self._map = shard_map
         self._sequences = sequences
@@ -86,10 +89,15 @@ class Primary:
         self._logged_error = ""
         self._confirmed_times = NO_INDICES  # a backup knows that the windows before this time are closed
         self._backup_gaps = NO_INDICES  # bind only a backup, which lacks the producer's record of refused readings
+        self._unlogged_ends = NO_INDICES  # the log may lack accepted readings before this time
         self._sent_closed_times = self._sent_gaps = NO_INDICES  # NEVER for a source that is not replicated
 
     def set_map(self, shard_map: ShardMap, is_lost: BoolArray, new_metric_indices: IndexArray | None) -> None:
         """`is_lost` marks the sources that another gateway may have led since the previous map."""
+        had_peers, has_lost_peer = bool(self._map.peers), bool(set(self._map.peers).difference(shard_map.peers))
+        self._unlogged_ends = np.pad(self._unlogged_ends, (0, shard_map.source_count - len(self._unlogged_ends)))
+        if shard_map.peers and not had_peers:
+            self._unlogged_ends = self._producer.sealer.find_fence_times(np.arange(shard_map.source_count))[1]
         self._map, previous = shard_map, {session.route: session for session in self._sessions.values()}
         self._confirmed_times, self._backup_gaps, self._sent_closed_times, self._sent_gaps = (
             np.pad(array, (0, shard_map.source_count - len(array)))
@@ -105,7 +113,7 @@ class Primary:
                 sources = (shard_map.route_labels == label).nonzero()[0]
                 session = self._sessions[label] = previous.get(route) or _Session(route, NO_INDICES)
                 if not np.array_equal(session.sources, sources) or is_lost[sources].any():
-                    session.sources = sources
+                    session.sources, session.copies_log = sources, not has_lost_peer
                     session.restart()
                 is_replicated[sources] = True
         is_tracked = is_replicated & shard_map.is_forwarded
@@ -170,7 +178,7 @@ class Primary:
             if session.link is None:
                 if session.min_epoch <= self._map.epoch_number and (link := find_link(session.route.backup)):
                     session.link = link
-                    self._send_frame(session, NO_READINGS, session.sources, is_snapshot=True)
+                    self._send_snapshot(session)
                 continue
             fenced = changed[self._map.route_labels[changed] == label] if len(changed) else changed
             for operation in operations[:-1]:
@@ -239,7 +247,23 @@ class Primary:
             return next(self._sequences)
         return session.unacknowledged[-1].sequence if session.unacknowledged else 0
 
-    def _send_frame(self, session: _Session, operation: Operation, fenced: IntArray, is_snapshot: bool = False) -> None:
+    def _record_loss(self, operation: Operation) -> None:
+        np.maximum.at(self._unlogged_ends, operation.sources, operation.timestamps + 1)
+
+    def _send_snapshot(self, session: _Session) -> None:
+        is_selected = np.zeros(self._map.source_count, np.bool_)
+        is_selected[session.sources] = True
+        operations = self.log.list_operations(is_selected) if session.copies_log else []
+        if session.copies_log and sum(len(operation.sources) for operation in operations) <= MAX_FRAME_READINGS:
+            omitted_ends = np.maximum(self._unlogged_ends[session.sources], self.log.expiry_ns)
+        else:
+            operations, omitted_ends = [], self._producer.sealer.find_fence_times(session.sources)[1]
+        self._send_frame(session, concatenate_operations(operations), session.sources, omitted_ends)
+
+    def _send_frame(
+        self, session: _Session, operation: Operation, fenced: IntArray, omitted_ends: IntArray | None = None
+    ) -> None:
+        """Only a snapshot has `omitted_ends`: for each of `fenced`, the time before which it may lack readings."""
         assert session.link is not None
         shard_map, closed_times = self._map, NO_INDICES
         fences: tuple[Fence, ...] = ()
@@ -252,10 +276,11 @@ class Primary:
             starts = np.maximum(
                 gaps, np.minimum(self._producer.sealer.find_observation_starts(fenced), closed_times + 1)
             )
-            if is_snapshot:
-                starts = np.maximum(starts, self._producer.sealer.find_fence_times(fenced)[1])
+            if omitted_ends is not None:
+                starts = np.maximum(starts, omitted_ends)
             window_ns = shard_map.view.graph.window_ms * 10**6
             fences = shard_map.encode_fences(fenced, closed_times, -(-starts // window_ns) * window_ns)
-        frame = shard_map.create_frame(next(self._sequences), operation, session.route.generation, fences, is_snapshot)
+        generation, is_snapshot = session.route.generation, omitted_ends is not None
+        frame = shard_map.create_frame(next(self._sequences), operation, generation, fences, is_snapshot)
         session.link.send(frame)
         session.unacknowledged.append(_SentFrame(frame.sequence, fenced, closed_times))
