@@ -37,7 +37,7 @@ from ridethrough.testbed.workload import make_grid_workload
 
 PLACER_COUNT = 5
 MIN_FAULT_SECONDS, MAX_FAULT_SECONDS = 0.05, 20.0
-RECOVERY_TIMEOUT = 60.0  # twice the longest probation
+RECOVERY_TIMEOUT = 60.0  # twice the longest readmission backoff
 FINAL_WINDOW_COUNT = 3
 INGEST_KINDS = ("redundant-http", "http", "c37118")  # by seed, for a run with gateways
 GATEWAY_COUNTS = (0, 0, 2, 0, 1)  # by seed; without a gateway, the load generators have their own producers

@@ -22,7 +22,7 @@ from ridethrough.testbed.scenario import ScenarioOptions
 ACTIONS = ("crash", "pause", "partition")
 PHASES = (0.02, 0.25, 0.5, 0.75, trials.RECOVERY_PHASE)  # at 0.02 a window's partials are in flight
 TARGETS = [f"{holder}:{scope}" for holder in ("root", "leaves") for scope in ("machine", "cluster", "region", "power")]
-FAULTS_PER_CLUSTER = 10  # probation doubles with each failure, so a long sequence would mostly wait
+FAULTS_PER_CLUSTER = 10  # the readmission backoff doubles with each failure, so more would mostly wait
 # The faults of each case, and its load parameters.
 CASES = {
     "domain": ([Fault(action, ("root:power",)) for action in ACTIONS], {}),

@@ -8,7 +8,7 @@ from tests.epochs import RecordingLink
 @pytest.mark.parametrize(
     ("gaps", "survives_300_ms"),
     [([0.025] * 10, False), ([0.025, 0.15], True), ([0.15] + [0.025] * 400, False), ([0.025, 5.0], False)],
-    ids=["punctual", "recently late", "late long ago", "after an outage"],
+    ids=["responsive", "recently late", "late long ago", "after an outage"],
 )
 def test_the_peer_timeout_follows_recent_heartbeat_gaps(gaps, survives_300_ms):
     election, link, now = Election(0, 3), RecordingLink(), 0.0

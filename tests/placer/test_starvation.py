@@ -15,7 +15,7 @@ from tests.epochs import make_state
 
 
 @pytest.mark.parametrize(("heartbeats_per_tick", "is_slow"), [(4, True), (2, False)])
-def test_a_placer_with_late_ticks_is_slow_only_if_a_peer_is_punctual(heartbeats_per_tick, is_slow):
+def test_a_placer_with_late_ticks_is_slow_only_if_a_peer_is_responsive(heartbeats_per_tick, is_slow):
     clock = ObserverClock()
     for tick in range(20):
         for peer_index in [1, 2] * heartbeats_per_tick:

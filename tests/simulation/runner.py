@@ -27,7 +27,7 @@ from tests.simulation.schedule import Fault
 from tests.simulation.scheduler import START_WALL_TIME, VIRTUAL_ASYNCIO, Scheduler
 
 POLL_INTERVAL = 0.05
-RECOVERY_TIMEOUT = 60.0  # the longest probation, a quarantine and the connection timeouts
+RECOVERY_TIMEOUT = 60.0  # the longest readmission backoff, a quarantine and the connection timeouts
 MAX_IDLE_EPOCH_COUNT = 3  # an eviction for reports that predate the recovery, the worker's return, and a rebalance
 PLANNED_CAUSES = {CauseKind.ADJUSTMENT, CauseKind.REBALANCE}
 DETOUR_TIMEOUT = 2.0  # seconds until coverage must have returned; a timeout per hop exceeds the shortest deadlines

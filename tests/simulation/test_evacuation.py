@@ -225,7 +225,7 @@ def test_lost_packets_on_changing_links_to_one_worker_evacuate_nobody():
     run_script(send_reports, **FLEET)
 
 
-def test_a_group_that_is_punctual_only_while_idle_is_not_readmitted(monkeypatch):
+def test_a_group_that_is_responsive_only_while_idle_is_not_readmitted(monkeypatch):
     def limit_bandwidth(cluster):
         def send_slowly(link, message):
             if isinstance(message, PathProbe) and link.remote_host in hosts:

@@ -82,17 +82,19 @@ def isolate_holders(cluster):
     wait_for_offers(cluster)
 
 
-def test_a_returning_state_replaces_its_substitute_and_gains_that_ones_windows():
+def test_a_returning_state_replaces_its_provisional_state_and_gains_that_ones_windows():
     [results] = collect_results(make_schedule(**FLEET), isolate_holders)
     check_resumption(results)
     assert any(result.state.restarted for result in results)
-    last_substitute = max(reversed(results), key=lambda result: result.state.start_ms)
-    assert len(last_substitute.payload) > 3 and all(item in results[-1].payload for item in last_substitute.payload)
+    last_provisional_state = max(reversed(results), key=lambda result: result.state.start_ms)
+    assert len(last_provisional_state.payload) > 3 and all(
+        item in results[-1].payload for item in last_provisional_state.payload
+    )
 
 
 @pytest.mark.parametrize("phase", [0.55, 1.2, 1.7])
 @pytest.mark.parametrize("parameters", [{}, {"evaluation_seconds": 0.2}], ids=["fast", "slow"])
-def test_a_substitute_delays_no_result_past_its_deadline_after_half_of_the_workers_crash(phase, parameters):
+def test_a_provisional_state_delays_no_result_past_its_deadline_after_half_of_the_workers_crash(phase, parameters):
     crash_times = []
 
     def crash_workers(cluster):
@@ -114,8 +116,8 @@ def test_a_substitute_delays_no_result_past_its_deadline_after_half_of_the_worke
     assert complete_ends >= set(range(first_end_ms, first_end_ms + 8000, 2000))
 
 
-def test_a_substitute_with_many_windows_is_kept():
-    with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 2):
+def test_a_provisional_state_with_many_windows_is_kept():
+    with mock.patch.object(resumption, "MAX_PROVISIONAL_WINDOWS", 2):
         [results] = collect_results(make_schedule(**FLEET), isolate_holders)
     check_states(results)
     [restart] = [result for result in results if result.state.restarted]
@@ -151,13 +153,13 @@ def isolate_standby_before_its_promotion(cluster, exit_stack):
     return primary
 
 
-@pytest.mark.parametrize("crashes_substitute", [False, True])
-def test_a_state_is_resumed_from_a_standby_that_never_learned_of_its_promotion(crashes_substitute):
+@pytest.mark.parametrize("crashes_provisional_state", [False, True])
+def test_a_state_is_resumed_from_a_standby_that_never_learned_of_its_promotion(crashes_provisional_state):
     def inject_faults(cluster):
         with ExitStack() as exit_stack:
             crashed_hosts = [isolate_standby_before_its_promotion(cluster, exit_stack)]
             cluster.scheduler.run_for(6)
-            if crashes_substitute:  # its standby inherits the fence
+            if crashes_provisional_state:  # its standby inherits the fence
                 crashed_hosts.append(list_holders(cluster)[0])
                 cluster.network.crash_process(crashed_hosts[-1], loses_power=False)
                 cluster.scheduler.run_for(3)
@@ -170,9 +172,9 @@ def test_a_state_is_resumed_from_a_standby_that_never_learned_of_its_promotion(c
     check_resumption(results)
 
 
-@pytest.mark.xfail(reason="L36: a final substitute is never replaced", raises=AssertionError, strict=True)
-def test_a_state_is_resumed_after_its_substitute_has_become_final():
-    with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 2):
+@pytest.mark.xfail(reason="L36: a finalized state is never replaced", raises=AssertionError, strict=True)
+def test_a_state_is_resumed_after_its_provisional_state_has_become_final():
+    with mock.patch.object(resumption, "MAX_PROVISIONAL_WINDOWS", 2):
         [results] = collect_results(make_schedule(**FLEET), isolate_holders)
     assert results[-1].payload[0] == results[1].payload[0]
 
@@ -192,7 +194,7 @@ LARGE_FLEET = {"cluster_sizes": (1,) * 12, "utilization": 0.1}
 
 
 @pytest.mark.parametrize("generation_count", [1, 2])
-def test_a_state_is_resumed_after_the_replicas_of_its_substitute_have_crashed_too(generation_count):
+def test_a_state_is_resumed_after_the_replicas_of_its_provisional_state_have_crashed_too(generation_count):
     def crash_successors(cluster):
         cluster.scheduler.run_for(8)
         with isolate_hosts(cluster, list_holders(cluster)):
@@ -241,7 +243,7 @@ def test_a_state_is_resumed_after_successors_that_never_learned_of_their_assignm
     check_resumption(*collect_results(make_schedule(**LARGE_FLEET), isolate_successors))
 
 
-def test_the_only_surviving_log_is_kept_until_the_replicas_of_its_substitute_return():
+def test_the_only_surviving_log_is_kept_until_the_replicas_of_its_provisional_state_return():
     def isolate_successors(cluster):
         cluster.scheduler.run_for(8)
         (primary, standby), holder_stack = list_holders(cluster), ExitStack()
@@ -259,7 +261,7 @@ def test_the_only_surviving_log_is_kept_until_the_replicas_of_its_substitute_ret
 
 
 @pytest.mark.parametrize("cause", ["windows", "inventory"])
-def test_an_older_state_does_not_replace_a_final_substitute_whose_replicas_are_cut_off(cause):
+def test_an_older_state_does_not_replace_a_finalized_state_whose_replicas_are_cut_off(cause):
     def isolate_successors(cluster):
         cluster.scheduler.run_for(8)
         holders, holder_stack = list_holders(cluster), ExitStack()
@@ -281,7 +283,7 @@ def test_an_older_state_does_not_replace_a_final_substitute_whose_replicas_are_c
             cluster.scheduler.run_for(4)
         wait_for_offers(cluster)
 
-    with mock.patch.object(resumption, "MAX_SUBSTITUTE_WINDOWS", 7 if cause == "windows" else 300):
+    with mock.patch.object(resumption, "MAX_PROVISIONAL_WINDOWS", 7 if cause == "windows" else 300):
         [results] = collect_results(make_schedule(**LARGE_FLEET), isolate_successors)
     starts = [result.state.start_ms for result in results if not result.provisional]
     assert starts == sorted(starts) and len(set(starts)) == 2
@@ -472,7 +474,7 @@ def test_the_state_of_an_undeployed_pipeline_is_not_resumed():
     assert results[-1].state.start_ms > results[0].state.start_ms + 10_000
 
 
-def test_the_state_of_an_undeployed_pipeline_does_not_replace_a_later_deployment_s_substitute():
+def test_the_state_of_an_undeployed_pipeline_does_not_replace_a_later_deployment_s_provisional_state():
     def redeploy_pipeline(cluster):
         cluster.scheduler.run_for(8)
         with isolate_hosts(cluster, list_holders(cluster)):

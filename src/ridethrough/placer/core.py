@@ -310,12 +310,12 @@ class PlacerCore:
         if record is not None and 0 < number < record.epoch.number:  # the store comes first: it may hold a restore
             self._tasks.start_task("load", partial(self.controller.load_record, record), now)
         agreed = self.election.count_votes(votes)
-        obstacle = self._find_obstacle(self._startup.permits_repairs)
-        self.reconciler.repair_failures(agreed, obstacle, now)
+        blocking_reason = self._find_blocking_reason(self._startup.permits_repairs)
+        self.reconciler.repair_failures(agreed, blocking_reason, now)
         if now.monotonic >= self._next_slow_tick_time:
             self._next_slow_tick_time = now.monotonic + SLOW_TICK_INTERVAL
             self._run_slow_tick(agreed, now)
-        self._claims.advance(obstacle is None and agreed.failed.isdisjoint(self.detector.members), now)
+        self._claims.advance(blocking_reason is None and agreed.failed.isdisjoint(self.detector.members), now)
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
         if self.election.is_leader and now.monotonic >= self._next_diagnosis_time:
@@ -358,9 +358,9 @@ class PlacerCore:
             self._tasks.start_task("garbage", partial(self._find_garbage, state), now, GARBAGE_SCAN_INTERVAL)
         peers = self.election.peers.values()
         self.gateway_detector.relayed_reports = [item for peer in peers for item in peer.heartbeat.gateway_reports]
-        self.reconciler.improve_fleet(state, agreed, self._find_obstacle(self._startup.permits_changes), now)
+        self.reconciler.improve_fleet(state, agreed, self._find_blocking_reason(self._startup.permits_changes), now)
 
-    def _find_obstacle(self, has_started: bool) -> str | None:
+    def _find_blocking_reason(self, has_started: bool) -> str | None:
         """Return why this placer may commit no epoch at present."""
         state = self.controller.state
         if not self.election.has_majority:

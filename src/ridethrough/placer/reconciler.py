@@ -141,20 +141,20 @@ class Reconciler:
         self._standby_check_time = now + standby_delay if has_replicas else math.inf
         self._demand_check_time = now + DEMAND_CHECK_INTERVAL if has_replicas and epoch.resource_names else math.inf
 
-    def repair_failures(self, agreed: Votes, obstacle: str | None, now: Instant) -> None:
-        """Call this on every tick. `obstacle` is why this placer may commit no repair."""
+    def repair_failures(self, agreed: Votes, blocking_reason: str | None, now: Instant) -> None:
+        """Call this on every tick. `blocking_reason` is why this placer may commit no repair."""
         self.membership.update_failures(self._select_removable(agreed, now.monotonic), now, self._detector.members)
         self.gateways.update_failures(agreed, now)
         reason, has_failures = None, bool(agreed.failed or self._detector.get_votes().failed)
         if has_failures:
-            reason = self._start_commit(obstacle or self._select_repair(agreed, now), now)
+            reason = self._start_commit(blocking_reason or self._select_repair(agreed, now), now)
         if change := self.gateways.select_repair(has_failures or bool(self._detector.suspects), now):
-            gateway_reason = self._start_commit(obstacle or change, now)
+            gateway_reason = self._start_commit(blocking_reason or change, now)
             reason = reason or gateway_reason
         self._withheld_repair.set_reason(reason, now.monotonic)
 
-    def improve_fleet(self, state: State, agreed: Votes, obstacle: str | None, now: Instant) -> None:
-        """Start the most urgent epoch that is no repair. `obstacle` is why this placer may commit none."""
+    def improve_fleet(self, state: State, agreed: Votes, blocking_reason: str | None, now: Instant) -> None:
+        """Start the most urgent epoch that is no repair. `blocking_reason` is why this placer may commit none."""
         members = self._detector.members
         self.verifier.remove_expired(now.monotonic)
         self.late_links.remove_expired(now.monotonic)
@@ -163,7 +163,7 @@ class Reconciler:
             self._registered_time = now.monotonic
         elif now.monotonic > self._registered_time + REGISTRATION_TIMEOUT:
             self._leadership.record_impairment(now.monotonic)
-        if obstacle is not None:
+        if blocking_reason is not None:
             self.admission.refusals = {}
             self.late_links = LateLinks()  # the reports may be of an outage that this placer has missed
             self._withheld_evacuation.set_reason(None, now.monotonic)

@@ -29,7 +29,7 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
     receiver_term: int  # in which the offer is made
     last_window: int
     peer_terms: tuple[tuple[int, int], ...]  # the items of `StateLog.peer_terms`
-    last_epoch: int = 0  # in which the holder had its role; 0 if a substitute displaced the log
+    last_epoch: int = 0  # in which the holder had its role; 0 if a provisional state displaced the log
 
 
 class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=True):
@@ -38,7 +38,9 @@ class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only
     offered_start_window: int | None = None  # of the log that a `StartRecord` offers on behalf of a former replica
     resumable_replicas: tuple[tuple[int, int], ...] = ()  # of the sender's log, in a `SynchronizedRecord`
     definitions: tuple[bytes, ...] = ()  # in a `SynchronizedRecord`: those of the log that the receiver may lack
-    lineage: Lineage | None = None  # in an offer's `StartRecord`, unless it is unknown or the log is a substitute
+    lineage: Lineage | None = (
+        None  # in an offer's `StartRecord`, unless it is unknown or the log is a provisional state
+    )
 
 
 class Record(_Sequenced, frozen=True):

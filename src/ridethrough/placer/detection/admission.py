@@ -1,6 +1,6 @@
 """Decides which of the running workers outside the epoch may join it. Performs no I/O and reads no clock.
 
-A worker needs a free slot, punctual probe replies and a passed probe of its data path. An idle worker hides a lack of
+A worker needs a free slot, responsive probe replies and a passed probe of its data path. An idle worker hides a lack of
 bandwidth, so that probe carries a second of the worker's earlier traffic, and an evacuated group takes it together.
 """
 
@@ -124,17 +124,17 @@ class Admission:
 
     def _review_group(self, evacuation: Evacuation, group: list[Register], late: frozenset[int], now: Instant) -> bool:
         """Return whether the evacuation ends. Workers that are still unfit are then refused one by one."""
-        punctual = [identity for identity in group if identity.incarnation not in late]
+        responsive = [identity for identity in group if identity.incarnation not in late]
         self.refusals |= {identity: LATE for identity in group if identity.incarnation in late}
         elapsed_ms = abs(now.wall * 1000 - evacuation.start_ms)  # fleet time may have stepped back
         is_due = evacuation.start_ms + elapsed_ms >= evacuation.release_ms
         is_due &= now.monotonic >= self._retry_times.get(evacuation, 0.0)
-        if 2 * len(punctual) <= len(group) or not is_due:
+        if 2 * len(responsive) <= len(group) or not is_due:
             return False
-        states = [self._probe_path(identity, now.monotonic) for identity in punctual]
+        states = [self._probe_path(identity, now.monotonic) for identity in responsive]
         if PathState.PENDING in states:
             return False
-        weights = [self._payloads[identity].value + 1 for identity in punctual]
+        weights = [self._payloads[identity].value + 1 for identity in responsive]
         passed_weight = sum(weight for weight, state in zip(weights, states, strict=True) if state is PathState.PASSED)
         if 4 * passed_weight > 3 * sum(weights) or states.count(PathState.FAILED) == 1 < len(states) - 1:
             return True

@@ -83,14 +83,14 @@ class PathVerifier:
         self.discard_results([key for key, path in self._paths.items() if now > path.request_time + RESULT_LIFETIME])
 
     def _choose_prober(self, target: Register, path: _Path) -> Register:
-        """Draw a punctual member, if possible outside the clusters of `target` and of the previous prober.
+        """Draw a responsive member, if possible outside the clusters of `target` and of the previous prober.
 
         If the members are a minority that fails its probes and lacks coverage, their own paths may be the broken ones.
         """
         members, previous = self._detector.members, path.prober or target
         if not self._probers:
             self._probers = {True: [], False: []}
-            for identity in self._detector.list_punctual_workers():
+            for identity in self._detector.list_responsive_workers():
                 self._probers[identity.incarnation in members].append(identity)
         probers = self._probers[True]
         is_suspect = self.lacks_coverage and path.failure_count >= 2 and target.incarnation not in members

@@ -151,7 +151,7 @@ class FailureDetector:
         worker = self._late_workers.get(incarnation)
         return worker is not None and worker.latency.score > 1 and worker.latency.mean_delay >= STALLED_DELAY
 
-    def list_punctual_workers(self) -> list[Register]:
+    def list_responsive_workers(self) -> list[Register]:
         """Return the connected workers that are neither suspect nor late."""
         workers = (item for item in self._workers_by_link.values() if item.liveness is Liveness.ALIVE)
         return [item.identity for item in workers if item.identity and not item.latency.score]

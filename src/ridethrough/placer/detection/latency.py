@@ -24,7 +24,7 @@ SAMPLE_COUNT = 48
 OVERLOADED_SHARE = 0.1
 LATE_DELAY = 0.08  # a result that crosses six such workers has used half of a 1 s deadline
 # A late reply adds 1 to a worker's score, so the score grows if over 13% of the replies are late.
-PUNCTUAL_CREDIT, SLOW_SCORE, MAX_SCORE = 0.15, 2.5, 4.0
+RESPONSIVE_CREDIT, SLOW_SCORE, MAX_SCORE = 0.15, 2.5, 4.0
 MIN_SLOW_SECONDS = 1.0  # longer than an epoch's activation
 
 
@@ -57,7 +57,7 @@ class WorkerLatency:
             self.score = min(self.score + 1, MAX_SCORE)
             self.is_slow |= self.score >= SLOW_SCORE and now >= self._late_time + MIN_SLOW_SECONDS
         else:
-            self.score = max(self.score - PUNCTUAL_CREDIT, 0.0)
+            self.score = max(self.score - RESPONSIVE_CREDIT, 0.0)
             self.is_slow &= self.score > 0
 
 

@@ -28,8 +28,8 @@ GROUP_FAILURE_SHARE = 0.01  # of the members; such a failure is not paced
 MASS_FAILURE_DELAY = 3.0  # when most of the fleet looks dead, the observers are the likelier fault
 JOIN_QUIET_PERIOD = 0.2
 MAX_JOIN_DELAY = 1.0
-BASE_PROBATION = 0.5
-MAX_PROBATION = 30.0
+BASE_READMISSION_BACKOFF = 0.5
+MAX_READMISSION_BACKOFF = 30.0
 FAILURE_SCORE_HALF_LIFE = 60.0
 BRIEF_OUTAGE = 1.0  # a process that answers again within this time was probably never down, and may end a shedding
 
@@ -74,7 +74,7 @@ class MembershipPolicy:
     _histories: dict[_Machine, _FailureHistory] = field(default_factory=dict)
 
     def record_removal(self, identity: Register, now: float) -> None:
-        """Note that an epoch removed a worker. Every placer does so, so that probation survives a leader change."""
+        """Note that an epoch removed a worker. Every placer does so, so that its backoff survives a leader change."""
         history = self._histories.setdefault((identity.cluster, identity.index), _FailureHistory())
         history.count.add_amount(1, now)
         history.incarnation = identity.incarnation
@@ -119,7 +119,7 @@ class MembershipPolicy:
             identities = list(filter(None, map(get_identity, sorted(joined))))
             self._joined = joined if len(identities) == len(joined) else None
             self._admission_times = {
-                identity: self._admission_times.get(identity) or now + self._compute_probation(identity, is_urgent, now)
+                identity: self._admission_times.get(identity) or now + self._compute_backoff(identity, is_urgent, now)
                 for identity in identities
             }
 
@@ -163,7 +163,9 @@ class MembershipPolicy:
         """Batch `admissible` workers, waiting for those that are `pending`, unless operators are shed (`is_urgent`)."""
         horizon = now + JOIN_QUIET_PERIOD
         for key in self._admission_times.keys() - admissible:  # the workers of a group recover at different times
-            self._admission_times[key] = max(self._admission_times[key], now + (0 if is_urgent else BASE_PROBATION))
+            self._admission_times[key] = max(
+                self._admission_times[key], now + (0 if is_urgent else BASE_READMISSION_BACKOFF)
+            )
         times = {key: time for key in admissible if (time := self._admission_times[key]) <= horizon}
         ready = {(key.cluster, key.index): key for key, time in times.items() if time <= now and key not in pending}
         if not ready or not (is_urgent or len(ready) == len(times) or now - min(times.values()) >= MAX_JOIN_DELAY):
@@ -184,11 +186,11 @@ class MembershipPolicy:
     def list_candidates(self) -> Collection[Register]:
         return self._admission_times.keys()
 
-    def _compute_probation(self, identity: Register, is_urgent: bool, now: float) -> float:
+    def _compute_backoff(self, identity: Register, is_urgent: bool, now: float) -> float:
         history = self._histories.get((identity.cluster, identity.index))
         if history is None:
             return JOIN_QUIET_PERIOD
         outage, score = now - history.count.time, history.count.get_value(now)
         if is_urgent and identity.incarnation == history.incarnation and outage < BRIEF_OUTAGE and score <= 2:
             return 0.0
-        return min(BASE_PROBATION * math.pow(2, max(score - 1, 0)), MAX_PROBATION)
+        return min(BASE_READMISSION_BACKOFF * math.pow(2, max(score - 1, 0)), MAX_READMISSION_BACKOFF)

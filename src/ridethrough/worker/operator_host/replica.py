@@ -8,7 +8,7 @@
 5. A warm standby evaluates when its primary falls silent. An epoch reuses an evaluation only if it has itself produced
    an input with the same key, on the same state.
 6. A primary without a log first receives that of a standby from an earlier term, which by then is in its term. If that
-   times out, the standby offers the log that the primary's substitute displaces.
+   times out, the standby offers the log that the primary's provisional state displaces.
 7. A learner's log counts only if it was synchronized in the term that ends with its promotion.
 """
 
@@ -61,7 +61,7 @@ class OperatorReplica:
         self.name = (pipeline, config.definition.name)
         self.senders: dict[Follower, StreamSender] = {}
         self.receiver: StreamReceiver | None = None
-        self.displaced_log: StateLog | None = None  # by a substitute state; `OperatorHost` takes and offers it
+        self.displaced_log: StateLog | None = None  # by a provisional state; `OperatorHost` takes and offers it
         self.runner = Runner(pipeline, config.definition, launcher, self, lambda: wake(self))
         self.resumption = Resumption(self.runner)
         self._streams = streams
@@ -217,7 +217,7 @@ class OperatorReplica:
             self._set_recovery_timeout(math.inf)
         self._discard_future_state()
         next_time = min(self._release_windows(), self._recovery_timeout)
-        next_time = min(next_time, self.resumption.expire_substitution(self.is_replicated, now.monotonic))
+        next_time = min(next_time, self.resumption.finalize_state(self.is_replicated, now.monotonic))
         for item in list(self._evaluation_terms) if self.schedule.is_slow else ():
             if self._is_obsolete(item) and runner.cancel_evaluation(item):
                 del self._evaluation_terms[item]

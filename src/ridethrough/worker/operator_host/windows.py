@@ -71,7 +71,7 @@ class OpenWindow:
     inherited: WindowInput | None = None  # forwarded to this worker while it was a follower
     speculation_time: float = math.inf  # monotonic; when to evaluate `inherited` unless the primary is heard again
     progress: WindowProgress | None = None
-    max_output_time: float = -math.inf  # monotonic; ends a substitute state's wait for an offer
+    max_output_time: float = -math.inf  # monotonic; ends a provisional state's wait for an offer
     forwarding_time: float = math.inf  # monotonic; when the followers get the best input, if they lack it
     forwarded: WindowInput | None = None  # that every open stream carries
     is_released: bool = False

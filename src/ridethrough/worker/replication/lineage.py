@@ -4,7 +4,7 @@ Each log names the workers that it came from or was sent to; see `StateLog.peer_
 too, and so have all that they name, no other worker has received the state. So the logs of the last term among them
 have every durable result's state, however many terms have passed since.
 
-Those terms may have had durable results of a substitute that became final. `EpochHistory` rules that out.
+Those terms may have had durable results of a provisional state that became final. `EpochHistory` rules that out.
 """
 
 import math
@@ -42,10 +42,10 @@ class EpochHistory:
             _Entry(epoch.placement.number, epoch.placement.created_ms, not compute_absent_share(epoch))
         )
 
-    def find_substitution_time(self, last_epoch: int, term: int) -> float:
-        """Return the earliest Unix time of a substitute for the replicas of `last_epoch`.
+    def find_provisional_time(self, last_epoch: int, term: int) -> float:
+        """Return the earliest Unix time of a provisional state for the replicas of `last_epoch`.
 
-        It is minus infinity if that is unknown, or if the substitute could become final before `term` at any age.
+        It is minus infinity if that is unknown, or if that state could become final before `term` at any age.
         """
         later = [entry for entry in self._entries if entry.number > last_epoch]
         if not 0 < len(later) < len(self._entries) or any(item.has_all_workers for item in later if item.number < term):

@@ -27,7 +27,7 @@ class WindowInput:
 class StateLog:
     def __init__(self, position: Position, snapshot: memoryview, resumable_term: int = 0) -> None:
         self.snapshot = snapshot
-        self.resumable_term = resumable_term  # of a substitute state: the first term whose log may replace it; else 0
+        self.resumable_term = resumable_term  # of a provisional state: the first term whose log may replace it; else 0
         self.resumable_replicas: tuple[tuple[int, int], ...] = ()  # the incarnation and start of that term's replicas
         # By incarnation, the last term in which a worker has sent or been sent this log. A term in which both replicas
         # have it replaces the earlier entries, because it fences their offers. None until it is first replicated.

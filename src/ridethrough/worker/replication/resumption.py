@@ -2,7 +2,7 @@
 
 Such a worker retains its log and offers it to the operator's primary, or to a shed operator's standby, until that
 declines it, which a primary does only once its standby has its log. A primary that has started without a log runs on a
-*substitute* state, whose results are provisional while an offer can replace it.
+*provisional* state, whose results are provisional while an offer can replace it.
 
 An offer counts only from the last term with a primary before the receiver's assignment, or from a later one. Both
 replicas of that term have the state of every result that was not provisional, and an older log may not. A worker
@@ -23,8 +23,8 @@ from ridethrough.worker.replication.log import StateLog
 from ridethrough.worker.replication.stream import Follower, StreamReceiver, StreamScheduler, StreamSender
 
 OFFER_TIMEOUT = 3.0  # without a record of an offer, or after the return of the last absent worker
-MAX_SUBSTITUTE_WINDOWS = 300  # a substitute state with more is kept
-# Before a substitute state's first result. After a partition, an offer's delay grows with the reconnection backoff.
+MAX_PROVISIONAL_WINDOWS = 300  # a provisional state with more is kept
+# Before a provisional state's first result. After a partition, an offer's delay grows with the reconnection backoff.
 MIN_OUTPUT_DELAY, MAX_OUTPUT_DELAY = 0.25, 4.0
 
 
@@ -62,7 +62,7 @@ class Resumption:
         self._runner = runner
         self._role: OperatorRole | None = None
         self._start = self._sender_incarnation = self._offered_term = 0
-        self._stream_timeout = self._substitution_timeout = -math.inf
+        self._stream_timeout = self._provisional_timeout = -math.inf
         self._promotion_time = self._output_time = -math.inf
         self._max_output_delay = 0.0
         self._offers: dict[int, Offer] = {}  # by the holder's incarnation; those of `_term`
@@ -78,8 +78,8 @@ class Resumption:
             self._runner.resumable_replicas = config.previous_replicas
         if previous_role is None or not config.receives_offers:
             self.receiver = None
-        if config.absent_share or previous_role != config.role or self._substitution_timeout == math.inf:
-            self._substitution_timeout = math.inf if config.absent_share else now + OFFER_TIMEOUT
+        if config.absent_share or previous_role != config.role or self._provisional_timeout == math.inf:
+            self._provisional_timeout = math.inf if config.absent_share else now + OFFER_TIMEOUT
         if config.role == OperatorRole.PRIMARY != previous_role:
             has_results = self._runner.log is not None and self._runner.log.head.window_count > 0
             self._promotion_time, self._output_time = now, -math.inf if has_results else math.inf
@@ -117,10 +117,10 @@ class Resumption:
         lineage, start_window = record.lineage, record.offered_start_window
         if lineage is None or start_window is None or lineage.receiver_term != config.term:
             return
-        # After that many windows, a later term may have a final substitute, whose holders are still to return.
-        is_recent = config.graph.find_first_open_window(wall_time) - lineage.last_window <= MAX_SUBSTITUTE_WINDOWS
-        age = wall_time - epochs.find_substitution_time(lineage.last_epoch, config.term)  # a cut-off log may still grow
-        is_recent &= age * 1000 / config.graph.window_ms < MAX_SUBSTITUTE_WINDOWS
+        # After that many windows, a later term may have a finalized state, whose holders are still to return.
+        is_recent = config.graph.find_first_open_window(wall_time) - lineage.last_window <= MAX_PROVISIONAL_WINDOWS
+        age = wall_time - epochs.find_provisional_time(lineage.last_epoch, config.term)  # a cut-off log may still grow
+        is_recent &= age * 1000 / config.graph.window_ms < MAX_PROVISIONAL_WINDOWS
         if is_recent and 0 < config.first_term <= record.term:
             peer_terms = {
                 key: term for key, term in lineage.peer_terms if key != config.incarnation or term < config.start
@@ -157,8 +157,8 @@ class Resumption:
                 receiver.log.peer_terms = {self._sender_incarnation: self._offered_term}
                 self._runner.resume_state(receiver.log)
 
-    def expire_substitution(self, is_replicated: bool, now: float) -> float:
-        """Keep a substitute state for good once no offer is expected, and return the time of the next call.
+    def finalize_state(self, is_replicated: bool, now: float) -> float:
+        """Keep a provisional state for good once no offer is expected, and return the time of the next call.
 
         `is_replicated` is False until the standby has received it, and has so had cause to offer its own log.
         """
@@ -166,13 +166,13 @@ class Resumption:
         if log is None or not log.resumable_term or not self._runner.is_primary:
             return math.inf
         if not is_replicated:
-            self._substitution_timeout = max(self._substitution_timeout, now + OFFER_TIMEOUT)
-        if now < self._substitution_timeout and log.head.window_count <= MAX_SUBSTITUTE_WINDOWS:
-            return self._substitution_timeout
+            self._provisional_timeout = max(self._provisional_timeout, now + OFFER_TIMEOUT)
+        if now < self._provisional_timeout and log.head.window_count <= MAX_PROVISIONAL_WINDOWS:
+            return self._provisional_timeout
         log.resumable_term, self.receiver = 0, None
         return math.inf
 
     def _extend_timeouts(self, now: float) -> None:
-        self._substitution_timeout = max(self._substitution_timeout, now + OFFER_TIMEOUT)
+        self._provisional_timeout = max(self._provisional_timeout, now + OFFER_TIMEOUT)
         if now < self._output_time:
             self._output_time = now + OFFER_TIMEOUT

@@ -40,8 +40,8 @@ function describeSource(session, name) {
   if (!session.pipeline) return [createParagraph("No pipeline is deployed.")];
   if (source !== name) return [createParagraph("Loading…")];
   if (error) return [createParagraph(`${error.message}.`)];
-  const obstacle = session.findObstacle();
-  if (obstacle) return [createParagraph(obstacle), ...describePaths(explanation)];
+  const blockingReason = session.findBlockingReason();
+  if (blockingReason) return [createParagraph(blockingReason), ...describePaths(explanation)];
   const { covered, reason, since_ms, window_start_ms } = explanation;
   const [state, operator] = (reason ?? "covered").split(":");
   const verdict = covered ? "Covered" : "Not covered";

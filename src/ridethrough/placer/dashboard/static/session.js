@@ -129,7 +129,7 @@ export class Session {
   }
 
   /** Returns why this placer cannot describe the selected output's latest result, or null. */
-  findObstacle() {
+  findBlockingReason() {
     if (this.coverageError) return "Unknown: this placer's monitor does not answer.";
     if (this.coverage.missing || !this.pipeline) return null;
     if (this.getCoverage() > 0) return "Unknown: this placer has not received the result that another placer has.";

@@ -60,8 +60,8 @@ function renderPager(offset, rowCount, count) {
 
 export function renderSources(session) {
   const filter = getSourceFilter();
-  const obstacle = session.findObstacle();
-  const { rows = [], count = 0, offset = 0 } = (!obstacle && session.sources.value) || {};
+  const blockingReason = session.findBlockingReason();
+  const { rows = [], count = 0, offset = 0 } = (!blockingReason && session.sources.value) || {};
   const columns = [
     ["Source", "text", (row) => createDetailsButton("link", "source", row.name)],
     ["State", "", (row) => createBadge(STATES[row.state].severity, STATES[row.state].label)],
@@ -71,7 +71,7 @@ export function renderSources(session) {
   ];
   const isLate = session.series.samples.at(-1)?.outcome === "late";
   const note = count ? `${formatNumber(count)}, by value${isLate ? ", in a late result" : ""}` : "";
-  renderTable("sources", rows, columns, obstacle ?? describeEmptyList(session, filter), note);
+  renderTable("sources", rows, columns, blockingReason ?? describeEmptyList(session, filter), note);
   renderChildren("state-description", [session.reasons.value?.[filter.state] ?? ""]);
   renderPager(offset, rows.length, count);
   renderChoice("state", FILTERS, filter.state);

@@ -86,8 +86,8 @@ export function renderNavigation(session) {
 function describeLatestWindow(session, coverage) {
   if (!session.pipeline) return "No pipeline is deployed";
   if (coverage)
-    return `of source value, in the latest window${session.findObstacle() ? " that another placer has" : ""}`;
-  if (session.findObstacle()) return session.findObstacle();
+    return `of source value, in the latest window${session.findBlockingReason() ? " that another placer has" : ""}`;
+  if (session.findBlockingReason()) return session.findBlockingReason();
   const descriptions = {
     on_time: "of source value, in the latest window",
     late: "The latest result missed its deadline",
