@@ -53,9 +53,14 @@ class Outcome:
         return self.history.find_current_epoch(self.report.start_time + at_s)
 
     def list_epochs(self, start_s=0, end_s=float("inf")):
-        """Return the epochs that were committed in the interval."""
+        """Return the epochs that were committed in the interval, except those in which the stopped load closes."""
         first, last = self.get_epoch(start_s).number, self.get_epoch(end_s).number
-        return [epoch for number, epoch in self.history.epochs.items() if first < number <= last]
+        load_end_ms = self.report.series[-1].window_end_ms
+        return [
+            epoch
+            for number, epoch in self.history.epochs.items()
+            if first < number <= last and not (epoch.cause.startswith("ownership") and epoch.created_ms >= load_end_ms)
+        ]
 
     def list_polls(self):
         return [poll for poll in self.history.get_records(HealthPolled) if poll.health]
@@ -119,7 +124,7 @@ async def run_scenario_file(directory, name, workload=None, probe=None, **option
     return outcome
 
 
-async def run_script(directory, script):
+async def run_script(directory, script, workload=None, **options):
     """Run `script(client, run)`, for faults that depend on the cluster's state and not on a time."""
 
     async def play_script(client, run):
@@ -128,7 +133,7 @@ async def run_script(directory, script):
         await run.stop_load(time.time() + FINAL_WINDOW_COUNT + 1)
         return result
 
-    return await _run_cluster(directory, make_workload(), None, play_script)
+    return await _run_cluster(directory, workload or make_workload(), None, play_script, **options)
 
 
 async def _run_cluster(directory, workload, scenario, play_faults, gateway_clusters=(), **options):

@@ -1,4 +1,4 @@
-# Each of three power domains has a gateway. A fault follows once the previous one's shards have two owners again.
+# Each of three power domains has a gateway. The later faults meet the rebalancing of the shards.
 duration_s: 24
 timeline:
   - {at_s: 1, phase: 0.95, action: crash, target: power-0}

@@ -1,0 +1,50 @@
+# Testing source ownership
+
+## Problem
+
+The simulator and the testbed fed the cluster from producers outside every failure domain, and judged results by what was
+sent. With owners, a gateway may refuse or never answer a request, and the promise is about what was acknowledged.
+
+## Design
+
+- **The gateway's production code runs on the virtual clock**, including `HttpInput` and `Producer`. They await only sleeps and one
+  future, so a substitute for those two sufficed. Driving `Forwarder` alone would have skipped the request log, the lease of a
+  gateway that is no member, and the record of early readings.
+- **Three classes of readings.** An acknowledged one must count once, an unanswered one may, and a refused one must not. For unanswered
+  readings the checker takes their number from the result's `count`, and bounds its `sum` by that many of the smallest and the largest.
+  Enumerating subsets does not scale to a request of 50,000 readings.
+- **A late refusal counts as an acknowledgement** unless its window was due. The senders' order makes no reading late, so this keeps
+  the strictness of the earlier check. It is stricter than the promise.
+- **The testbed's HTTP sender leaves a slow attempt open** while it tries another gateway. Cancelling it would waste an overloaded
+  gateway's work. The alternative was not measured.
+- **Concentrators have 12 frame rates per decade.** Stations of one concentrator share their timestamps, so the reference workload's
+  hundreds of distinct rates would have needed a concentrator each.
+
+## Defects
+
+Seeds are those of `python -m benchmarks.faults.simulate --ownership` at the time.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A fence round that overlapped a backup's promotion granted its sources without a fence, and a window lacked acknowledged readings | Seed 14 | A shard change restarts the round |
+| A partition between two gateways lost all coverage while it lasted | Seeds 18, 59, 113 | One side's shards fail over |
+| The same, while the gateways could not reach the leading placer | Seeds 40, 261 | Followers pass on the gateways' reports |
+| A rebalance replaced a backup 0.16 s before the primary's domain paused, which lost 0.33 coverage-seconds | `tests/faults/test_gateways.py` | The new backup gets the primary's log |
+| An undeployment logged an error | Seed 59 | It is a warning |
+
+## What the design cannot promise
+
+- **Two Python producers share a window, and one is silent.** A Python producer has no lease. While it is cut off, or until it
+  crashes, it accepts readings that its successor never learns of. The successor covers the window if its own first reading is near the
+  window's start (seed 128). `tests/simulation/silent_producers.py` exempts exactly the readings of such a producer.
+- **A placer majority and one gateway are cut off from most workers and the other gateways.** The placers fail those gateways over,
+  while the relays keep renewing their leases. In one schedule the minority side refused a reading as late, and the other side covered
+  its window without it. No acknowledged reading was lost in 33 scripted schedules of this shape, but nothing in the lease excludes that.
+
+## Wrong guesses
+
+- Making every input shared looked like the mutation that restores the released defect. The placer's verification refuses such an
+  epoch, so the test marks requests as redundant instead.
+- Starting every script after the first claim fixed the tests that count epochs, but moved all others by about 0.4 s. Two evacuation
+  tests then failed, so their outcome depends on the phase. Only the tests that count epochs now wait.
+- A balancer without health checks cannot keep up behind a partition between two gateways, whatever the design.
