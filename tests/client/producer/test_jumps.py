@@ -122,3 +122,9 @@ def test_a_wrong_timestamp_of_an_irregular_source_costs_only_readings_that_are_r
         late_count = sum(sealer.send_readings([0], [time], [1], wall_time=START + 3.5).late for time in times)
         assert late_count == len(offsets) - position
         assert list_covered_counts(sealer.collect_sealed(START + 3.5)[0]) == [position]
+
+
+@pytest.mark.xfail(reason="W3: an irregular source has no usual interval", raises=AssertionError, strict=True)
+def test_a_wrong_timestamp_of_an_irregular_source_truncates_no_window():
+    covered = run_sender([(1200, 0), (1200, 700), (1210, 1200), (1220, 750), (1220, 990), (1300, 1300)])
+    assert covered.get(0, (4,))[0] == 4
