@@ -58,7 +58,7 @@ class EpochSummary(msgspec.Struct, frozen=True):
 class ScenarioReport(Report, kw_only=True):
     start_time: float
     host_count: int  # whose files are present
-    cores: dict[str, float] = {}  # mean CPU use before the first fault, by process kind
+    cores: dict[str, float] = msgspec.field(default_factory=dict)  # mean use before the first fault, by process kind
     steps: list[Step]
     loss_episodes: list[LossEpisode]
     epochs: list[EpochSummary]
