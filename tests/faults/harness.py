@@ -53,13 +53,13 @@ class Outcome:
         return self.history.find_current_epoch(self.report.start_time + at_s)
 
     def list_epochs(self, start_s=0, end_s=float("inf")):
-        """Return the epochs that were committed in the interval, except those in which the stopped load closes."""
+        """Return the epochs that were committed in the interval, except the load's first claims and its release."""
         first, last = self.get_epoch(start_s).number, self.get_epoch(end_s).number
-        load_end_ms = self.report.series[-1].window_end_ms
+        steady_ms = range(self.report.series[0].window_end_ms, self.report.series[-1].window_end_ms)
         return [
             epoch
             for number, epoch in self.history.epochs.items()
-            if first < number <= last and not (epoch.cause.startswith("ownership") and epoch.created_ms >= load_end_ms)
+            if first < number <= last and (epoch.created_ms in steady_ms or not epoch.cause.startswith("ownership"))
         ]
 
     def list_polls(self):

@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import psutil
@@ -24,13 +24,16 @@ def sample_cpu_times(process_ids: Mapping[str, int]) -> CpuSample:
     children: dict[int, list[int]] = defaultdict(list)
     for process in psutil.process_iter(["ppid", "cpu_times"]):
         if times := process.info["cpu_times"]:
-            own_seconds[process.pid] = sum(times[:4])  # with the children that it has reaped
+            own_seconds[process.pid] = times.user + times.system
             children[process.info["ppid"]].append(process.pid)
 
-    def sum_seconds(process_id: int) -> float:
-        return own_seconds[process_id] + sum(map(sum_seconds, children[process_id]))
+    def list_tree(process_id: int) -> Iterator[int]:
+        yield process_id
+        for child in children[process_id]:
+            yield from list_tree(child)
 
-    seconds = {node: sum_seconds(node[1]) for node in process_ids.items() if node[1] in own_seconds}
+    roots = ((name, root) for name, root in process_ids.items() if root in own_seconds)
+    seconds = {(name, process_id): own_seconds[process_id] for name, root in roots for process_id in list_tree(root)}
     return CpuSample((start_time + time.monotonic()) / 2, seconds)
 
 
