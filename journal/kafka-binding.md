@@ -60,3 +60,20 @@ the seal, and are counted as `late`. Refusing to cover a short window while a pa
 with a rate, but would uncover a slow source behind a sticky partitioner without any fault. `min_completeness` leaves that choice to the user.
 
 A partition that was added less than a second ago is not yet known, and is like a stalled one outside the group.
+
+## Cost
+
+`python -m benchmarks.ingestion.ingest CASE --senders 2 --clusters 2 --duration 8`, alternating with 5ea35c4 on four cores of a busy,
+shared machine. The figures are the gateway's cores. The new version also has membership, claims and a changed sealer. Every run had LCS 0 and no wrong result.
+
+| Case | 5ea35c4 | With the binding |
+|---|---|---|
+| `kafka-json`, 2 million readings/s | 0.60, 0.62, 0.61 | 0.61, 0.66, 0.66 |
+| `kafka-json --rate 500000` | 0.23, 0.22, 0.20 | **0.27**, 0.23, **0.25** |
+| `kafka-json-small`, 20,000 messages/s | 0.15, 0.13, 0.13 | 0.14, **0.16**, **0.15** |
+
+The bold runs miss the target of 10%. The binding alone takes 8 to 11 ns per reading for 40,000 sources, which is 0.005 cores at 500,000
+readings/s. The other 0.02 cores do not seem to grow with the rate; their cause was not isolated.
+
+With each message sent to a random partition, one run of 12 s at 2 million readings/s took 0.67 cores, with LCS 0 and no wrong result. Its
+median latency was 265 ms, against 171 to 174 ms with keys.

@@ -6,8 +6,8 @@
 
 **Cause:** No rule used `dropped_messages_total`, and a dropped message has no readings for `ReadingsRefused` to count.
 
-**Fix:** The alert `MessagesDropped`. A Kafka input that drops most messages or refuses most readings is also unhealthy, with the cause and a
-sample. That takes two intervals of 2 s in a row, because every start replays expired readings, which are refused as `late`.
+**Fix:** The alert `MessagesDropped`. A Kafka input that drops most messages or refuses most readings is also unhealthy, with the cause in `/healthz` and a
+sample in the log. A first version showed the sample in `/healthz`, which needs no token. That takes two intervals of 2 s in a row, because every start replays expired readings, which are refused as `late`.
 
 **Tests:**
 

@@ -20,9 +20,9 @@ FREQUENCY, ANGLE = PmuChannel(quantity="frequency"), PmuChannel(quantity="angle"
     ("channels", "status", "expected"),
     [
         ({"frequency": FREQUENCY, "unused": FREQUENCY}, 0, ""),
-        ({"frequency": FREQUENCY}, 0x2000, "1 of 1 readings are refused as time_quality: in a poll of pmu:4712"),
+        ({"frequency": FREQUENCY}, 0x2000, "1 of 1 readings are refused as time_quality"),
         ({"frequency": FREQUENCY, "angle": ANGLE}, 0, "angle_metrics"),
-        ({"unused": FREQUENCY}, 0, "pmu:4712: the pipeline has no metric"),
+        ({"unused": FREQUENCY}, 0, "the pipeline has no metric"),
     ],
 )
 async def test_a_stream_that_can_give_no_result_is_a_problem(channels, status, expected, monkeypatch):

@@ -155,13 +155,13 @@ async def test_a_split_source_waits_for_a_paused_broker_but_not_for_an_idle_part
 
 
 @pytest.mark.parametrize(
-    ("name", "body", "expected"),
+    ("name", "body", "cause", "sample"),
     [
-        ("renamed", b'{"station": "a"}', r"malformed: line 1: .*`source`.*station"),
-        ("misnamed", encode_json(make_rows(1, {"typo": 1})), r"unknown: .*typo"),
+        ("renamed", b'{"station": "a"}', "malformed", "station"),
+        ("misnamed", encode_json(make_rows(1, {"typo": 1})), "unknown", "typo"),
     ],
 )
-async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_path, name, body, expected):
+async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_path, name, body, cause, sample):
     async def send_messages(create_body):
         while True:
             producer.produce(name, create_body())
@@ -177,7 +177,8 @@ async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_
                 health = await gateway.wait_for_health(status)
             finally:
                 sending.cancel()
-            assert status == 200 or re.search(expected, health["error"])
+            assert status == 200 or (cause in health["error"] and sample not in health["error"])
+    assert re.search(f"input is unusable.*{sample}", (tmp_path / "gateway.log").read_text())
 
 
 async def test_a_mapping_reads_keyed_records_with_several_metrics(cluster, kafka, tmp_path):
@@ -369,7 +370,11 @@ async def test_a_restarted_gateway_writes_no_window_twice(cluster, kafka, tmp_pa
             cluster, tmp_path, kafka=configure_output(kafka, "twice"), max_lead_ms=60_000
         ) as gateway:
             await gateway.wait_for_metric("results_total", value - 1)  # the first window is still open
-            await post_window(gateway, "twice", start_ns + value * WINDOW_NS, {"a": value, "b": 0})
+            # A forwarded request would get the `max_lead_ms` of the cluster's own gateway.
+            path = f"/v1/pipelines/twice/readings?redundant=true&watermark_ns={start_ns + (value + 1) * WINDOW_NS}"
+            body = encode_json(make_rows(start_ns + value * WINDOW_NS, {"a": value, "b": 0}))
+            report = (await gateway.send_request("POST", path, body))[1]
+            assert report["accepted"] == 2, report
             await gateway.wait_for_metric("results_total", value)
     assert read_sums(kafka, "twice") == [1, 2]
 

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.fields import find_refused_channels
 from ridethrough.gateway.ingest import PipelineInput
-from ridethrough.gateway.input_health import InputHealth
+from ridethrough.gateway.input_health import InputHealth, Problem
 
 logger = logging.getLogger(__name__)
 
@@ -18,10 +18,14 @@ _INTERVAL_S = 0.5
 async def report_health(pipeline: PipelineInput, configs: Sequence[PmuConfig], health: InputHealth) -> None:
     """Update `pipeline.problems` until cancelled."""
     version, channel_problem = None, ""
+    problem: Problem | None = None
     while True:
         if (schema := pipeline.get_schema()).version != version:
             version, channel_problem = schema.version, _check_channels(pipeline, configs)
-        pipeline.problems["C37.118.2"] = channel_problem or health.describe_problem(time.monotonic())
+        previous, problem = problem, health.describe_problem(time.monotonic())
+        if problem and not previous:
+            logger.error("the PMU streams are unusable", extra={"pipeline": pipeline.name, **problem._asdict()})
+        pipeline.problems["C37.118.2"] = channel_problem or (problem.cause if problem else "")
         await asyncio.sleep(_INTERVAL_S)
 
 
@@ -33,7 +37,7 @@ def _check_channels(pipeline: PipelineInput, configs: Sequence[PmuConfig]) -> st
         causes.update(refusals.values())
         for metric, cause in refusals.items():
             if metric in schema.metrics or len(refusals) == len(config.channels):
-                problem = f"{config.address}: {cause}"
+                problem = cause
     for cause in causes:
         logger.error("refused a PMU channel", extra={"pipeline": pipeline.name, "cause": cause})
     return problem

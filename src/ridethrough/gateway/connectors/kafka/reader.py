@@ -180,8 +180,8 @@ class _MessageReader:
         now, label = time.monotonic(), f"the data of Kafka topic {self._config.topic}"
         problem = self._message_health.describe_problem(now) or self._reading_health.describe_problem(now)
         if problem and not self._pipeline.problems.get(label):
-            logger.error("a Kafka input is unusable", extra={"topic": self._config.topic, "problem": problem})
-        self._pipeline.problems[label] = problem
+            logger.error("a Kafka input is unusable", extra={"topic": self._config.topic, **problem._asdict()})
+        self._pipeline.problems[label] = problem.cause if problem else ""
 
     def _update_binding(self) -> None:
         pipeline, schema = self._pipeline, self._pipeline.get_schema()
