@@ -169,10 +169,10 @@ async def test_a_source_with_readings_of_one_input_refuses_the_others(cluster, g
             assert "another input" in report["hint"]
         assert await gateways[0].read_metric("readings_total", pipeline="inputs", outcome="not_owner") == 2
         await post_window(gateways[0], "inputs", start_ns, dict.fromkeys(SOURCES[1:], 1))
-        body = encode_json(make_rows(start_ns + 2, {"a": 1, "b": 1000}))
-        _, report = await other.send_request("POST", f"{path}?watermark_ns={start_ns + WINDOW_NS}", body)
+        await post_window(other, "inputs", start_ns + 1, {"a": 1})
+        assert summarize_metric((await anext(events))[2]) == (13, 13)  # so the members' claims have been granted
+        report = await post_window(other, "inputs", start_ns + WINDOW_NS, {"a": 1, "b": 1000})
         assert (report["accepted"], report["not_owner"]) == (1, 1)
-        assert summarize_metric((await anext(events))[2]) == (13, 13)
         await cluster.inject_fault("pause", "placer:all", "c0", "c1")
         try:
 
