@@ -23,6 +23,7 @@ from ridethrough.placer.election.leadership import Leadership
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.distribution import EAGER_UPDATE_BYTES, UpdateQueue
 from ridethrough.placer.epochs.evidence import StoreEvidence
+from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.fleet_time import TimeServer
 from ridethrough.placer.gateways.detector import GatewayDetector
@@ -66,8 +67,9 @@ class PlacerCore:
         self.evidence = StoreEvidence(config.index, self.election)
         self.members = PlacerMembers(config, self.evidence)
         self.election.set_members(self.members.current.indices)
+        cipher = RequesterCipher(config.token)
         self.controller = Controller(
-            store, runtime, config.settings, self._handle_state, self.evidence, self.members.configured
+            store, runtime, config.settings, self._handle_state, self.evidence, self.members.configured, cipher
         )
         self.detector = FailureDetector(config.settings)
         self.gateway_detector = GatewayDetector()

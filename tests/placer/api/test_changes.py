@@ -21,7 +21,7 @@ from ridethrough.placer.election.elector import Election
 from ridethrough.placer.epochs.controller import Controller
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import RETAINED_EPOCH_COUNT, EpochLog
-from ridethrough.placer.epochs.recent_history import MAX_CARRIED_ENTRIES
+from ridethrough.placer.epochs.recent_history import MAX_CARRIED_ENTRIES, RequesterCipher
 from ridethrough.placer.epochs.specification import compile_pipeline
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.server import AsyncioRuntime
@@ -55,11 +55,13 @@ def make_submission(request, version=None, request_id=None, **fields):
 
 
 class Placer:
-    def __init__(self, store):
+    def __init__(self, store, token="placer-token"):
         runtime, settings = AsyncioRuntime(2), PlacerSettings(solve_time_limit_s=0.2)
         evidence = StoreEvidence(0, Election(0, 1))
         evidence.is_verified = True
-        self.controller = Controller(store, runtime, settings, self._record_relays, evidence, PlacerSet())
+        self.controller = Controller(
+            store, runtime, settings, self._record_relays, evidence, PlacerSet(), RequesterCipher(token)
+        )
         self.controller.has_heard_workers = True
         self.applier = ChangeApplier(self.controller, store, runtime)
         self.queue = queue.ChangeQueue(self.applier)

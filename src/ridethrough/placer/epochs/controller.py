@@ -26,6 +26,7 @@ from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
 from ridethrough.placer.epochs.planned import prepare_replicas
+from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.restoration import adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
 from ridethrough.placer.epochs.state import State
@@ -59,10 +60,11 @@ class Controller:
         on_state: Callable[[State], None],
         evidence: StoreEvidence,
         configured_placers: PlacerSet,
+        cipher: RequesterCipher | None = None,
     ) -> None:
-        self.log = EpochLog(store, self._rebuild_moves)
+        self.log = EpochLog(store, self._rebuild_moves, cipher)
         self.evidence = evidence
-        self._store, self._configured_placers = store, configured_placers
+        self._store, self._configured_placers, self._cipher = store, configured_placers, cipher
         self.state: State | None = None
         self.latest_record: EpochRecord | None = None  # from any node; it may be impossible to load
         self.highest_seen_epoch = 0  # on any placer or worker; the next epoch's number is above it
@@ -273,7 +275,9 @@ class Controller:
         self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
     ) -> State | None:
         wall_time = self._runtime.read_clock().wall
-        build_state = partial(proposal.build_state, placement, wall_time=wall_time, changes=transaction.changes)
+        build_state = partial(
+            proposal.build_state, placement, wall_time=wall_time, changes=transaction.changes, cipher=self._cipher
+        )
         for _ in range(MAX_REBASE_COUNT):
             if not (latest := self.get_state()).has_placement_of(base):
                 break

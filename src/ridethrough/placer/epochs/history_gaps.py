@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from ridethrough.placer.epochs.recent_history import decode_entry
+from ridethrough.placer.epochs.recent_history import decode_entry, is_entry_complete
 from ridethrough.store.base import MUTABLE_PREFIX, Store, format_history_key, read_pages, split_batches
 
 HISTORY_GAPS_KEY = f"{MUTABLE_PREFIX}history-gaps"
@@ -46,7 +46,7 @@ def _merge_entries(stored: Mapping[str, bytes], saved: Mapping[str, bytes]) -> d
             expected_digest = decode_entry(stored[key]).digest
         candidates = [entries[key] for entries in (stored, saved) if key in entries]
         if candidates := [data for data in candidates if decode_entry(data).digest == expected_digest]:
-            merged[key] = max(candidates, key=len)  # a carried entry may lack its moves
+            merged[key] = max(candidates, key=lambda data: (is_entry_complete(decode_entry(data)), len(data)))
             expected_digest = decode_entry(merged[key]).previous_digest
     return merged
 

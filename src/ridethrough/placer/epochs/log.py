@@ -22,7 +22,13 @@ from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.epochs.commit_times import CommitTimes
 from ridethrough.placer.epochs.history_gaps import HISTORY_GAPS_KEY, record_gap
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
-from ridethrough.placer.epochs.recent_history import decode_entry, encode_entry, list_carried_entries
+from ridethrough.placer.epochs.recent_history import (
+    RequesterCipher,
+    decode_entry,
+    encode_entry,
+    is_entry_complete,
+    list_carried_entries,
+)
 from ridethrough.placer.epochs.specification import Blob
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.history import build_history_entry
@@ -93,9 +99,12 @@ class EpochLog:
     """`rebuild_moves` returns the packed moves from a stored epoch to its successor, or None if it cannot."""
 
     def __init__(
-        self, store: Store, rebuild_moves: Callable[[Head, State], Awaitable[bytes | None]] | None = None
+        self,
+        store: Store,
+        rebuild_moves: Callable[[Head, State], Awaitable[bytes | None]] | None = None,
+        cipher: RequesterCipher | None = None,
     ) -> None:
-        self._store, self._rebuild_moves = store, rebuild_moves
+        self._store, self._rebuild_moves, self._cipher = store, rebuild_moves, cipher
         self.commit_times = CommitTimes(store)
         self._garbage_keys: list[str] = []
         self._history: dict[str, StoredHistoryEntry] = {}
@@ -209,14 +218,15 @@ class EpochLog:
 
     async def _write_lost_entries(self, base: State, stored: Head) -> None:
         # An epoch of release 0.2.1 carries no entry, so its moves and requester are unknown.
-        entries = list_carried_entries(base.record) or [replace(build_history_entry(base, base), packed_moves=None)]
+        entries = list_carried_entries(base.record, self._cipher)
+        entries = entries or [replace(build_history_entry(base, base), packed_moves=None)]
         if not (lost := [entry for entry in entries if entry.epoch > stored.number]):
             return
         follows_store = base.epoch.recent_history and base.epoch.previous_digest == stored.digest
         if lost[0].packed_moves is None and follows_store and self._rebuild_moves:
             lost[0] = replace(lost[0], packed_moves=await self._rebuild_moves(stored, base))
         await self._store.put_all({format_history_key(entry.epoch): encode_entry(entry) for entry in lost})
-        if lost[-1].previous_digest != stored.digest.hex() or any(entry.packed_moves is None for entry in lost):
+        if lost[-1].previous_digest != stored.digest.hex() or not all(map(is_entry_complete, lost)):
             await record_gap(self._store, stored.number + 1, base.epoch.number)
 
     async def _swap_head(

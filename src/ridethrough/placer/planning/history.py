@@ -11,7 +11,7 @@ from ridethrough.model.reports.outage import name_clusters
 from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
-from ridethrough.placer.epochs.recent_history import append_entry
+from ridethrough.placer.epochs.recent_history import RequesterCipher, append_entry
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.epochs.verification import verify_epoch
 from ridethrough.placer.gateways.members import append_changes
@@ -90,14 +90,13 @@ def build_history_entry(base: State | None, state: State) -> StoredHistoryEntry:
 
 
 def finish_state(
-    base: State | None, draft: State, changes: tuple[AdminChange, ...] = ()
+    base: State | None, draft: State, changes: tuple[AdminChange, ...] = (), cipher: RequesterCipher | None = None
 ) -> tuple[State, StoredHistoryEntry]:
     """Encode and verify the epoch of `draft`, which follows `base`. Its history entry lists `changes`."""
     cause = append_changes(draft.epoch, base.epoch) if base else draft.epoch.cause
     entry = replace(build_history_entry(base, draft), cause=cause, changes=changes)
-    epoch = replace(
-        draft.epoch, cause=cause, recent_history=append_entry(base.epoch.recent_history if base else (), entry)
-    )
+    recent_history = append_entry(base.epoch.recent_history if base else (), entry, cipher)
+    epoch = replace(draft.epoch, cause=cause, recent_history=recent_history)
     record = decode_record(RUN_LENGTH_ENCODER.encode(epoch), {}, draft.record)
     verify_epoch(record, draft.specification)
     return State(record, draft.specification), replace(entry, digest=record.digest.hex())

@@ -14,6 +14,7 @@ from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry
+from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.ownership.transition import build_ownership_fields
@@ -160,6 +161,7 @@ class Proposal:
         wall_time: float,
         changes: tuple[AdminChange, ...] = (),
         predecessor: State | None = None,
+        cipher: RequesterCipher | None = None,
     ) -> tuple[State, StoredHistoryEntry]:
         """Return the verified epoch that runs `placement`, and its history entry, which lists `changes`.
 
@@ -209,7 +211,7 @@ class Proposal:
         draft_state = State(draft, specification)
         if (fallback_slots := self._plan_fallback(draft_state)) is not None:
             draft = dataclasses.replace(draft, epoch=replace(epoch, fallback_slots=fallback_slots))
-        return finish_state(base, draft_state.replace_record(draft), changes)
+        return finish_state(base, draft_state.replace_record(draft), changes, cipher)
 
     def _plan_fallback(self, state: State) -> IndexArray | None:
         """Return `Epoch.fallback_slots`. A repair has no time for it."""
