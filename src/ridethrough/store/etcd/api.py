@@ -29,6 +29,10 @@ class AuthenticationError(StoreUnavailableError):
     """etcd refused the token, which may have expired."""
 
 
+class ResponseTooLargeError(StoreUnavailableError):
+    """The JSON gateway of etcd 3.4.16 and earlier returns at most 4 MiB. A retry of the same request cannot succeed."""
+
+
 class _Header(msgspec.Struct, frozen=True):
     member_id: int
 
@@ -160,8 +164,11 @@ class EtcdApi:
             ):
                 content = await response.read()
             if response.status != 200:
-                is_token_refused = response.status == 401 or b"revision of auth store is old" in content
-                error_type = AuthenticationError if is_token_refused else StoreUnavailableError
+                error_type = StoreUnavailableError
+                if response.status == 401 or b"revision of auth store is old" in content:
+                    error_type = AuthenticationError
+                elif b"received message larger than max" in content:
+                    error_type = ResponseTooLargeError
                 raise error_type(f"{url}: HTTP {response.status}: {content[:200].decode(errors='replace')}")
             return msgspec.json.decode(content, type=Response)
         except TimeoutError as error:

@@ -8,6 +8,7 @@ flight, to each member in turn, and the first response wins. See journal/store-f
 import asyncio
 import itertools
 import statistics
+import sys
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -24,12 +25,13 @@ from ridethrough.store.base import (
     StoreUnavailableError,
     validate_write,
 )
-from ridethrough.store.etcd.api import AuthenticationError, EtcdApi, Response
+from ridethrough.store.etcd.api import AuthenticationError, EtcdApi, Response, ResponseTooLargeError
 from ridethrough.store.etcd.config import EtcdTls
 
 GENERATION_KEY = b"\0generation"
 
 _HEDGE_DELAY_PER_BYTE = 1.5e-7
+_MAX_PAGE_KEYS = 4096
 
 
 class _Entry(msgspec.Struct):
@@ -138,8 +140,32 @@ class EtcdStore:
         return {"key": start or b"\1", "range_end": start + b"\xff", "keys_only": keys_only}  # UTF-8 has no 0xff
 
     async def _read_ranges(self, *ranges: dict[str, Any]) -> list[dict[str, bytes]]:
-        response = await self._call_hedged({"success": [{"request_range": item} for item in ranges]})
+        """Return the entries of each range as of one revision."""
+        try:
+            response = await self._call_hedged({"success": [{"request_range": item} for item in ranges]})
+        except ResponseTooLargeError:
+            response = await self._call_hedged({"success": [{"request_range": {"key": GENERATION_KEY}}]})
+            return [await self._read_pages(item | {"revision": response["header"]["revision"]}) for item in ranges]
         return [self._decode_entries(item) for item in response["responses"]]
+
+    async def _read_pages(self, request: dict[str, Any]) -> dict[str, bytes]:
+        """Return the entries of the range `request`. The page size is halved whenever a response is too large."""
+        entries: dict[str, bytes] = {}
+        limit, page_size = request.get("limit") or sys.maxsize, _MAX_PAGE_KEYS
+        while (page_size := min(page_size, limit - len(entries))) > 0:
+            try:
+                response = await self._call_hedged({"success": [{"request_range": request | {"limit": page_size}}]})
+            except ResponseTooLargeError:
+                if page_size == 1:
+                    raise
+                page_size //= 2
+                continue
+            (page,) = response["responses"]
+            entries |= self._decode_entries(page)
+            if not page["response_range"].get("more"):
+                break
+            request = request | {"key": msgspec.convert(page["response_range"]["kvs"][-1], _Entry).key + b"\0"}
+        return entries
 
     def _decode_entries(self, response: Response) -> dict[str, bytes]:
         entries = msgspec.convert(response["response_range"].get("kvs", []), list[_Entry])
@@ -217,6 +243,8 @@ class EtcdStore:
                     endpoint, attempt_time = attempts.pop(attempt)
                     try:
                         response: Response = attempt.result()
+                    except ResponseTooLargeError:
+                        raise
                     except StoreUnavailableError as error:
                         errors.append(str(error))
                         if len(errors) < 2 * len(self.endpoints) and all(
