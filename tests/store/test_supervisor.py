@@ -176,3 +176,15 @@ async def test_an_obsolete_replica_fills_no_store_and_is_kept_until_the_store_ha
         await store.put("head", b"7-current")
         await wait_until(lambda: supervisor.report.saved_epoch == 7, cluster.describe_members)
         assert (cluster.get_path(0) / "store.sqlite.obsolete").exists()
+
+
+async def test_a_request_for_copies_wakes_every_idle_replica(monkeypatch, tmp_path):
+    for name in ("_MONITOR_INTERVAL", "_IDLE_INTERVAL"):
+        monkeypatch.setattr(f"ridethrough.store.etcd.supervisor.{name}", 3600.0)
+    async with EtcdCluster(tmp_path, 3) as cluster:
+        await cluster.bootstrap()
+        await asyncio.sleep(0.5)  # for the copies that the members' start triggers
+        await cluster.open_store().put("head", b"7-digest")
+        cluster.supervisors[0].request_copies(7)
+        supervisors = cluster.supervisors.values()
+        await wait_until(lambda: all(item.report.saved_epoch == 7 for item in supervisors), cluster.describe_members)

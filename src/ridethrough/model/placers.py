@@ -80,3 +80,4 @@ class StoreReport(msgspec.Struct, frozen=True, array_like=True):
     stop_reason: str = ""  # of etcd, while `state` is "stopped"
     awaits_restore: bool = False  # other placers may still restore a backup, so this placer's epochs are not used
     etcd_minor_version: int = 0  # 0 until it is known, and from release 0.2.1
+    withheld_epoch: int = 0  # committed, but distributed only once a majority of the replicas have saved it

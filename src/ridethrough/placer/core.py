@@ -408,6 +408,7 @@ class PlacerCore:
         for incarnation in self.operator_reports.keys() - set(state.epoch.incarnations.tolist()):
             del self.operator_reports[incarnation]
         now = self._read_observer_clock()
+        self._adoption_deadline = now.monotonic + ADOPTION_TIMEOUT  # `state` may supply a later epoch's documents
         self.publish_record(state.record)
         self.reconciler.record_state(state, now.monotonic)
         self._leadership.is_beside_main_output = state.shares_domain_with_main_output(self.config.cluster)

@@ -163,7 +163,7 @@ class PlacerStorage:
     async def _select_etcd(self, core: PlacerCore, supervisor: EtcdSupervisor) -> None:
         self._proxy.target = supervisor.store
         saved_epoch, report = decode_epoch_number(await self._replica.get(HEAD_KEY)), core.evidence.report
-        supervisor.on_report = core.evidence.set_report
+        supervisor.on_report, core.evidence.request_copies = core.evidence.set_report, supervisor.request_copies
         supervisor.update_report(
             saved_epoch=0 if supervisor.discard_replica else saved_epoch,
             is_bootstrapped=report.is_bootstrapped,

@@ -94,11 +94,13 @@ class Controller:
     async def load_head(self) -> bool:
         """Return False if the store is behind the epoch that was loaded before the call."""
         number = self.state.epoch.number if self.state else 0
-        head = await self.log.read_head()
+        generation, head = self.evidence.report.generation, await self.log.read_head()
         self.evidence.has_read_empty_store |= head is None
         is_stored = self.is_stored = (head.number if head else 0) >= number
         if head is not None and (self.state is None or head.number > self.state.epoch.number):
-            self._adopt_state(await self._read_state(head))
+            state = await self._read_state(head)
+            await self._wait_for_saved_documents(state, generation)
+            self._adopt_state(state)
         return is_stored
 
     async def restore_backup(self, backup: bytes) -> None:
@@ -145,6 +147,26 @@ class Controller:
                 break
             await self._runtime.sleep(CONFIRMATION_POLL_INTERVAL if addresses is None else PROBE_RETRY_DELAY)
         return reason
+
+    async def _wait_for_saved_documents(self, state: State, generation: int) -> None:
+        """Return once `state`, the head of the store's `generation`, may be distributed and extended.
+
+        A new generation can adopt an epoch from the workers only if some replica has its documents.
+        """
+        evidence, number = self.evidence, state.epoch.number
+        if not generation or (self.state and state.specification.blobs.keys() <= self.state.specification.blobs.keys()):
+            return
+        self._record_commit_end(state)
+        evidence.request_copies(number)
+        deadline = self._runtime.read_clock().monotonic + CONFIRMATION_TIMEOUT
+        while self.latest_record is None or self.latest_record.digest != state.record.digest:  # another placer waited
+            if evidence.report.generation != generation:
+                raise RidethroughError(f"the store restarted while epoch {number} was being saved; try again")
+            if evidence.is_overridden or (reason := evidence.describe_missing_replicas(number)) is None:
+                return
+            if self._runtime.read_clock().monotonic >= deadline:
+                raise RidethroughError(f"epoch {number} is committed, but not yet safe from a lost disk: {reason}")
+            await self._runtime.sleep(CONFIRMATION_POLL_INTERVAL)
 
     async def _read_state(self, head: Head) -> State:
         data = await self.log.read_epoch(head)
@@ -318,6 +340,7 @@ class Controller:
             await self.load_head()
             return None
         self.is_stored = True
+        await self._wait_for_saved_documents(state, generation)
         self._adopt_state(state)
         commit_seconds = None if entry.detected_ms is None else self.last_commit_seconds
         fields = {"epoch": number, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}

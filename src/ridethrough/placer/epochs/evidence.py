@@ -44,6 +44,7 @@ class StoreEvidence:
         self.min_number = 0  # the next epoch's number is above this
         self.claimed_number = 0  # the highest epoch that any process has reported, without proof
         self.has_read_empty_store = False
+        self.request_copies: Callable[[int], None] = lambda _: None  # asks every replica to save that epoch at once
         self._is_founder = False  # was bootstrapped, and some placer or worker has not been heard since
         self._index, self._election = index, election
         self._relays: dict[int, _RelayState] = {}  # by incarnation
@@ -176,13 +177,19 @@ class StoreEvidence:
         counts = f"{len(epoch.cluster_names) // 2 + 1} clusters ({self._count_clusters(epoch)} report)"
         return f"waiting for placers {absent} or for relays in {counts}, to show that no epoch is missing. {remedy}"
 
+    def describe_missing_replicas(self, number: int) -> str | None:
+        """Return None if a majority of the replicas have saved epoch `number`, or if the store has no replicas."""
+        saved_count = sum(report.saved_epoch >= number for report in self.get_reports().values())
+        if not self.report.generation or self._election.is_majority(saved_count):
+            return None
+        return f"only {saved_count} of {len(self._election.member_indices)} placers can save it"
+
     def describe_missing_copies(self, base: Epoch, current: Epoch, number: int) -> str | None:
         """Return why the change from `base` to epoch `number` may not be acknowledged. With 0, why none could be."""
-        saved_count = sum(report.saved_epoch >= number for report in self.get_reports().values())
         # SQLite has no second disk, and external etcd is its operator's concern. Their relays confirm that the
         # workers have not moved to a store that was restored at another address.
-        if self.report.generation and not self._election.is_majority(saved_count):
-            return f"only {saved_count} of {len(self._election.member_indices)} placers can save it"
+        if reason := self.describe_missing_replicas(number):
+            return reason
         return None if self.is_overridden else self._describe_missing_relays(base, current, number)
 
     def select_probe_addresses(self, epoch: Epoch, number: int) -> list[str] | None:

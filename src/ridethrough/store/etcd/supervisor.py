@@ -90,6 +90,9 @@ class EtcdSupervisor:
         self._transfer_interval, self._transfer_time = _MIN_TRANSFER_INTERVAL, -math.inf
 
     def record_report(self, index: int, report: StoreReport) -> None:
+        previous, _ = self._peer_reports.get(index, (self.report, 0.0))
+        if report.withheld_epoch != previous.withheld_epoch and report.withheld_epoch > self.report.saved_epoch:
+            self._commit_event.set()
         self._peer_reports[index] = (report, time.monotonic())
         last_reports = {key: item for key, (item, _) in self._peer_reports.items()}
         if (awaits_restore := self._get_view().is_restore_pending(last_reports)) != self.report.awaits_restore:
@@ -99,6 +102,11 @@ class EtcdSupervisor:
         """Call this for each new epoch, which is then saved at once."""
         self._placers, self._epoch_number = placers, epoch_number
         self.update_report(member_indices=placers.indices)
+        self._commit_event.set()
+
+    def request_copies(self, epoch_number: int) -> None:
+        """Make every replica save an epoch that the placers have not been sent."""
+        self.update_report(withheld_epoch=epoch_number)
         self._commit_event.set()
 
     async def check_version(self) -> None:
