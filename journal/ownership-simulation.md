@@ -30,6 +30,7 @@ Seeds are those of `python -m benchmarks.faults.simulate --ownership` at the tim
 | A partition between two gateways lost all coverage while it lasted | Seeds 18, 59, 113 | One side's shards fail over |
 | The same, while the gateways could not reach the leading placer | Seeds 40, 261 | Followers pass on the gateways' reports |
 | A rebalance replaced a backup 0.16 s before the primary's domain paused, which lost 0.33 coverage-seconds | `tests/faults/test_gateways.py` | The new backup gets the primary's log |
+| A source that an update removed while its claim was pending, and a later one restored, was accepted but never claimed | Seed 147 | Each new catalog resumes the pending claims |
 | An undeployment logged an error | Seed 59 | It is a warning |
 
 ## What the design cannot promise
@@ -40,6 +41,21 @@ Seeds are those of `python -m benchmarks.faults.simulate --ownership` at the tim
 - **A placer majority and one gateway are cut off from most workers and the other gateways.** The placers fail those gateways over,
   while the relays keep renewing their leases. In one schedule the minority side refused a reading as late, and the other side covered
   its window without it. No acknowledged reading was lost in 33 scripted schedules of this shape, but nothing in the lease excludes that.
+
+## Open
+
+A partition between two gateways' domains costs more than the 2 s that the simulation allows in seeds 59 (0.11 coverage-seconds) and
+301 (0.57). In 301 a rebalance during the partition swapped a shard's owners, and two sources stayed uncovered for 3 s.
+
+## Measurements
+
+The reference workload with one worker per cluster, one placer and three gateways, on four cores of a busy machine. One run each, of
+16 windows, with a crash of `power-0` and its gateway 50 ms before a window's end.
+
+| `--ingest` | Readings/s | Lost coverage-seconds | Recovery | Cores of the gateways | Violations |
+|---|---|---|---|---|---|
+| `http` | 2,050,152 | 0 | 518 ms | 0.60 | 0 |
+| `c37118` | 1,995,950 | 0 | 537 ms | 0.81 | 0 |
 
 ## Wrong guesses
 

@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from tests.simulation.claimants import run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.link_faults import measure_lost_coverage
 from tests.simulation.schedule import OWNERSHIP_MODES, RECEIVER_FAULTS, Fault, Schedule, draw_ownership_schedule
@@ -48,3 +49,19 @@ def test_the_failure_and_return_of_a_domain_with_its_gateway_lose_no_coverage(ac
     fields = {"cluster_sizes": (1, 1, 1), "window_ms": 1000, "deadline_ms": 1000, "producer_mode": "three_gateways"}
     for seed in range(3):
         check_schedule(Schedule(seed, **fields), fail_domain)
+
+
+def test_a_source_whose_claim_was_pending_when_an_update_removed_it_is_claimed_once_it_returns():
+    with run_cluster() as cluster:
+        producer = cluster.open_producer()
+        routes = [(producer.host, placer) for placer in cluster.placers]
+        cluster.network.block_routes(routes)
+        assert producer.send([0]).accepted == 1
+        cluster.deploy_version(3)
+        cluster.network.unblock_routes(routes)
+        cluster.run_for(0.5)
+        cluster.deploy_version(0)
+        cluster.run_for(0.5)
+        assert producer.send([0]).accepted == 1
+        cluster.run_for(1.0)
+        assert cluster.list_owned_sources(producer) == [0]

@@ -280,7 +280,10 @@ class ClaimTable:
         is_listed = np.zeros(len(table), np.bool_)
         is_listed[self._holder.convert_to_own(self._holder.convert_to_pipeline(claimed))] = True
         table["wait_time"][~is_listed] = math.inf  # an update has removed the source
-        self._apply_fences(claimed := claimed[table["claimed"][claimed] != NO_INPUT], now)
+        claimed = claimed[table["claimed"][claimed] != NO_INPUT]
+        pending = claimed[is_listed[claimed] & ~_mark_granted(table[claimed])]  # also those that an update has restored
+        table["wait_time"][pending] = np.minimum(table["wait_time"][pending], now.monotonic)
+        self._apply_fences(claimed, now)
         self._update_acceptance(claimed, now)
 
     def _mark_joinable(self, sources: IntArray, key: InputKey) -> BoolArray:
