@@ -209,7 +209,7 @@ def test_without_placers_owned_sources_continue_and_new_ones_are_refused(cluster
     assert producer.send(ALL[:5], 1.0).accepted == 5
     cluster.run_for(CLAIM_TIMEOUT + 0.3)
     start_time, report = cluster.scheduler.time, producer.send(ALL, 4.0)
-    assert (report.accepted, report.not_owner) == (4, 2) and cluster.scheduler.time <= start_time + CLAIM_TIMEOUT + 0.01
+    assert (report.accepted, report.not_owner) == (4, 2) and cluster.scheduler.time == start_time
     start_time = cluster.scheduler.time
     assert producer.send(ALL).not_owner == 2 and cluster.scheduler.time == start_time
     for host in cluster.placers:

@@ -168,7 +168,12 @@ class ClaimTable:
         return is_refused.take(sources, mode="clip") & is_missing if is_refused.any() else None
 
     def is_waiting(self, sources: IndexArray, key: InputKey, now: float) -> bool:
-        """Whether a claim of one of `sources`, whose readings are refused now, is undecided and not overdue."""
+        """Whether a claim of one of `sources`, whose readings are refused now, is undecided and not overdue.
+
+        While any claim is overdue, a wait would probably only make the readings of the granted sources late.
+        """
+        if self._has_overdue_claim(now):
+            return False
         is_claimed = self._sources["claimed"][sources] == self._get_input_index(key)
         return bool((self._sources["wait_time"][sources[is_claimed]] + CLAIM_TIMEOUT > now).any())
 
@@ -347,13 +352,15 @@ class ClaimTable:
             self._sources["confirmed_ns"][sources] = self._sources["unconfirmed_ns"][sources]
             self._update_acceptance(sources, now)
 
+    def _has_overdue_claim(self, now: float) -> bool:
+        return bool(((self._sources["wait_time"] + CLAIM_TIMEOUT <= now) & ~_mark_granted(self._sources)).any())
+
     def _update_optimism(self, now: Instant) -> None:
         """An owner that the leader cannot ask must not acknowledge readings that another owner's copy lacks."""
         self._discount_stall(now.monotonic)
-        table = self._sources
-        is_overdue = (table["wait_time"] + CLAIM_TIMEOUT <= now.monotonic) & ~_mark_granted(table)
+        table, is_overdue = self._sources, self._has_overdue_claim(now.monotonic)
         is_registered = self._view is not None and self._view.record.epoch.number >= self._registration_epoch
-        was_optimistic, self._is_optimistic = self._is_optimistic, is_registered and not is_overdue.any()
+        was_optimistic, self._is_optimistic = self._is_optimistic, is_registered and not is_overdue
         if self._is_optimistic != was_optimistic:
             self._update_acceptance(np.flatnonzero(table["claimed"] != NO_INPUT), now)
 

@@ -174,7 +174,10 @@ class HttpInput:
     async def _acquire_sources(self, sources: IndexArray, stream: InputStream) -> None:
         """A gateway that is no member must not accept a source that the placers may have given to another."""
         self._check_open()
-        await self._producer.acquire_sources(sources, stream.input)
+        now = self._network.read_clock().monotonic
+        # With a lease from the relays alone, no claim is granted, and a wait would make the other readings late.
+        if stream.input != EXCLUSIVE_HTTP or self._membership.hears_placers(now) or not self._has_lease():
+            await self._producer.acquire_sources(sources, stream.input)
         if stream.input == EXCLUSIVE_HTTP:
             for _ in range(_MAX_LEASE_POLL_COUNT):
                 if self._has_lease():
