@@ -37,12 +37,16 @@ Seeds are those of `python -m benchmarks.faults.simulate --ownership` at the tim
 
 - **Two Python producers share a window, and one is silent.** A Python producer has no lease. While it is cut off, or until it
   crashes, it accepts readings that its successor never learns of. The successor covers the window if its own first reading is near the
-  window's start (seed 128). `tests/simulation/silent_producers.py` exempts exactly the readings of such a producer.
+  window's start (seed 128). `tests/simulation/silent_producers.py` exempts the readings of such an owner. A producer that is
+  cut off also accepts the readings of a source that is *unowned* in its epoch, for up to 2 s, while the placers grant that source
+  to the other (seeds 411 and 421). The simulation reports those as violations.
 - **A placer majority and one gateway are cut off from most workers and the other gateways.** The placers fail those gateways over,
   while the relays keep renewing their leases. In one schedule the minority side refused a reading as late, and the other side covered
   its window without it. No acknowledged reading was lost in 33 scripted schedules of this shape, but nothing in the lease excludes that.
 
 ## Open
+
+Of seeds 40 to 548, five failed: 147, which is fixed, 411 and 421 above, and these two.
 
 A partition between two gateways' domains costs more than the 2 s that the simulation allows in seeds 59 (0.11 coverage-seconds) and
 301 (0.57). In 301 a rebalance during the partition swapped a shard's owners, and two sources stayed uncovered for 3 s.
