@@ -5,10 +5,12 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [What a worker may hold](access.md)
 - [Admin requests that arrive late, twice or together](admin-requests.md)
+- [The array data plane](array-data-plane.md)
 - [A classifier that ignores coverage](classifier.md)
 - [What the fixes of 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [A full-size update on two cores](cpu-starvation.md)
 - [Default standbys and planned moves](default-standbys.md)
+- [Deleting the reconciliation of copies](deleted-reconciliation.md)
 - [Estimating demands](demand-estimation.md)
 - [Deployment, rotation and planned changes](deployment.md)
 - [A worker's descriptors and memory in the soak](descriptors.md)
@@ -23,10 +25,15 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Gateway: one Kafka topic and 40,000 devices](gateway-full-rate.md)
 - [Gateway: gaps in an input](gateway-gaps.md)
 - [Gateway ingest: formats and speed](gateway-ingest.md)
+- [Gateways as members, and their HTTP shards](gateway-membership.md)
 - [Gateway: overload by value](gateway-overload.md)
 - [Gateway redundancy and repeated input](gateway-redundancy.md)
 - [Searching general DAGs](general-dags.md)
 - [The history checker](history-checker.md)
+- [Forwarding of HTTP readings](http-forwarding.md)
+- [The joint solver for a primary and a standby epoch](joint-solver.md)
+- [Mapped JSON](json-mapping.md)
+- [Binding Kafka sources to partitions](kafka-binding.md)
 - [The lower bound](lower-bound.md)
 - [Machine identity](machine-identity.md)
 - [Named resources](machine-resources.md)
@@ -34,7 +41,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Observing results without stalling the placer](monitoring.md)
 - [Operator processes and state](operator-state.md)
 - [Coverage past saturation](overload.md)
+- [Testing source ownership](ownership-simulation.md)
 - [How do the placers change?](placer-membership.md)
+- [Where a placer's time goes at 12,000 workers](placer-profile.md)
 - [From a placer's restart to a repair](placer-restarts.md)
 - [Removing the placer's tuning mechanisms](placer-tuning.md)
 - [Do the restore and replacement procedures survive a fault at each step?](procedure-faults.md)
@@ -53,6 +62,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Repair, shedding and packing](solver-repair.md)
 - [The local search](solver-search.md)
 - [Choosing standbys](solver-standbys.md)
+- [Source ownership: claims and fences](source-ownership.md)
 - [Commit latency when etcd's leader is lost](store-failover.md)
 - [How does the store survive a rolled-back disk, with etcd's public interfaces only?](store-generations.md)
 - [Which history does a cold start continue?](store-histories.md)

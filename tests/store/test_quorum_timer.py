@@ -1,6 +1,6 @@
 import pytest
 
-from ridethrough.model.placers import Founder, StoreReport
+from ridethrough.model.placers import BootstrapMember, StoreReport
 from ridethrough.store.etcd.recovery import ClusterView, QuorumTimer
 
 
@@ -20,9 +20,9 @@ def test_disks_are_suspected_only_if_the_same_placers_were_heard_throughout(hear
 
 
 @pytest.mark.parametrize(("state", "expected_time"), [("waiting", 1.0), ("stopped", 30.0)])
-def test_founders_without_a_quorum_start_again_with_a_placer_that_has_returned(state, expected_time):
-    founders = Founder(0, 1, ""), Founder(1, 2, "")
-    starting = StoreReport("starting", generation=2, founders=founders, member_indices=(0, 1, 2))
+def test_bootstrap_members_without_a_quorum_start_again_with_a_placer_that_has_returned(state, expected_time):
+    bootstrap_members = BootstrapMember(0, 1, ""), BootstrapMember(1, 2, "")
+    starting = StoreReport("starting", generation=2, bootstrap_members=bootstrap_members, member_indices=(0, 1, 2))
     timer = QuorumTimer(view := ClusterView(0, {0: starting, 1: starting, 2: StoreReport(state, nonce=3)}), 0.0)
     for now in (1.0, 30.0):
         timer.record_view(view, now)
@@ -44,10 +44,10 @@ def test_outages_of_3_seconds_add_up_unless_the_quorum_lasts_between_them(period
     ("state", "generation", "expected"),
     [("starting", 3, True), ("voter", 2, True), ("stopped", 2, True), ("stopped", 0, False), ("waiting", 2, False)],
 )
-def test_founders_wait_for_a_member_that_is_leaving_their_last_generation(state, generation, expected):
+def test_bootstrap_members_wait_for_a_member_that_is_leaving_their_last_generation(state, generation, expected):
     waiting = StoreReport("waiting", generation=2, member_indices=(0, 1, 2))
     view = ClusterView(0, {0: waiting, 1: waiting, 2: StoreReport(state, generation=generation)})
-    assert view.expects_more_founders() is expected
+    assert view.expects_more_bootstrap_members() is expected
 
 
 def test_a_sole_member_s_outages_do_not_add_up():

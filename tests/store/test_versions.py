@@ -26,7 +26,7 @@ def create_view(versions, live_indices=()):
     [((4, 4, 6), [0, 1]), ((4, 7, 6), [1, 2]), ((4, 5, 6), [0, 1]), ((4, 5, 5), [0, 1, 2]), ((0, 7, 7), [0, 1, 2])],
 )
 def test_only_adjacent_versions_found_a_generation(versions, expected):
-    assert [founder.index for founder in create_view(versions).select_founders()] == expected
+    assert [bootstrap_member.index for bootstrap_member in create_view(versions).select_bootstrap_members()] == expected
 
 
 @pytest.mark.parametrize(

@@ -56,7 +56,7 @@ class PlacerSet(msgspec.Struct, frozen=True):
         return list(dict.fromkeys([*kept, *current]))
 
 
-class Founder(msgspec.Struct, frozen=True, array_like=True):
+class BootstrapMember(msgspec.Struct, frozen=True, array_like=True):
     index: int
     nonce: int
     peer_url: str
@@ -70,7 +70,7 @@ class StoreReport(msgspec.Struct, frozen=True, array_like=True):
     is_bootstrapped: bool = False  # the disk was prepared for a new cluster, and held no epoch when the placer started
     is_restoring: bool = False  # and the placer has a backup to restore
     nonce: int = 0  # changes whenever etcd stops, so that no Raft identity runs twice
-    founders: tuple[Founder, ...] = ()  # of `generation`, while the member is starting
+    bootstrap_members: tuple[BootstrapMember, ...] = ()  # of `generation`, while the member is starting
     member_indices: tuple[int, ...] = ()
     voter_indices: tuple[int, ...] = ()  # in etcd's configuration
     peer_url: str = ""

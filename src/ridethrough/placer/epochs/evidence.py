@@ -45,7 +45,7 @@ class StoreEvidence:
         self.claimed_number = 0  # the highest epoch that any process has reported, without proof
         self.has_read_empty_store = False
         self.request_copies: Callable[[int], None] = lambda _: None  # asks every replica to save that epoch at once
-        self._is_founder = False  # was bootstrapped, and some placer or worker has not been heard since
+        self._is_bootstrap_member = False  # was bootstrapped, and some placer or worker has not been heard since
         self._index, self._election = index, election
         self._relays: dict[int, _RelayState] = {}  # by incarnation
         # By placer, as last heard in this generation. An absent placer can save no epoch that this generation lacks.
@@ -55,7 +55,7 @@ class StoreEvidence:
         if report.generation != self.report.generation:
             self.evidence, self.is_verified, self.is_overridden = Evidence.AWAITED, False, False
             self._relays, self._saved_epochs = {}, {}
-        self._is_founder |= report.is_bootstrapped
+        self._is_bootstrap_member |= report.is_bootstrapped
         self.report = report
 
     def skip_numbers(self, known_number: int, wall_time: float) -> None:
@@ -69,7 +69,7 @@ class StoreEvidence:
     @property
     def may_follow_earlier_store(self) -> bool:
         """Whether this store counts from 1, although an absent host may hold an epoch of a store that it replaces."""
-        return self._is_founder and not self.min_number
+        return self._is_bootstrap_member and not self.min_number
 
     def record_relay(self, incarnation: int | None, epoch: int, now: float) -> None:
         if incarnation is not None:
@@ -135,9 +135,9 @@ class StoreEvidence:
         self._relays = {key: item for key, item in self._relays.items() if item.report_time > oldest_time}
         self.min_number = max([self.min_number, *(peer.heartbeat.min_number for peer in self._election.peers.values())])
         self._saved_epochs = self._list_saved_epochs() if self.report.state == "voter" else {}
-        self._is_founder |= epoch.number == 1
-        if self._is_founder and self._election.member_indices <= self._list_saved_epochs().keys():
-            self._is_founder = bool((epoch.get_address_table() == b"").any())
+        self._is_bootstrap_member |= epoch.number == 1
+        if self._is_bootstrap_member and self._election.member_indices <= self._list_saved_epochs().keys():
+            self._is_bootstrap_member = bool((epoch.get_address_table() == b"").any())
         if not self.is_verified:
             had_permission, self.evidence = self.permits_commits, self._find_evidence(epoch, highest_seen_epoch)
             self.is_verified = self.evidence is not Evidence.AWAITED and epoch.number >= highest_seen_epoch

@@ -4,8 +4,8 @@ etcd lets a member with an empty or old disk vote, and a rolled-back disk looks 
 ever runs twice: every start of etcd is on an empty directory. The member joins a live quorum as a learner, or else a
 majority of placers whose etcd is stopped found a new cluster, called a *generation*, and fill it from their replicas.
 
-A generation has a voter for every placer, and a placer runs one member at a time. So the founders of a generation leave
-no quorum to any earlier one, whatever their disks hold. Timing affects only availability. See
+A generation has a voter for every placer, and a placer runs one member at a time. So its bootstrap members leave no
+quorum to any earlier one, whatever their disks hold. Timing affects only availability. See
 journal/store-generations.md.
 """
 
@@ -13,7 +13,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from ridethrough.model.placers import Founder, StoreReport
+from ridethrough.model.placers import BootstrapMember, StoreReport
 
 _STABLE_SECONDS = 2.0  # longer than a report lasts, and than a lost quorum takes to show
 _OUTAGE_DECAY = 0.1  # seconds without a quorum that one second with it cancels
@@ -79,19 +79,23 @@ class ClusterView:
 
     def find_invitation(self) -> StoreReport | None:
         """Return the report of a peer that is founding a generation with the local placer."""
-        return next((report for report in self.reports.values() if _is_founder(self.local, report)), None)
+        return next((report for report in self.reports.values() if _is_bootstrap_member(self.local, report)), None)
 
-    def select_founders(self) -> tuple[Founder, ...]:
+    def select_bootstrap_members(self) -> tuple[BootstrapMember, ...]:
         """Return the waiting placers in the order in which etcd queries them, or none unless they are a majority."""
-        founders = [
-            Founder(index, report.nonce, report.peer_url)
+        bootstrap_members = [
+            BootstrapMember(index, report.nonce, report.peer_url)
             for index, report in self.reports.items()
             if report.state == "waiting" and report.member_indices == self.local.member_indices
             if not self.describe_version_conflict(report)
         ]
-        return tuple(sorted(founders, key=lambda item: item.peer_url)) if self.is_majority(len(founders)) else ()
+        return (
+            tuple(sorted(bootstrap_members, key=lambda item: item.peer_url))
+            if self.is_majority(len(bootstrap_members))
+            else ()
+        )
 
-    def expects_more_founders(self) -> bool:
+    def expects_more_bootstrap_members(self) -> bool:
         """For a waiting member: whether a peer is about to wait too, because its attempt or generation is ending."""
         return any(
             report.state == "starting" or (report.state != "waiting" and 0 < report.generation == self.local.generation)
@@ -112,18 +116,18 @@ class ClusterView:
             for digest in pending_digests
         )
 
-    def has_omitted_founder(self) -> bool:
-        """For a starting member: whether a placer that is no founder waits. It might reach those that are."""
-        founders = {founder.index for founder in self.local.founders}
+    def has_omitted_bootstrap_member(self) -> bool:
+        """For a starting member: whether a placer that is no bootstrap member waits. It might reach those that are."""
+        bootstrap_members = {bootstrap_member.index for bootstrap_member in self.local.bootstrap_members}
         waiting = {index for index, report in self.reports.items() if report.state == "waiting"}
-        return bool(founders and waiting - founders) and not self.list_live_peers()
+        return bool(bootstrap_members and waiting - bootstrap_members) and not self.list_live_peers()
 
     def is_generation_lost(self) -> bool:
         """For a running member without a quorum: whether the placers that it hears can have one only in another."""
         if live_peers := self.list_live_peers():
             return all(peer.generation != self.local.generation for peer in live_peers)
         voter_count = sum(
-            _is_founder(report, self.local)
+            _is_bootstrap_member(report, self.local)
             or (report.generation == self.local.generation and report.state in ("starting", "voter"))
             for report in self.reports.values()
         )
@@ -152,7 +156,7 @@ class QuorumTimer:
             self._change_time, self.outage_seconds = now, 0.0
         if view.local.has_quorum or not view.is_majority(len(view.reports)):
             self.quorum_time = now
-        is_stuck = now - self.quorum_time > _STABLE_SECONDS and view.has_omitted_founder()
+        is_stuck = now - self.quorum_time > _STABLE_SECONDS and view.has_omitted_bootstrap_member()
         if view.local.has_quorum or not (is_stuck or view.is_generation_lost()):
             self.viable_time = now
         elapsed, self._view, self._time = now - self._time, view, now
@@ -160,5 +164,5 @@ class QuorumTimer:
         self.outage_seconds = max(self.outage_seconds + (elapsed if is_outage else -_OUTAGE_DECAY * elapsed), 0.0)
 
 
-def _is_founder(candidate: StoreReport, proposer: StoreReport) -> bool:
-    return any(founder.nonce == candidate.nonce for founder in proposer.founders)
+def _is_bootstrap_member(candidate: StoreReport, proposer: StoreReport) -> bool:
+    return any(bootstrap_member.nonce == candidate.nonce for bootstrap_member in proposer.bootstrap_members)

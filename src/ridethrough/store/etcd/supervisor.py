@@ -14,7 +14,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from ridethrough.model.placers import Founder, PlacerSet, StoreReport, StoreState
+from ridethrough.model.placers import BootstrapMember, PlacerSet, StoreReport, StoreState
 from ridethrough.process.tasks import race_coroutines
 from ridethrough.store.base import HEAD_KEY, Store, StoreUnavailableError
 from ridethrough.store.etcd.api import EtcdApi, MemberStatus, fetch_status, retry_call
@@ -38,7 +38,8 @@ _MONITOR_INTERVAL = 0.5
 _IDLE_INTERVAL = 5.0  # for the checks that an event normally triggers
 _REPORT_LIFETIME = 1.0
 _RETRY_DELAY = 1.0  # after a failure of the local member, and for each placer that should have acted first
-_FOUNDER_DELAY = 0.2  # the other founders' etcd queries the proposer's, and waits 1 s if that is still starting
+# The other bootstrap members' etcd queries the proposer's, and waits 1 s if that is still starting.
+_BOOTSTRAP_MEMBER_DELAY = 0.2
 _JOIN_ANNOUNCEMENT_PERIOD = 0.2  # for a report to reach the other joining placers, and theirs to arrive
 _LOSS_CONFIRMATION_PERIOD = 0.3  # longer than the reports need to show a change
 # In election timeouts. A member restarts if it has no quorum for that long, although it hears a majority of placers.
@@ -166,7 +167,7 @@ class EtcdSupervisor:
             except (StoreUnavailableError, OSError) as error:
                 reason, delay = str(error), _RETRY_DELAY
             self.status = None
-            self._set_state("stopped", reason, has_quorum=False, founders=(), nonce=0)
+            self._set_state("stopped", reason, has_quorum=False, bootstrap_members=(), nonce=0)
             await asyncio.sleep(delay)
 
     async def _start_member(self) -> str:
@@ -193,30 +194,40 @@ class EtcdSupervisor:
             if reason := view.describe_version_conflict(self.report):
                 return reason
             if invitation := view.find_invitation():
-                await asyncio.sleep(_FOUNDER_DELAY)
-                return await self._found_generation(invitation, invitation.generation, invitation.founders)
-            live_peers, founders = view.list_live_peers(), view.select_founders()
+                await asyncio.sleep(_BOOTSTRAP_MEMBER_DELAY)
+                return await self._found_generation(invitation, invitation.generation, invitation.bootstrap_members)
+            live_peers, bootstrap_members = view.list_live_peers(), view.select_bootstrap_members()
             turn = (time.monotonic() - idle_time) / _RETRY_DELAY
             # The members of a failed generation stop at slightly different times, and the next should include them all.
-            is_attempt_ending = view.expects_more_founders()
+            is_attempt_ending = view.expects_more_bootstrap_members()
             if live_peers:
                 self.update_report(generation=live_peers[0].generation)
                 if turn >= _CALL_TIMEOUT * (earlier_count := view.count_earlier_joiners()):
                     return await self._join_generation(live_peers, is_overtaking=earlier_count > 0)
-            elif not founders:
+            elif not bootstrap_members:
                 idle_time = time.monotonic()
-            elif turn >= [founder.index for founder in founders].index(self._index) + is_attempt_ending:
-                timeout_ms = max(view.reports[founder.index].election_timeout_ms for founder in founders)
+            elif (
+                turn
+                >= [bootstrap_member.index for bootstrap_member in bootstrap_members].index(self._index)
+                + is_attempt_ending
+            ):
+                timeout_ms = max(
+                    view.reports[bootstrap_member.index].election_timeout_ms for bootstrap_member in bootstrap_members
+                )
                 self.update_report(election_timeout_ms=timeout_ms)
-                return await self._found_generation(self.report, 2 + secrets.randbits(62), founders)
+                return await self._found_generation(self.report, 2 + secrets.randbits(62), bootstrap_members)
             await asyncio.sleep(_POLL_INTERVAL)
         return "this placer is not a member"
 
-    async def _found_generation(self, proposer: StoreReport, generation: int, founders: tuple[Founder, ...]) -> str:
+    async def _found_generation(
+        self, proposer: StoreReport, generation: int, bootstrap_members: tuple[BootstrapMember, ...]
+    ) -> str:
         timeout_ms = proposer.election_timeout_ms
-        self._set_state("starting", generation=generation, founders=founders, election_timeout_ms=timeout_ms)
+        self._set_state(
+            "starting", generation=generation, bootstrap_members=bootstrap_members, election_timeout_ms=timeout_ms
+        )
         urls = {index: format_unused_url(index) for index in proposer.member_indices}
-        urls |= {founder.index: founder.peer_url for founder in founders}
+        urls |= {bootstrap_member.index: bootstrap_member.peer_url for bootstrap_member in bootstrap_members}
         return await self._run_member({format_member_name(index): url for index, url in urls.items()})
 
     async def _join_generation(self, live_peers: list[StoreReport], is_overtaking: bool) -> str:
@@ -294,7 +305,7 @@ class EtcdSupervisor:
         timeout = _CALL_TIMEOUT * self.report.election_timeout_ms / 1000
         await retry_call(partial(fetch_status, self._api, endpoint))
         await retry_call(promote or partial(self._api.call_method, endpoint, "kv/put", request, timeout=timeout))
-        self._set_state("voter", has_quorum=True, founders=())
+        self._set_state("voter", has_quorum=True, bootstrap_members=())
         self._commit_event.set()
         self._quorum_timeout_count = 0
         members: list[RaftMember] = []
