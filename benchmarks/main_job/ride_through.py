@@ -10,12 +10,15 @@ import random
 import sys
 import tempfile
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 
 from benchmarks.main_job import trials
 from benchmarks.main_job.trials import Fault, format_spread
+from ridethrough.deployment.placer_selection import select_disjoint_clusters
 from ridethrough.testbed.cluster import ClusterOptions
+from ridethrough.testbed.load.kinds import IngestKind
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions
 
@@ -47,10 +50,15 @@ async def run_case(name, arguments):
     for index, seed in zip(range(cluster_count), itertools.cycle(arguments.seeds)):
         with tempfile.TemporaryDirectory() as directory:
             workload = trials.write_workload(Path(directory), seed, arguments.generator, scale=arguments.scale)
+        gateway_count = 0 if arguments.ingest == "producer" else arguments.gateways
         options = ScenarioOptions(
             cluster=ClusterOptions(
-                placer_count=5, workers_per_cluster=arguments.workers_per_cluster, tls=arguments.tls
+                placer_count=5,
+                workers_per_cluster=arguments.workers_per_cluster,
+                tls=arguments.tls,
+                gateway_clusters=tuple(select_disjoint_clusters(workload[1], gateway_count)),
             ),
+            ingest=arguments.ingest,
             load=LoadProfile(seed=seed + index, **load),
             min_coverage=0.98 if name == "fault-free-silent" else 1.0,
             data_directory=arguments.data_directory and arguments.data_directory / f"{name}-{index}",
@@ -92,6 +100,8 @@ def main():
     parser.add_argument("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
     parser.add_argument("--settle", type=float, default=1.0, help="seconds between a rejoin and the next fault")
     parser.add_argument("--duration", type=float, default=3600, help="seconds per seed of a fault-free case")
+    parser.add_argument("--ingest", choices=get_args(IngestKind), default="producer")
+    parser.add_argument("--gateways", type=int, default=5, help="for that input, in different domains")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--data-directory", type=Path, help="keep the logs here")
     parser.add_argument("--output", type=Path, help="write every report as JSON")

@@ -110,5 +110,6 @@ def format_report(report) -> str:
         f"{len(report.violations)} violations, LCS {report.lost_coverage_seconds:.3f}, "
         f"complete {report.complete_share:.2%}, latency {report.latency_ms}, {report.epoch_count} epochs, "
         f"worst classifier {classifier_coverage:.4f}, worst region {report.worst_region_coverage:.4f}, "
+        f"cores {report.cores}, "
         f"longest gap {report.max_result_gap_seconds:.2f} s, longest commit {report.max_commit_seconds:.3f} s"
     ) + "".join(f"\n  violation: {violation.message}" for violation in report.violations[:5])
