@@ -435,7 +435,7 @@ async def test_overload_sheds_the_least_value_and_covers_no_truncated_window(clu
     load_kernels()
     async with contextlib.AsyncExitStack() as stack:
         client = await stack.enter_async_context(ridethrough.connect(cluster.client_config))
-        membership = SimpleNamespace(is_enabled=False, owner=1, has_lease=lambda _: True)
+        membership = SimpleNamespace(is_enabled=False, owner=1, has_lease=lambda _: True, hears_placers=lambda _: True)
         network = SimpleNamespace(read_clock=read_clock)
         inputs = InputRegistry(client, replace(config, listen="127.0.0.1:0"), GatewayMetrics(), membership, network)
         inputs.update_pipelines({"overload"})

@@ -309,3 +309,29 @@ def test_no_covered_window_lacks_a_reading_that_a_connected_producer_has_accepte
     for window, (covered, total) in enumerate(results):
         assert total == sum(accepted[window, source] for source in covered), window
     assert sum(len(covered) for covered, _ in results) >= 2 * end_window
+
+
+def test_an_incomplete_copy_awaits_a_replica_whose_claim_is_pending(cluster):
+    first = open_owner(cluster, is_redundant=True)
+    second = cluster.open_producer(is_redundant=True)
+    second.set_watermark(1)
+    first.send(ALL[:1], 1.0)
+    cluster.run_until(2)
+    first.set_watermark(2)
+    cluster.run_for(0.05)
+    assert second.send(ALL, 1.0).accepted == 6
+    second.set_watermark(2)
+    assert cluster.get_result(1) == (ALL, 6.0)
+
+
+def test_a_far_future_timestamp_that_is_refused_as_not_owner_costs_only_itself(cluster):
+    first = open_owner(cluster)
+    second = cluster.open_producer()
+    timestamps = np.array([cluster.convert_time(1000)])
+    assert second.call(second.core.add_readings, np.array([0]), 0, timestamps, np.ones(1)).accepted == 0
+    first.close()
+    cluster.run_until(2)
+    second.set_watermark(2)
+    assert second.send(ALL, 2.0).accepted == 6
+    second.set_watermark(3)
+    assert cluster.get_result(2) == (ALL, 6.0)

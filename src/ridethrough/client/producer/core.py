@@ -125,7 +125,8 @@ class ProducerCore:
         report = self.sealer.add_readings(sources, timestamps, values, metrics, now.wall, input is not None, is_refused)
         if is_refused is not None:
             max_ns = int(now.wall * 1e9) + int(self._time_limits[1] * 10**6)
-            self.claims.record_refusals(sources[is_refused], np.minimum(timestamps[is_refused], max_ns))
+            is_gap = is_refused & (timestamps <= max_ns)  # a later one is wrong, and must cost only itself
+            self.claims.record_refusals(sources[is_gap], timestamps[is_gap])
         return report
 
     def set_watermark(

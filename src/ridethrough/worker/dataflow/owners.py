@@ -4,10 +4,11 @@ from collections.abc import Collection, Mapping
 
 from pyroaring import BitMap
 
-from ridethrough.model.epoch.owners import Ownership
+from ridethrough.model.epoch.owners import InputKind, Ownership
 from ridethrough.transport.messages import Batch
 
 MAX_PRODUCER_COUNT = 1024  # whose sources are remembered for `find_unreachable_sources`
+_UNRECORDED_REPLICA = -1  # a sender that asserts redundancy has a second owner, whose claim may be pending
 
 
 class SourceOwners:
@@ -70,6 +71,8 @@ class SourceOwners:
         if owner not in self._replicas:
             replicas = self._replicas[owner] = {}
             for group in self._ownership.groups:
-                for other in set(group.owners) - {owner} if owner in group.owners else ():
+                is_asserted = group.input.is_redundant and group.input.kind in (InputKind.PRODUCER, InputKind.HTTP)
+                others = set(group.owners) - {owner} or ({_UNRECORDED_REPLICA} if is_asserted else set())
+                for other in others if owner in group.owners else ():
                     replicas.setdefault(other, BitMap()).update(group.sources)
         return self._replicas[owner]
