@@ -187,6 +187,7 @@ All are in ms. Only the flush delay and the acknowledgement interval have run on
 4. In `Dataflow`, pass epochs to `activate_epochs` (with `slot=None` after `check_capacity` refuses), frames to `accept_rows`
    and `accept_records`, `LeafFenceRequest` to `describe_fences`, and new subscriptions to `resend_output`. Send what
    `collect_emission` returns; an `OutputDestination` means each subscriber of that output.
+   Carry over that a `redundant` sender's only recorded owner ends no wait (`SourceOwners._get_replicas`).
 5. Keep `Computation` only for operators that are not tabular, and feed it each `HostInput`. Its inputs are never fused.
    Delete its leaves, `readings.py`, `rows.py`, `fusion.py`, `owners.py`, `aggregate.summarize_leaves` and `Batch`.
 6. Load the kernels with `load_from_cache` before a worker registers, and in the testbed's fork server. Compile a cold cache

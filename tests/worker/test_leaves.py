@@ -157,6 +157,7 @@ def seal_second_window(pair, values_by_producer):
 def test_an_empty_source_delays_a_result_only_until_its_owners_have_sealed_it(
     values_by_producer, expected_reasons, expected_latency_ms
 ):
-    result = seal_second_window(ProducerPair(make_pipeline(2, 1), is_redundant=True), values_by_producer)
+    pair = ProducerPair(make_pipeline(2, 1), is_redundant=len(values_by_producer) > 1)
+    result = seal_second_window(pair, values_by_producer)
     assert (result.missing_reasons, round(result.latency_ms)) == (expected_reasons, expected_latency_ms)
     assert result.conflicting == result.to_dict()["conflicting"] == []
