@@ -41,6 +41,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Observing results without stalling the placer](monitoring.md)
 - [Operator processes and state](operator-state.md)
 - [Coverage past saturation](overload.md)
+- [What ownership did to the main job](ownership-main-job.md)
 - [Testing source ownership](ownership-simulation.md)
 - [How do the placers change?](placer-membership.md)
 - [Where a placer's time goes at 12,000 workers](placer-profile.md)
