@@ -24,8 +24,8 @@ commits and a prepared repair. There is no network delay.
 
 ## What it shows
 
-- **Deleting the reconciliation gained a third of the recovery time and of the latency** by itself, since nothing else on that path changed. About 0.2 s of a
-  recovery went with the subscriber's wait for producers that might exist. It is still 6 to 9 times the limit; the commit alone takes 0.16 to 0.32 s.
+- **Deleting the reconciliation gained a third of the recovery time and of the latency** by itself, since nothing else on that path changed. Most of the 0.2 s saved in a
+  recovery was probably the subscriber's wait for producers that might exist. It is still 6 to 9 times the limit; the commit alone takes 0.16 to 0.32 s.
 - **Through gateways, the margin to the deadline is thin.** Two of 18 faults lost coverage, each in the run whose sandbox waited longest for its host's CPUs or
   second longest (18 s and 10 s, against 2). Their causes were not traced.
 - **C37.118 costs the workers nearly twice as much.** Both replicas send every row, and the concentrators are divided by frame rate, so each gateway
