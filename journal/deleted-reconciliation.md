@@ -1,7 +1,7 @@
 # Deleting the reconciliation of copies
 
 **Problem.** No leaf knew who else had a source's readings, so it waited for other producers, compared fingerprints and united raw
-readings. That was still wrong in ordinary cases (W71, W78), added 35% of the deadline to each failover, and fed overloads (H111).
+readings. That was still wrong in ordinary cases (W78, and W71, whose case of a redundant source is still open), added 35% of the deadline to each failover, and fed overloads (H111).
 With [owners](source-ownership.md), a leaf counts the first complete copy. The deleting commit removed 3,282 lines of source and added 875.
 
 ## Measurements
@@ -63,7 +63,7 @@ time and have exactly the readings that any producer accepted. The tables use th
 
 - **R**: `SCHEDULES` of `tests/worker/test_replicas.py`. The producers are redundant, and the covered windows are exact.
 - **M**: `MOVES` of `tests/worker/test_succession.py`. They are not redundant, and the covered windows are exact.
-- **S**: `SPLITS` of that file, each run with every one of its `FAULTS`.
+- **S**: `SPLITS` of that file, each run with every one of its `FAULTS`. `SPLIT_SUMS` has the covered windows and their sums.
 
 Three promises have changed with the design:
 
@@ -72,6 +72,11 @@ Three promises have changed with the design:
 2. A closing producer's unsealed readings were handed over. Now their windows, and those up to a leading reading, are not covered.
 3. Redundant copies that each lacked readings were united. Now a replica must have the whole window. One that loses readings shows that by
    a gap, a jump or a declared rate; otherwise its copy counts, because `redundant` asserts that it gets every reading.
+
+The third is a loss. The R schedules `gap*`, `drain_*` and `leaf_crash_late_epoch`, and the random replicas, declare their gaps, which the
+deleted tests did not. Without the declaration, a covered window lacks an accepted reading. `test_replicas.py` has three expected failures:
+only a crashed replica had the reading (W71, which failed before too), one replica misses it, or one refuses it as late. The release
+united the copies in the last two.
 
 ### tests/worker/test_copies.py
 
@@ -211,7 +216,7 @@ Three promises have changed with the design:
 | a_redundant_producer_that_crashes_again_after_its_restart_loses_no_window | R `restart_crash_*` |
 | a_crash_in_the_second_split_window_does_not_cover_the_other_part | S `later_alternating` with `first_crashes`, `second_crashes` |
 | a_sender_that_returns_from_a_crashed_producer_in_the_next_window_does_not_cover_it | S `return`, `detour` with `second_crashes` |
-| a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window | Was an expected failure (W71). R `gap_then_crash`, where the replica declares its gap |
+| a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window | **Still an expected failure** (W71), under the same name in `test_replicas.py`. R `gap_then_crash` passes only because the replica declares its gap |
 
 ### tests/worker/test_unreported_parts.py
 

@@ -60,3 +60,5 @@ suffice, since a power domain takes gateways and workers together. C37.118 has n
 
 **Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
 A crashed owner's successor covers only windows that it observed whole or replayed (`tests/worker/test_succession.py`).
+The first case is still open: `tests/worker/test_replicas.py::test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window`
+is expected to fail.

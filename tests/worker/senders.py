@@ -40,9 +40,8 @@ class Senders(DataPlane):
         pipeline = make_pipeline(1, 1)
         pipeline = replace(pipeline, operators=pipeline.operators[:2], outputs=(Output("root"),))
         self.pipeline, self.schedule = replace(pipeline, **schedule.fields), schedule
-        super().__init__(
-            self.pipeline, 4, 4, is_redundant=is_redundant, allowed_lateness_ms=schedule.allowed_lateness_ms
-        )
+        self._producer_options = {"is_redundant": is_redundant, "allowed_lateness_ms": schedule.allowed_lateness_ms}
+        super().__init__(self.pipeline, 4, 4, **self._producer_options)
         self.results = self.add_subscriber().add_subscription("root").results
         self.cores, self.accepted = list(self.producers), set()  # timestamps in milliseconds
         self._queues, self._stalled, self._undeployed = defaultdict(list), set(), None
@@ -106,6 +105,11 @@ class Senders(DataPlane):
 
     def close(self, index):
         self.close_producer(self.cores[index])
+
+    def reopen(self, index):
+        self.close(index)
+        self.cores[index] = self.add_producer(**self._producer_options)
+        self.send_epoch(self.cores[index])
 
     def pause(self, index):
         self.producers.remove(self.cores[index])

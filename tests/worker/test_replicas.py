@@ -10,7 +10,7 @@ from ridethrough.model.pipeline import Operator, Source
 from ridethrough.operators import execution
 from ridethrough.transport.messages import Batch
 from tests.dataplane import WINDOW
-from tests.worker.senders import WHOLE_SUM, Schedule, Senders
+from tests.worker.senders import WHOLE_SUM, Schedule, Senders, compute_value
 
 RATED = {"sources": (Source("sub-0", rate=10),)}
 
@@ -117,6 +117,37 @@ def test_a_complete_copy_waits_for_no_other_producer(name):
     """A window is sealed 150 ms after its end, and its result follows in the next step of 10 ms."""
     senders = Senders(SCHEDULES[name], is_redundant=True).run_schedule()
     assert {round(result.latency_ms) for result in senders.results} == {160}
+
+
+def find_window_sum(schedule, window):
+    """Return None if `window` is not covered. Also return the sum of the readings that any replica has accepted."""
+    senders = Senders(schedule, is_redundant=True).run_schedule()
+    sums = {result.window_start_ms // 1000 - WINDOW: result.metrics["value"].sum for result in senders.results}
+    if not sums.keys() >= {window - 1, window + 1}:
+        pytest.fail(f"the adjacent windows must be covered: {sums}")
+    return sums.get(window), sum(compute_value(time_ms) for time_ms in senders.accepted if time_ms // 1000 == window)
+
+
+@pytest.mark.xfail(reason="W71: a crashed replica's readings are unknown", raises=AssertionError, strict=True)
+def test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window():
+    actual, accepted = find_window_sum(Schedule(route_lossy(34), {36: [("crash", 1)]}), 3)
+    assert actual in (None, accepted)
+
+
+@pytest.mark.xfail(reason="the first complete copy counts, and nothing is united", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(("lost_tick", "lag"), [(34, 1), (39, 3), (39, 7)])
+def test_a_window_includes_a_reading_that_one_replica_misses_without_declaring_a_gap(lost_tick, lag):
+    actual, accepted = find_window_sum(Schedule(route_lossy(lost_tick, lag=lag)), 3)
+    assert actual in (None, accepted)
+
+
+@pytest.mark.xfail(reason="a late refusal does not withdraw a sealed copy", raises=AssertionError, strict=True)
+def test_a_window_includes_a_reading_that_one_replica_accepts_and_another_refuses_as_late():
+    """Both get every reading. The extra one follows the reading that seals its window only at replica 0."""
+    actual, accepted = find_window_sum(
+        Schedule(route_lagging(2), {42: [("queue_reading", index, 3990) for index in range(2)]}), 3
+    )
+    assert actual in (None, accepted)
 
 
 def test_a_replay_to_a_failed_leaf_s_successor_is_delivered_at_once():

@@ -1,7 +1,6 @@
 """Producers that are not redundant: whatever a sender does, a covered window has every accepted reading."""
 
-import random
-
+import numpy as np
 import pytest
 
 from tests.worker.senders import WHOLE_SUM, Schedule, Senders
@@ -171,24 +170,65 @@ FAULTS = {
     "late_epoch": {24: [("withhold_epochs", 0)], 37: [("deliver_epoch", 0)]},
 }
 
+ODD_SUM, SECOND_HALF_SUM = 0b10_1010_1010, 0b11_1110_0000
+# By window, without a fault: the part of the producer that claimed last. A takeover's window is not covered.
+SPLIT_SUMS = {
+    "alternating": dict.fromkeys(range(1, 6), ODD_SUM),
+    "halves": dict.fromkeys(range(1, 6), SECOND_HALF_SUM),
+    "thirds": {window: sum(2**bit for bit in range(10) if (10 * window + bit) % 3 == 2) for window in range(1, 6)},
+    "later_alternating": {1: WHOLE_SUM, 2: WHOLE_SUM, 4: ODD_SUM, 5: ODD_SUM},
+    "both_then_alternating": {1: WHOLE_SUM, 2: WHOLE_SUM, 3: ODD_SUM | 0b111, 4: ODD_SUM, 5: ODD_SUM},
+    "lagging_half": dict.fromkeys(range(1, 6), ODD_SUM),
+    "late_half": {},  # that part lags beyond the deadline
+    "detour": dict.fromkeys((1, 2), WHOLE_SUM),
+    "return": dict.fromkeys((1, 3, 4, 5), WHOLE_SUM),
+    "stray": {1: WHOLE_SUM},
+    "delayed_reading": dict.fromkeys((1, 2, 4, 5), WHOLE_SUM),
+    "only_reading": {1: WHOLE_SUM, 2: WHOLE_SUM, 3: WHOLE_SUM - 2**9},  # that reading is late
+}
+
+
+def list_lost_windows(split, fault):
+    """Return the windows that `fault` costs in addition."""
+    if fault in ("second_crashes", "second_closes") and split != "thirds":  # the owner stops, and has no successor
+        is_sealed_late = split == "lagging_half" or (split, fault) == ("halves", "second_closes")
+        return range(2 if is_sealed_late else 3, 6)
+    if fault == "leaf_crash" and split in ("halves", "lagging_half"):
+        return [2]  # it is sealed after the crash, and due before the repair
+    return [3] if (split, fault) == ("only_reading", "stall") else []  # the takeover precedes its seal
+
 
 @pytest.mark.parametrize("watermark_ticks", [0, 1])
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("split", SPLITS)
 def test_a_split_source_has_one_producer_s_part_and_the_others_are_refused(split, fault, watermark_ticks):
     schedule = Schedule(SPLITS[split], FAULTS[fault], watermark_ticks=watermark_ticks, window_count=6)
-    senders = Senders(schedule, is_redundant=False).run_schedule()
-    assert bool(senders.get_sums()) == (split != "late_half")  # whose remaining part lags beyond the deadline
+    senders, lost_windows = Senders(schedule, is_redundant=False).run_schedule(), list_lost_windows(split, fault)
+    expected = {window: total for window, total in SPLIT_SUMS[split].items() if window not in lost_windows}
+    assert senders.get_sums() == expected
     assert sum(len(group.owners) for group in senders.record.epoch.find_ownership("grid").groups) <= 1
 
 
-@pytest.mark.parametrize(("lag", "deadline_ms"), [(0, 1000), (4, 1000), (30, 5000)])
+@pytest.mark.parametrize("reopens", [False, True])
+@pytest.mark.parametrize(("lag", "deadline_ms"), [(0, 1000), (4, 1000), (0, 5000), (30, 5000)])
 @pytest.mark.parametrize("watermark_ticks", [0, 1])
-@pytest.mark.parametrize("seed", range(3))
-def test_a_sender_that_moves_at_random_truncates_no_window(seed, watermark_ticks, lag, deadline_ms):
-    rng = random.Random(seed)
-    moves = dict(zip(sorted(rng.sample(range(15, 70), 3)), (1, 2, 3), strict=True))
-    events = {rng.randrange(20, 90): [("move_leaf", slot)] for slot in (1, 2)}
-    schedule = Schedule(route_moves(moves, [lag] * 4), events, (), {"deadline_ms": deadline_ms}, watermark_ticks, 10)
+@pytest.mark.parametrize("seed", [0, 1, 5])
+def test_a_sender_that_moves_at_random_truncates_no_window(seed, watermark_ticks, lag, deadline_ms, reopens):
+    """A producer to which the sender returns has been superseded. It refuses the readings unless it `reopens`."""
+    rng, events = np.random.default_rng(seed), {}
+    routes = (rng.integers(1, 3, 300) * (rng.random(300) < (0.05, 0.15, 0.5)[seed % 3])).cumsum() % 3
+    takeovers = np.flatnonzero(np.diff(routes, prepend=-1)) if reopens else np.unique(routes, return_index=True)[1]
+    for tick in takeovers.tolist() if reopens else ():
+        events[tick + lag] = [("reopen", routes[tick])] if routes[tick] in routes[:tick] else []
+    for slot in (1, 2):
+        events.setdefault(int(rng.integers(20, 190)), []).append(("move_leaf", slot))
+    schedule = Schedule(lambda tick: {routes[tick]: lag}, events, (), {"deadline_ms": deadline_ms}, watermark_ticks, 20)
     sums = Senders(schedule, is_redundant=False).run_schedule().get_sums()
-    assert set(sums.values()) == {WHOLE_SUM} and len(sums) >= 3 and 9 in sums
+
+    whole_windows = []  # their owner has an earlier reading or a watermark, and all up to the sealing one
+    for window in range(1, 20):
+        owner = routes[takeovers[takeovers < 10 * window + watermark_ticks].max()]
+        if (routes[10 * window : 10 * window + 12 - watermark_ticks] == owner).all():
+            whole_windows.append(window)
+    expected = dict.fromkeys(whole_windows, WHOLE_SUM)
+    assert (sums if reopens else {window: sums.get(window) for window in expected}) == expected
