@@ -105,6 +105,47 @@ def test_only_unanswered_readings_may_or_may_not_count(rows, offset, expected):
     assert list_promises(sent, make_result(START + 1, transform=select_rows)) == expected
 
 
+def check_unconfirmed(unconfirmed_rows, rows, **factors):
+    """Check a result with the readings at `rows`, whose statistics are multiplied by `factors`."""
+    indices = BitMap(20 * (row // 10) + row % 10 + offset for row in unconfirmed_rows for offset in (0, 10))
+    sent = records.WindowSent("producer", START + 1, 0, 0.0, 200 - len(indices), BitMap(), unconfirmed=indices)
+    result = make_result(START + 1, transform=lambda sources, values: (sources[rows], values[rows]))
+    statistics = result.metrics["frequency"]
+    changes = {name: getattr(statistics, name) * factor for name, factor in factors.items()}
+    result.metrics["frequency"] = replace(statistics, **changes)
+    return list_promises(sent, result)
+
+
+FEW_ROWS, MANY_ROWS = range(40, 60), range(20, 70)  # the subsets of only the first are searched
+
+
+@pytest.mark.parametrize("field", ["sum", "min", "max", "mean", "stddev", "total"])
+@pytest.mark.parametrize(
+    ("unconfirmed_rows", "absent_rows"), [(FEW_ROWS, []), (FEW_ROWS, [41, 49, 55]), (MANY_ROWS, [])]
+)
+def test_each_statistic_is_checked_with_unconfirmed_readings(unconfirmed_rows, absent_rows, field):
+    rows = np.delete(np.arange(100), absent_rows)
+    assert check_unconfirmed(unconfirmed_rows, rows) == []
+    assert check_unconfirmed(unconfirmed_rows, rows, **{field: 1 + 1e-7}) == ["exact_coverage"]
+
+
+@pytest.mark.parametrize("acknowledged_row", [*range(30, 40), *range(60, 70)])
+def test_an_unconfirmed_reading_cannot_replace_an_acknowledged_one(acknowledged_row):
+    assert check_unconfirmed(FEW_ROWS, np.delete(np.arange(100), [41, acknowledged_row])) == ["exact_coverage"]
+
+
+def test_a_covered_source_needs_enough_of_its_unconfirmed_readings():
+    assert check_unconfirmed(FEW_ROWS, np.delete(np.arange(100), [40, 50])) == ["exact_coverage"]
+
+
+@pytest.mark.parametrize("field", ["sum", "min", "max", "mean", "stddev", "total"])
+def test_each_statistic_is_bounded_if_there_are_too_many_subsets(field):
+    rows = np.delete(np.arange(100), [41, 49, 55])
+    assert check_unconfirmed(MANY_ROWS, rows) == []
+    for factor in (0.5, 2) if field in ("sum", "stddev", "total") else (1 + 1e-7,):
+        assert check_unconfirmed(MANY_ROWS, rows, **{field: factor}) == ["exact_coverage"]
+
+
 @pytest.mark.parametrize(
     ("find_offsets", "expected"),
     [

@@ -24,9 +24,9 @@ from ridethrough.testbed.history.ledger import (
 )
 from ridethrough.testbed.history.records import ResultReceived
 from ridethrough.testbed.history.report import Promise, Violation
+from ridethrough.testbed.history.subsets import TOLERANCE, find_subsets, find_unbounded_statistic, merge_fields
 from ridethrough.testbed.load.schedule import Batch
 
-TOLERANCE = 1e-9  # relative, for the statistics that involve a division; the others must be equal
 ANGLE_TOLERANCE = 1e-6
 MAX_COPY_COMBINATIONS = 4096
 
@@ -80,32 +80,46 @@ def check_contents(
         message = f"metrics are {list(result.metrics)}; expected {list(version.pipeline.metrics)}"
         return create_violation(Promise.EXACT_COVERAGE, result, message)
     if optional is not None:
-        return _compare_bounds(result, version, selections[0], unconfirmed)
+        return _compare_subsets(result, version, selections[0], unconfirmed)
     if len(selections) == 1:
         return _compare_statistics(result, version, selections[0])
     return _compare_combinations(result, version, np.stack(selections), is_complete)
 
 
-def _compare_bounds(
+def _compare_subsets(
     result: ResultReceived, version: PipelineVersion, copy: FloatArray, unconfirmed: Sequence[Batch]
 ) -> Violation | None:
-    """`count` determines how many of the `unconfirmed` readings the result has, and that bounds its `sum`."""
-    if (violation := _compare_statistics(result, version, copy)) is None:
-        return None
-    extra_counts = []
-    for metric, fields in zip(version.pipeline.metrics, copy, strict=True):
-        values = np.sort(np.concatenate([[], *(batch.values for batch in unconfirmed if batch.metric == metric)]))
-        statistics, count = result.metrics[metric], int(fields[COUNT].sum())
-        extra_counts.append(extra_count := statistics.count - count)
-        if not 0 <= extra_count <= len(values):
-            promise = Promise.EXACT_COVERAGE if extra_count < 0 else Promise.EXACTLY_ONCE
+    """Each metric must have the readings of `copy`, which has the covered sources, and a subset of `unconfirmed`."""
+    covered = get_covered_sources(result)
+    for index, (metric, fields) in enumerate(zip(version.pipeline.metrics, copy, strict=True)):
+        batches = [Batch(metric, covered[:0], covered[:0], np.zeros(0))]
+        batches += [batch for batch in unconfirmed if batch.metric == metric]
+        sources, timestamps, values = map(np.concatenate, zip(*(batch[1:] for batch in batches), strict=True))
+        optional, statistics = Batch(metric, sources, timestamps, values), result.metrics[metric]
+        count, is_angle = int(fields[COUNT].sum()), metric in version.pipeline.angle_metrics
+        if not count <= statistics.count <= count + len(values):
+            promise = Promise.EXACT_COVERAGE if statistics.count < count else Promise.EXACTLY_ONCE
             message = f"count of {metric} is {statistics.count}; expected {count} to {count + len(values)}"
             return create_violation(promise, result, message)
-        low, high = (fields[SUM].sum() + part[:extra_count].sum() for part in (values, values[::-1]))
-        if not low <= statistics.sum <= high:
-            message = f"sum of {metric} is {statistics.sum}; expected {low} to {high} for {statistics.count} readings"
+        masks = find_subsets(values, statistics.count - count, statistics.sum - fields[SUM].sum())
+        if masks is None:
+            if name := find_unbounded_statistic(statistics, fields, covered.searchsorted(sources), values, is_angle):
+                message = f"{name} of {metric} is {getattr(statistics, name)}, which no unconfirmed readings explain"
+                return create_violation(Promise.EXACT_COVERAGE, result, message)
+            continue
+        required_counts = (version.required_counts * version.has_metrics[index])[covered]
+        for mask in masks:
+            added = reduce_batches(version, [filter_batch(optional, mask)])[index].take(covered, axis=-1)
+            merged = merge_fields(fields, added)
+            if (merged[COUNT] >= required_counts).all() and not _compare_metric(result, metric, merged, is_angle):
+                break
+        else:
+            message = (
+                f"{metric} has {statistics}, which differs from the {count} acknowledged readings "
+                f"with any {statistics.count - count} of the {len(values)} unconfirmed ones"
+            )
             return create_violation(Promise.EXACT_COVERAGE, result, message)
-    return None if any(extra_counts) else violation
+    return None
 
 
 def _compare_combinations(
@@ -130,15 +144,19 @@ def _compare_combinations(
 
 def _compare_statistics(result: ResultReceived, version: PipelineVersion, copy: FloatArray) -> Violation | None:
     for metric, fields in zip(version.pipeline.metrics, copy, strict=True):
-        statistics = result.metrics[metric]
-        for name, (expected, tolerance) in _compute_statistics(
-            fields, metric in version.pipeline.angle_metrics
-        ).items():
-            actual = getattr(statistics, name)
-            if actual is None or not math.isclose(actual, expected, rel_tol=tolerance, abs_tol=tolerance):
-                promise = Promise.EXACTLY_ONCE if statistics.count > fields[COUNT].sum() else Promise.EXACT_COVERAGE
-                message = f"{name} of {metric} is {actual}; expected {expected} for {copy.shape[-1]} covered sources"
-                return create_violation(promise, result, message)
+        if violation := _compare_metric(result, metric, fields, metric in version.pipeline.angle_metrics):
+            return violation
+    return None
+
+
+def _compare_metric(result: ResultReceived, metric: str, fields: FloatArray, is_angle: bool) -> Violation | None:
+    statistics = result.metrics[metric]
+    for name, (expected, tolerance) in _compute_statistics(fields, is_angle).items():
+        actual = getattr(statistics, name)
+        if actual is None or not math.isclose(actual, expected, rel_tol=tolerance, abs_tol=tolerance):
+            promise = Promise.EXACTLY_ONCE if statistics.count > fields[COUNT].sum() else Promise.EXACT_COVERAGE
+            message = f"{name} of {metric} is {actual}; expected {expected} for {fields.shape[-1]} covered sources"
+            return create_violation(promise, result, message)
     return None
 
 
