@@ -11,8 +11,8 @@ sent. With owners, a gateway may refuse or never answer a request, and the promi
   future, so a substitute for those two sufficed. Driving `Forwarder` alone would have skipped the request log, the lease of a
   gateway that is no member, and the record of early readings.
 - **Three classes of readings.** An acknowledged one must count once, an unanswered one may, and a refused one must not. For unanswered
-  readings the checker takes their number from the result's `count`, and bounds its `sum` by that many of the smallest and the largest.
-  Enumerating subsets does not scale to a request of 50,000 readings.
+  readings the checker first bounded only `count` and `sum`, so one could replace an acknowledged reading unnoticed. It now searches up to
+  36 of them for a subset that gives every statistic. That does not scale to a request of 50,000 readings, where it bounds each statistic.
 - **A late refusal counts as an acknowledgement** unless its window was due. The senders' order makes no reading late, so this keeps
   the strictness of the earlier check. It is stricter than the promise.
 - **The testbed's HTTP sender leaves a slow attempt open** while it tries another gateway. Cancelling it would waste an overloaded
@@ -50,6 +50,15 @@ Of seeds 40 to 548, five failed: 147, which is fixed, 411 and 421 above, and the
 
 A partition between two gateways' domains costs more than the 2 s that the simulation allows in seeds 59 (0.11 coverage-seconds) and
 301 (0.57). In 301 a rebalance during the partition swapped a shard's owners, and two sources stayed uncovered for 3 s.
+
+The senders' retry timeout was 0.1 s in that search, and is 0.04 s again, as before the redesign. Retries draw random numbers, so those
+four seeds then pass, and seed 261 loses 0.67 coverage-seconds in a partition. `test_ownership.py` pins the failing seeds with both values.
+
+## Deleted test
+
+`test_a_source_that_is_split_between_gateways_is_judged_by_what_was_sent` went with the leaves' wait for producers. Its promise is in
+`test_ownership.py`, whose schedules include `balanced_gateways`. Its mutation is
+`test_safeguards.py::test_gateways_that_count_as_replicas_cover_parts_of_a_split_source`.
 
 ## Measurements
 

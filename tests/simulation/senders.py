@@ -19,7 +19,7 @@ from tests.simulation.workload import MAIN_PIPELINE, READINGS_PER_WINDOW, comput
 SOURCE_GROUPS = ([f"sub-{index}" for index in range(0, 7, 2)], [f"sub-{index}" for index in range(1, 7, 2)])
 METRICS = ("value", "voltage")  # senders do not know the pipeline's version, so they send every name
 MAX_NETWORK_DELAY = 0.01
-RETRY_TIMEOUT = 0.1
+RETRY_TIMEOUT = 0.04
 HEALTH_CHECK_INTERVAL = 0.2
 LOSS_RATE = 0.1  # of the first attempt's request, and of its reply
 MOVE_RATE = 0.15  # per sample

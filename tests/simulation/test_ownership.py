@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from tests.simulation import senders
 from tests.simulation.claimants import run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.link_faults import measure_lost_coverage
@@ -20,7 +21,33 @@ def test_no_covered_window_lacks_or_repeats_an_acknowledged_reading(first_seed):
         check_schedule(draw_ownership_schedule(seed))
 
 
-def test_those_schedules_have_every_mode_and_every_fault_of_a_receiver():
+def expect_failure(seed, retry_timeout, reason):
+    return pytest.param(seed, retry_timeout, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+
+
+SLOW_FAILOVER = "a partition between two gateways' domains costs coverage for longer than 2 s"
+UNOWNED_ACCEPTANCE = "a Python producer that is cut off accepts a source that the placers grant to another"
+
+
+@pytest.mark.parametrize(
+    ("seed", "retry_timeout"),
+    [
+        *((seed, 0.1) for seed in (14, 18, 40, 113, 128, 143, 147, 261)),
+        *((seed, 0.04) for seed in (40, 59, 113, 143, 147, 301, 411, 421)),
+        expect_failure(59, 0.1, SLOW_FAILOVER),
+        expect_failure(261, 0.04, SLOW_FAILOVER),
+        expect_failure(301, 0.1, f"{SLOW_FAILOVER}, when a rebalance swaps a shard's owners"),
+        expect_failure(411, 0.1, UNOWNED_ACCEPTANCE),
+        expect_failure(421, 0.1, UNOWNED_ACCEPTANCE),
+    ],
+)
+def test_a_schedule_that_has_found_a_defect_violates_no_promise(monkeypatch, seed, retry_timeout):
+    """Retries draw random numbers, so a seed reproduces its defect only with the `retry_timeout` that found it."""
+    monkeypatch.setattr(senders, "RETRY_TIMEOUT", retry_timeout)
+    check_schedule(draw_ownership_schedule(seed))
+
+
+def test_the_first_40_schedules_have_every_mode_and_every_fault_of_a_receiver():
     schedules = list(map(draw_ownership_schedule, range(40)))
     actions = Counter(fault.action for item in schedules for fault in item.faults if fault.target == "producers")
     assert actions.keys() == set(RECEIVER_FAULTS)
