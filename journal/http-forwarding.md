@@ -80,6 +80,7 @@ In `redundant_gateway_return_loses_windows`, two gateways get every reading at a
 These are single runs on a machine with a load average of 25 to 120. No result was wrong. After the return, the survivor is the primary of
 every shard for 7 s, and also replicates and receives the other's copies. It saturates and sheds, which saves little, because both
 gateways still decode every request. The guess that sorting the repeated readings kept it overloaded was wrong, or not the whole cause.
+[H111](bugs/H111-redundant-gateways-stay-overloaded.md) has the causes that were found later.
 
 ## Open
 

@@ -129,6 +129,7 @@ class GatewayApplication:
         producer = create_producer(self._core, self._process, self._request_advance)
         pipeline = PipelineInput(MAIN_PIPELINE, producer, self._context, self._start_ns)
         network = SimpleNamespace(read_clock=self._process.read_clock, schedule_advance=self._request_advance)
+        network.flush_links = lambda: None  # no time passes during a replay
         self._http = HttpInput(pipeline, self.membership, self.membership.forwarder, network)
         self._http.request_log.max_bytes = 16_000  # about 40 reports, so that a schedule reaches the limit
 

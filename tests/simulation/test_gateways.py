@@ -1,13 +1,17 @@
 """Results hold what the senders sent through gateway restarts, and the simulation notices when a safeguard is gone."""
 
+from dataclasses import replace
+
 import pytest
 
 from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.gateway.connectors.http import shard_producer
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
 from ridethrough.testbed.history.report import Promise
 from tests.simulation.runner import run_schedule
-from tests.simulation.schedule import Fault, Schedule
+from tests.simulation.schedule import Fault, Schedule, draw_ownership_schedule
+from tests.simulation.test_schedules import check_schedule
 
 RESTARTS = tuple(Fault("restart_producer", 0.5 + 1.13 * index, 0.1) for index in range(4))
 
@@ -22,6 +26,13 @@ def test_no_result_lacks_or_repeats_a_reading_that_was_sent(producer_mode):
     for outcome in run_restarts(producer_mode):
         assert not outcome.violations, "\n".join(outcome.trace)
         assert outcome.counts["results"]
+
+
+@pytest.mark.parametrize("producer_mode", ["balanced_gateways", "three_gateways"])
+def test_a_replay_in_steps_keeps_results_exact_under_faults(monkeypatch, producer_mode):
+    monkeypatch.setattr(shard_producer, "REPLAY_STEP_READINGS", 4)
+    for seed in range(5):
+        check_schedule(replace(draw_ownership_schedule(seed), producer_mode=producer_mode))
 
 
 @pytest.mark.parametrize("safeguard", [(StreamTable, "record_rows"), (EarlyReadingRecord, "record_timestamps")])

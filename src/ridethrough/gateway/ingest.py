@@ -296,16 +296,19 @@ class PipelineInput:
             logger.warning("readings were refused", extra={"pipeline": self.name, "hint": report.hint})
         return report
 
-    def prepare_readings(self, stream: InputStream, readings: Readings, report: IngestReport) -> Readings:
+    def prepare_readings(
+        self, stream: InputStream, readings: Readings, report: IngestReport, is_copy: bool = False
+    ) -> Readings:
         """Return the rows that are not SHED or EXPIRED, with the producer's metric indices. Count the others."""
         self.get_schema()
-        self.record_arrival(stream, readings.timestamps)
+        self.record_arrival(stream, readings.timestamps, is_copy)
         kept = self._remove_skipped_rows(readings, report)
         return kept if self._metric_indices is None else kept._replace(metrics=self._metric_indices[kept.metrics])
 
-    def record_arrival(self, stream: InputStream, timestamps: IntArray) -> None:
+    def record_arrival(self, stream: InputStream, timestamps: IntArray, is_copy: bool = False) -> None:
+        """The lag of a copy of an earlier request delays no window, so it is no reason to shed."""
         stream.newest_ns = max(stream.newest_ns, newest_ns := self._find_newest_time(timestamps))
-        if newest_ns > stream.complete_since_ns:  # an earlier backlog, as of a readmitted stream, is no overload
+        if newest_ns > stream.complete_since_ns and not is_copy:  # nor is the backlog of a readmitted stream
             self.record_lag(stream, len(timestamps), newest_ns)
 
     def record_outcomes(self, readings: Readings, outcomes: OutcomeArray, report: IngestReport) -> None:

@@ -3,9 +3,11 @@
 import numpy as np
 
 from ridethrough.client.producer import api
+from ridethrough.client.producer.reports import NO_OUTCOMES
 from ridethrough.gateway.connectors.c37118 import receiver
 from ridethrough.gateway.connectors.http.operation_log import match_readings
 from ridethrough.gateway.connectors.http.operations import NO_READINGS
+from ridethrough.gateway.connectors.http.refused_ranges import encode_refused_ranges
 from ridethrough.gateway.connectors.kafka import binding
 from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
@@ -26,6 +28,7 @@ def load_kernels() -> None:
     for sources in (np.zeros(0, np.int32), np.frombuffer(b"", np.int32)):  # forwarded columns are read-only
         StreamTable(lambda *_: None, int).record_rows(InputStream(0, 0), sources, 0)
     match_readings([], NO_READINGS)
+    encode_refused_ranges(NO_READINGS.sources, NO_OUTCOMES)
     binding.load_kernels()
     receiver.load_kernels()
     api.load_kernels()

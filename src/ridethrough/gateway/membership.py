@@ -100,6 +100,11 @@ class Membership:
         """Ask the placers to give no shards to one of this gateway and `owner`. They may hear both."""
         self._unreachable[owner] = now + UNREACHABLE_PERIOD
 
+    def send_heartbeat(self) -> None:
+        if self._identity is not None:
+            member = replace(self._identity, unreachable=tuple(sorted(self._unreachable.keys() & self._addresses)))
+            self._follower.placer_links.broadcast(GatewayHeartbeat(member))
+
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
             case Forward() | ForwardReply() | GatewayProbe():
@@ -130,8 +135,7 @@ class Membership:
         if self._identity is not None and now.monotonic >= self._next_heartbeat_time:
             self._next_heartbeat_time = now.find_next_multiple(GATEWAY_HEARTBEAT_INTERVAL)
             self._unreachable = {key: time for key, time in self._unreachable.items() if time > now.monotonic}
-            member = replace(self._identity, unreachable=tuple(sorted(self._unreachable.keys() & self._addresses)))
-            self._follower.placer_links.broadcast(GatewayHeartbeat(member))
+            self.send_heartbeat()
         if now.monotonic >= self._next_ping_time:
             self._next_ping_time = now.find_next_multiple(RENEWAL_INTERVAL)
             self._send_pings(now.monotonic)

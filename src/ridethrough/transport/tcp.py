@@ -442,7 +442,7 @@ class TcpNetwork:
             self._is_advance_scheduled = True
             self._advance_node()
 
-    def _flush_links(self) -> None:
+    def flush_links(self) -> None:
         links, self._unflushed = self._unflushed, {}
         for link in links:
             link.flush()
@@ -456,7 +456,7 @@ class TcpNetwork:
             self.fail_node(error)
             return
         self._is_advance_scheduled = False
-        self._flush_links()
+        self.flush_links()
         if deadline != self._timer_deadline:  # a later one too: a needless wake-up costs more than a new timer
             if self._timer is not None:
                 self._timer.cancel()

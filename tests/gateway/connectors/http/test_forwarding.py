@@ -5,9 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.client.producer.reports import Outcome
-from ridethrough.gateway.connectors.http import dispatcher
+from ridethrough.gateway.connectors.http import dispatcher, operation_log
 from ridethrough.gateway.connectors.http.operation_log import match_readings
-from ridethrough.gateway.connectors.http.operations import REPLAYED, Operation
+from ridethrough.gateway.connectors.http.operations import REPLAYED, SHED, Operation
+from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
 from ridethrough.transport.messages import Forward
 from ridethrough.transport.node import ProtocolError
 from tests.epochs import RecordingLink
@@ -124,6 +125,33 @@ def test_a_backup_answers_a_repeated_request_from_its_log(cluster):
     requests = [backup.submit_request(item) for item in (operation, make_operation([0], [0, 100], watermark_ms=1000))]
     cluster.deliver_events()
     assert (requests[0][0].outcomes.tolist(), requests[1]) == ([REPLAYED] * 2, [])
+
+
+def test_a_copy_of_a_partly_shed_request_needs_no_join_until_the_shed_sources_change(cluster, monkeypatch):
+    joins, admitted = [], [0, 2]
+    monkeypatch.setattr(operation_log, "match_readings", lambda *call: joins.append(call) or match_readings(*call))
+    monkeypatch.setattr(ShardProducer, "admit_readings", lambda *_: np.array(admitted))
+    (primary, backup), operation = cluster.list_owners(0), make_operation([0], [0, 100, 200, 300])
+
+    def submit_copy(gateway):
+        completions = gateway.submit_request(operation)
+        cluster.deliver_events()
+        return completions[0].outcomes.tolist()
+
+    assert submit_copy(primary) == [Outcome.ACCEPTED, SHED, Outcome.ACCEPTED, SHED]
+    assert submit_copy(backup) == [REPLAYED, SHED, REPLAYED, SHED] and not joins
+    admitted[:] = 0, 1
+    assert submit_copy(backup) == [REPLAYED, Outcome.ACCEPTED, REPLAYED, SHED]
+
+
+def test_both_owners_recognize_the_latest_digests_after_their_windows_are_due(cluster, monkeypatch):
+    monkeypatch.setattr(operation_log, "MAX_RECENT_DIGESTS", 2)
+    operations = [make_operation([0], [time_ms]) for time_ms in (0, 100, 200)]
+    for operation in operations:
+        cluster.gateways[0].submit_request(operation)
+    cluster.run_for(5000)
+    for owner in cluster.list_owners(0):
+        assert [owner.pipeline.has_digest(operation.digest) for operation in operations] == [False, True, True]
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -48,8 +48,9 @@ class Backup:
 
     def has_readings(self, operation: Operation) -> bool:
         """Whether the primary has accepted all of `operation` already, and so both owners have it."""
-        is_replayed = len(self.log.find_replayed_rows(operation)) == len(operation.sources)
-        return is_replayed and not len(operation.watermark_sources)
+        if len(operation.watermark_sources) or self.log.count_readings(operation.digest) < len(operation.sources):
+            return False
+        return len(self.log.find_replayed_rows(operation)) == len(operation.sources)
 
     def _record_loss(self, operation: Operation) -> None:
         np.maximum.at(self.start_times, operation.sources, operation.timestamps + 1)

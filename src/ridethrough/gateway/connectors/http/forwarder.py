@@ -82,6 +82,9 @@ class PipelineForwarder:
             self._compared = record, self.map, shards == self.map.shards
         return self._compared[2]
 
+    def has_digest(self, digest: bytes) -> bool:
+        return self.primary.log.has_digest(digest) or self.backup.log.has_digest(digest)
+
     def handle_frame(self, link: Link, frame: Forward, now: Instant) -> None:
         """`map` has at least the frame's epoch."""
         reply = partial(self._send_reply, link, frame.sequence)
@@ -214,6 +217,11 @@ class Forwarder:
         pipeline.dispatcher.submit_request(operation, now.monotonic, on_done)
         if not pipeline.map.peers:  # saves an iteration of the event loop
             pipeline.advance(now)
+
+    def send_heartbeats(self) -> None:
+        """Tell the placers and the other gateways that this one works, although it reads no message for now."""
+        self._membership.send_heartbeat()
+        self._peers.send_probe_replies()
 
     def is_partitioned(self) -> bool:
         """Whether, for some pipeline, this gateway is no primary and cannot reach one."""

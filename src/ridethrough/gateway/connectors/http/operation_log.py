@@ -1,6 +1,6 @@
 """The accepted readings of the windows that are not due, as both owners of a shard keep them. Reads no clock."""
 
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -11,6 +11,7 @@ from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.solver.jit import compile_kernel
 
 MAX_LOGGED_READINGS = 2**24  # 24 bytes each
+MAX_RECENT_DIGESTS = 2**13
 _MULTIPLIER = 0x5851F42D4C957F2D
 _ENTRY_OVERHEAD = 64  # the memory of an entry's objects, in readings
 
@@ -29,9 +30,14 @@ class OperationLog:
         self._on_overflow = on_overflow
         self._entries: deque[_Entry] = deque()
         self._by_digest: dict[bytes, list[_Entry]] = {}
+        self._recent_digests: OrderedDict[bytes, None] = OrderedDict()  # also of removed entries
         self._size = 0
 
     def add_operation(self, operation: Operation) -> None:
+        if operation.digest:
+            self._recent_digests[operation.digest] = None
+            if len(self._recent_digests) > MAX_RECENT_DIGESTS:
+                self._recent_digests.popitem(last=False)
         if len(operation.sources):
             self._entries.append(entry := _Entry(operation, int(operation.timestamps.max())))
             self._by_digest.setdefault(operation.digest, []).append(entry)
@@ -53,12 +59,24 @@ class OperationLog:
     def list_operations(self, is_selected: BoolArray) -> list[Operation]:
         return [_select_sources(entry.operation, is_selected) for entry in self._entries]
 
-    def find_replayed_rows(self, operation: Operation) -> IntArray:
-        """Return the rows of `operation` that an operation with the same digest has added."""
+    def has_digest(self, digest: bytes) -> bool:
+        return digest in self._recent_digests
+
+    def count_readings(self, digest: bytes) -> int:
+        return sum(len(entry.operation.sources) for entry in self._by_digest.get(digest, ()))
+
+    def find_replayed_rows(self, operation: Operation, likely_rows: IntArray | None = None) -> IntArray:
+        """Return the rows of `operation` that an operation with the same digest has added.
+
+        That takes a comparison instead of a join if they are `likely_rows`, or all rows without those.
+        """
         if not operation.digest or not (entries := self._by_digest.get(operation.digest)):
             return NO_INDICES
-        if any(all(map(np.array_equal, entry.operation[:3], operation[:3])) for entry in entries):
-            return np.arange(len(operation.sources))
+        rows = np.arange(len(operation.sources)) if likely_rows is None else likely_rows
+        if len(entries) == 1 and len(entries[0].operation.sources) == len(rows):
+            columns = (column if likely_rows is None else column.take(rows) for column in operation[:3])
+            if all(map(np.array_equal, entries[0].operation[:3], columns)):
+                return rows
         return match_readings([entry.operation for entry in entries], operation)
 
     def _remove_oldest(self) -> Operation:

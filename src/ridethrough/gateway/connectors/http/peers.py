@@ -27,6 +27,7 @@ class PeerLinks:
         self._was_member = False
         self._addresses: dict[int, str] = {}  # by incarnation
         self._probe_times: dict[int, float] = {}  # of each gateway's first probe since its last answer
+        self._probing_links: dict[Link, None] = {}
         self._next_probe_time = self._isolation_time = -math.inf
 
     def find_link(self, owner: int) -> Link | None:
@@ -34,12 +35,19 @@ class PeerLinks:
 
     def handle_probe(self, link: Link, probe: GatewayProbe) -> None:
         if not probe.is_reply:
+            self._probing_links[link] = None
             link.send(GatewayProbe(is_reply=True))
         elif owner := self._find_owner(self._pool.get_address(link)):
             self._probe_times.pop(owner, None)
             self.unreachable.discard(owner)
 
+    def send_probe_replies(self) -> None:
+        """Answer the probes that may have arrived but have not been read."""
+        for link in self._probing_links:
+            link.send(GatewayProbe(is_reply=True))
+
     def handle_close(self, link: Link, now: float) -> None:
+        self._probing_links.pop(link, None)
         if owner := self._find_owner(self._pool.handle_close(link, now)):
             self._on_close(owner, link)
 

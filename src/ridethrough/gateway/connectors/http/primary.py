@@ -18,13 +18,14 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.client.producer.kernels import NEVER
-from ridethrough.client.producer.reports import Outcome, OutcomeArray
+from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
 from ridethrough.gateway.connectors.http.dispatcher import MAX_FRAME_READINGS, MAX_REQUEST_TIMEOUT
 from ridethrough.gateway.connectors.http.operation_log import OperationLog
 from ridethrough.gateway.connectors.http.operations import (
     FAILED,
     NO_READINGS,
     REPLAYED,
+    SHED,
     Operation,
     concatenate_operations,
     list_labels,
@@ -139,11 +140,14 @@ class Primary:
         if any(shard_map.routes[label].primary != self._producer.core.owner for label in labels):
             reply(None)
             return
-        replayed = self.log.find_replayed_rows(operation)
-        outcomes = np.full(len(operation.sources) if len(replayed) else 0, REPLAYED, np.uint8)
-        if len(replayed) < len(operation.sources):
-            rows = np.delete(np.arange(len(outcomes)), replayed) if len(replayed) else None
-            new = operation if rows is None else operation.select_rows(rows)
+        rows = self._producer.admit_readings(operation, self.log.has_digest(operation.digest))
+        replayed, outcomes = self.log.find_replayed_rows(operation, rows), NO_OUTCOMES
+        if rows is not None or len(replayed):
+            outcomes = np.full(len(operation.sources), SHED, np.uint8)
+            outcomes[slice(None) if rows is None else rows] = Outcome.ACCEPTED
+            outcomes[replayed] = REPLAYED
+            rows = (outcomes == np.uint8(Outcome.ACCEPTED)).nonzero()[0]
+        if len((new := operation if rows is None else operation.select_rows(rows)).sources):
             try:
                 new_outcomes = self._producer.add_readings(new, now)
             except RidethroughError as error:
@@ -156,8 +160,8 @@ class Primary:
                 self._replicate_readings(new, new_outcomes, labels, now)
             if rows is None:
                 outcomes = new_outcomes
-            else:
-                outcomes[rows] = new_outcomes if len(new_outcomes) else Outcome.ACCEPTED
+            elif len(new_outcomes):
+                outcomes[rows] = new_outcomes
         if len(operation.watermark_sources):
             with suppress(RidethroughError):  # the producer has failed, so no window can be sealed
                 self._producer.apply_watermark(operation, now)

@@ -1,5 +1,6 @@
 """What a shard's primary needs of its gateway's producer. Performs no I/O and reads no clock."""
 
+import math
 from collections.abc import Callable
 from typing import cast
 
@@ -9,21 +10,27 @@ from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.producer.reports import OutcomeArray
 from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.gateway.connectors.http.backup import Backup
-from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations
+from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations, split_operation
 from ridethrough.gateway.connectors.http.shard_map import ShardMap
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch.owners import SHARDED_HTTP
 from ridethrough.transport.node import Instant
 
+REPLAY_STEP_READINGS = 2**19  # about 50 ms of work
+
 
 class ShardProducer:
-    """A gateway overrides the first three methods, to shed readings and to account for them."""
+    """A gateway overrides the first five methods, to shed readings, to account for them and to send heartbeats."""
 
     def __init__(self, core: ProducerCore, wake: Callable[[], None]) -> None:
         """`wake` makes the driver of `core` call its `advance`."""
         self.core = core
         self._wake = wake
+
+    def admit_readings(self, operation: Operation, is_copy: bool) -> IntArray | None:
+        """Return the rows that are not shed, or None for all. `is_copy` says that the same body has arrived before."""
+        return None
 
     def add_readings(self, operation: Operation, now: Instant) -> OutcomeArray:
         """Raise `RidethroughError` if none can be applied."""
@@ -36,6 +43,9 @@ class ShardProducer:
 
     def record_map(self, shard_map: ShardMap) -> None:
         """Called once the primary has adopted `shard_map`."""
+
+    def send_heartbeats(self) -> None:
+        """Called between the steps of a replay, which can block the event loop for longer than the others' timeouts."""
 
     @property
     def view(self) -> PipelineView:
@@ -73,8 +83,22 @@ class ShardProducer:
         is_observed = start_times <= closed_times  # otherwise the first of the readings tells
         self.sealer.record_observation(sources[is_observed], start_times[is_observed])
         self.sealer.declare_gap(np.maximum(start_times, backup.log.expiry_ns), sources, now.wall)
-        if len((readings := concatenate_operations(operations)).sources):
-            # In one call, none is late because of another. None is shed, because they have been acknowledged.
-            ShardProducer.add_readings(self, readings, now)
+        self._replay_readings(concatenate_operations(operations), now)
         self.sealer.seal_until(sources, closed_times)
         self._wake()
+
+    def _replay_readings(self, readings: Operation, now: Instant) -> None:
+        """A source's readings share a call, so none is late because of another. None is shed: all were acknowledged."""
+        if len(readings.sources) <= REPLAY_STEP_READINGS:
+            if len(readings.sources):
+                ShardProducer.add_readings(self, readings, now)
+            return
+        self.send_heartbeats()
+        steps = np.zeros(len(self.core.catalog_indices), np.int16)
+        steps[readings.sources] = 1
+        sources, step_count = steps.nonzero()[0], math.ceil(len(readings.sources) / REPLAY_STEP_READINGS)
+        steps[sources] = np.linspace(0, step_count, len(sources), endpoint=False)
+        self.core.claims.claim_sources(sources, SHARDED_HTTP, now)  # each step would derive them from its readings
+        for _, _, part in split_operation(readings, steps):
+            ShardProducer.add_readings(self, part, now)
+            self.send_heartbeats()

@@ -12,10 +12,11 @@ from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
 from ridethrough.gateway.connectors.http.forwarder import CUT_OFF_REASON, Forwarder, PipelineForwarder
 from ridethrough.gateway.connectors.http.operations import FAILED, NO_READINGS, REPLAYED, SHED, Completion, Operation
+from ridethrough.gateway.connectors.http.refused_ranges import encode_refused_ranges
 from ridethrough.gateway.connectors.http.request_log import RequestLog
 from ridethrough.gateway.connectors.http.shard_map import ShardMap
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
-from ridethrough.gateway.formats.readings import UNKNOWN, Readings
+from ridethrough.gateway.formats.readings import Readings
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import IngestReport, PipelineInput
 from ridethrough.gateway.membership import Membership
@@ -35,18 +36,7 @@ NOT_OWNER_HINT = (
     "and if each gateway gets every reading, add ?redundant=true"
 )
 _LOG_INTERVAL_S = 60.0
-MAX_REFUSED_RANGES = 10_000
 _LEASE_POLL_INTERVAL_S, _MAX_LEASE_POLL_COUNT = 0.01, 20  # after a stall, the lease takes a round trip to renew
-
-
-def _encode_refused_ranges(sources: IndexArray, refused: IntArray) -> msgspec.Raw:
-    """`refused` has positions among the rows that are not SHED or EXPIRED."""
-    padded = np.zeros(len(sources) + 2, np.bool_)
-    is_refused = np.less(sources, UNKNOWN, out=padded[1:-1])
-    if len(refused):
-        is_refused[(~is_refused).nonzero()[0][refused]] = True
-    boundaries = (padded[1:] != padded[:-1]).nonzero()[0][: 2 * MAX_REFUSED_RANGES]
-    return msgspec.Raw(msgspec.json.encode(boundaries.reshape(-1, 2).tolist()))
 
 
 def _apply_readings(pipeline: PipelineInput, stream: InputStream, operation: Operation) -> OutcomeArray:
@@ -59,22 +49,23 @@ def _apply_readings(pipeline: PipelineInput, stream: InputStream, operation: Ope
 class _PrimaryInput(ShardProducer):
     """The readings of all gateways form one stream, unless this is the only gateway."""
 
-    def __init__(self, pipeline: PipelineInput) -> None:
+    def __init__(self, pipeline: PipelineInput, forwarder: Forwarder, network: TcpNetwork) -> None:
         super().__init__(pipeline.producer.core, pipeline.producer.schedule_advance)
         self.shared_stream = pipeline.streams.open_stream(SHARDED_HTTP, pipeline.start_ns, SHARDED_HTTP)
         self._pipeline = pipeline
+        self._forwarder = forwarder
+        self._network = network
+
+    def admit_readings(self, operation: Operation, is_copy: bool) -> IntArray | None:
+        is_shed = self._pipeline.get_schema().is_shed
+        if operation.origin is None:
+            self._pipeline.record_arrival(self.shared_stream, operation.timestamps, is_copy)
+        if not len(is_shed) or not (is_row_shed := is_shed.take(operation.sources)).any():
+            return None
+        return (~is_row_shed).nonzero()[0]
 
     def add_readings(self, operation: Operation, now: Instant) -> OutcomeArray:
-        pipeline, is_shed = self._pipeline, self._pipeline.get_schema().is_shed
-        if operation.origin is None:
-            pipeline.record_arrival(self.shared_stream, operation.timestamps)
-        if not len(is_shed):
-            return _apply_readings(pipeline, self._get_stream(operation), operation)
-        rows = (~is_shed.take(operation.sources)).nonzero()[0]
-        outcomes = np.full(len(operation.sources), SHED, np.uint8)
-        applied = _apply_readings(pipeline, self._get_stream(operation), operation.select_rows(rows))
-        outcomes[rows] = applied if len(applied) else Outcome.ACCEPTED
-        return outcomes
+        return _apply_readings(self._pipeline, self._get_stream(operation), operation)
 
     def apply_watermark(self, operation: Operation, now: Instant) -> None:
         self._pipeline.get_schema()
@@ -89,6 +80,10 @@ class _PrimaryInput(ShardProducer):
         table.source_streams[is_remote] = NO_STREAM
         if len(is_shed):
             self._pipeline.set_shed_sources(is_shed & ~is_remote)
+
+    def send_heartbeats(self) -> None:
+        self._forwarder.send_heartbeats()
+        self._network.flush_links()
 
     def _get_stream(self, operation: Operation) -> InputStream:
         return operation.origin if isinstance(operation.origin, InputStream) else self.shared_stream
@@ -109,7 +104,7 @@ class HttpInput:
         self._next_log_time = -math.inf
         self._shards: PipelineForwarder | None = None
         if forwarder is not None:
-            self._primary_input = _PrimaryInput(pipeline)
+            self._primary_input = _PrimaryInput(pipeline, forwarder, network)
             self._shards = forwarder.open_pipeline(pipeline.name, self._primary_input, self._network.read_clock())
             self._producer.core.on_view, pipeline.on_shed = network.schedule_advance, self._record_shed_sources
             network.schedule_advance()
@@ -141,7 +136,8 @@ class HttpInput:
         report, operation = IngestReport(), NO_READINGS
         is_new = first is None or first.future or first.shed or first.unknown or first.not_owner  # may be valid by now
         if is_new:
-            kept = pipeline.prepare_readings(stream, readings, report)
+            is_copy = self._shards is not None and stream.input == SHARDED_HTTP and self._shards.has_digest(body_digest)
+            kept = pipeline.prepare_readings(stream, readings, report, is_copy)
             operation = Operation(*kept[:4])
         watermark_sources = NO_INDICES if watermark_ns is None else pipeline.list_distinct_sources(readings.sources)
         operation = Operation(*operation[:4], watermark_ns or 0, watermark_sources, body_digest, stream)
@@ -153,7 +149,7 @@ class HttpInput:
                 report.shed += int(np.count_nonzero(outcomes == SHED))
             pipeline.record_outcomes(kept, outcomes, report)
             if report.accepted < len(readings.sources):
-                report.refused = _encode_refused_ranges(readings.sources, outcomes.nonzero()[0])
+                report.refused = encode_refused_ranges(readings.sources, outcomes)
             if report.not_owner:
                 self._explain_refusal(report)
             report.duplicate = 0 < replayed_count == report.accepted
