@@ -54,6 +54,10 @@ A partition between two gateways' domains costs more than the 2 s that the simul
 The senders' retry timeout was 0.1 s in that search, and is 0.04 s again, as before the redesign. Retries draw random numbers, so those
 four seeds then pass, and seed 261 loses 0.67 coverage-seconds in a partition. `test_ownership.py` pins the failing seeds with both values.
 
+Members acknowledge a reading that leads the clock, and its pipeline is undeployed and deployed again. The source can then get another
+primary, which has no record of that reading and covers its window. The `redeploy-True` case of
+`tests/gateway/test_running_cluster.py::test_no_window_is_covered_that_lacks_a_reading_from_before_an_interruption` is expected to fail.
+
 ## Deleted test
 
 `test_a_source_that_is_split_between_gateways_is_judged_by_what_was_sent` went with the leaves' wait for producers. Its promise is in
@@ -77,3 +81,5 @@ The reference workload with one worker per cluster, one placer and three gateway
 - Starting every script after the first claim fixed the tests that count epochs, but moved all others by about 0.4 s. Two evacuation
   tests then failed, so their outcome depends on the phase. Only the tests that count epochs now wait.
 - A balancer without health checks cannot keep up behind a partition between two gateways, whatever the design.
+- The C37.118 fault test seemed to need a wait for each restarted gateway. Its fixed timeline has since passed 7 of 7 runs, so both
+  versions are kept. The fixed one leaves a replica 5.5 s to return.

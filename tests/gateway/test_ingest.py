@@ -1,11 +1,13 @@
 """HTTP requests that meet a start, an update or shedding, on the in-memory data plane."""
 
 import errno
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from ridethrough.client.producer import api
 from ridethrough.client.producer.api import Producer
 from ridethrough.gateway.config import GatewayConfig, KafkaInput
 from ridethrough.gateway.connectors.http.submission import HttpInput
@@ -32,17 +34,26 @@ def plane():
     return plane
 
 
+@pytest.fixture(params=[False, True], ids=["exclusive", "redundant"])
+def is_redundant(request, plane):
+    """The wait for a claim advances the virtual clock."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(api, "asyncio", SimpleNamespace(sleep=MemoryClient(plane).advance_clock))
+        yield request.param
+
+
 @pytest.fixture
-def pipeline(plane, tmp_path):
-    return open_pipeline(plane, tmp_path)
+def pipeline(plane, tmp_path, is_redundant):
+    return open_pipeline(plane, tmp_path, is_redundant)
 
 
-def open_pipeline(plane, tmp_path):
+def open_pipeline(plane, tmp_path, is_redundant):
     config = GatewayConfig(placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:1", token_digests={})
     record, client = EarlyReadingRecord(tmp_path / "early"), MemoryClient(plane)
     context = IngestContext(config, GatewayMetrics(), lambda: plane.now.wall, record, OverloadController(0, 0))
     pipeline = PipelineInput("grid", Producer(plane.producers[0], client, client), context, START_NS + 500_000_000)
-    pipeline.http = HttpInput(pipeline, None, None, client)
+    pipeline.http = HttpInput(pipeline, Mock(has_lease=lambda _: True, hears_placers=lambda _: True), None, client)
+    pipeline.open_stream = lambda client_key: pipeline.http.open_stream(client_key, is_redundant)
     return pipeline
 
 
@@ -51,7 +62,7 @@ async def post_readings(pipeline, offset_ms, names, watermark_ms=None, client="f
     watermark_ns = START_NS + (offset_ms // 1000 * 1000 if watermark_ms is None else watermark_ms) * 10**6
     readings = await decode_json_lines(body, pipeline.get_request_schema(watermark_ns))
     after_decoding()
-    return await pipeline.http.submit_readings(readings, watermark_ns, pipeline.http.open_stream(client, True), body)
+    return await pipeline.http.submit_readings(readings, watermark_ns, pipeline.open_stream(client), body)
 
 
 @pytest.mark.parametrize("event", ["add", "restore", "shed"])
@@ -88,7 +99,9 @@ async def test_a_gap_extends_only_by_the_lead_of_the_source_s_own_sender(plane, 
 
 
 @pytest.mark.parametrize(("fault", "first_window"), [("full", 1), ("read_only", 3), ("unreadable", 6)])
-async def test_a_faulty_state_directory_blocks_no_input(plane, tmp_path, monkeypatch, fault, first_window):
+async def test_a_faulty_state_directory_blocks_no_input(
+    plane, tmp_path, monkeypatch, is_redundant, fault, first_window
+):
     def raise_error(*_):
         raise OSError(errno.EIO, "injected")
 
@@ -100,7 +113,7 @@ async def test_a_faulty_state_directory_blocks_no_input(plane, tmp_path, monkeyp
     monkeypatch.setattr("os.posix_fallocate", raise_error)
     if fault == "unreadable":
         monkeypatch.setattr("pathlib.Path.read_bytes", raise_error)
-    pipeline = open_pipeline(plane, tmp_path)
+    pipeline = open_pipeline(plane, tmp_path, is_redundant)
     monkeypatch.undo()
     for offset_ms in range(600, 7400, 200):
         plane.run_until(offset_ms / 1000 + 0.01)
@@ -153,7 +166,7 @@ async def test_a_kafka_watermark_applies_to_a_source_whose_rows_have_expired(pla
     headers = [("watermark_ns", str(START_NS + 2 * 10**9).encode())]
     message = Mock(value=lambda: body, headers=lambda: headers, timestamp=lambda: (1, 0), partition=lambda: 0)
     (progress := PartitionProgress()).extend_partitions(1)
-    partitions = Mock(get_stream=lambda _: pipeline.http.open_stream("first", True), binding=SourceBinding(progress))
+    partitions = Mock(get_stream=lambda _: pipeline.open_stream("first"), binding=SourceBinding(progress))
     reader = _MessageReader(
         KafkaInput(topic="readings", pipeline="grid"), pipeline, partitions, GatewayMetrics(), False
     )

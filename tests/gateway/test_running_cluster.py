@@ -147,16 +147,22 @@ async def test_invalid_requests_change_nothing_and_disturb_no_other_client(clust
         assert summarize_metric((await anext(events))[2]) == (4, 15)
 
 
-async def test_a_large_request_may_have_its_windows_in_any_order(cluster, tmp_path):
-    await deploy_pipeline(cluster, make_pipeline("large"))
-    async with start_gateway(cluster, tmp_path) as gateway, gateway.open_stream("large") as events:
+@pytest.mark.parametrize("spacing", ["even", "bursts"])
+async def test_a_large_request_may_have_its_windows_in_any_order(cluster, tmp_path, spacing):
+    await deploy_pipeline(cluster, make_pipeline(name := f"large-{spacing}"))
+    async with start_gateway(cluster, tmp_path) as gateway, gateway.open_stream(name) as events:
         start_ns = get_next_window_ns() + 10 * WINDOW_NS
-        timestamps = np.roll(start_ns + np.arange(400_000) // 4 * (WINDOW_NS // 50_000), 200_000)
+        if spacing == "even":
+            timestamps = np.roll(start_ns + np.arange(400_000) // 4 * (WINDOW_NS // 50_000), 200_000)
+        else:
+            timestamps = np.repeat([start_ns + 2 * WINDOW_NS - 200_000, start_ns - 200_000], 200_000)
+            timestamps += np.arange(400_000) // 4 * 4
         values = np.ones(400_000)
         values[300_000] = np.nan
         body = encode_table(pa.table({"source": list("abcd") * 100_000, "timestamp_ns": timestamps, "value": values}))
+        query = f"?watermark_ns={start_ns + WINDOW_NS}" if spacing == "bursts" else ""  # a jump does not seal
         _, report = await gateway.send_request(
-            "POST", "/v1/pipelines/large/readings", io.BytesIO(body), headers=ARROW_HEADERS
+            "POST", f"/v1/pipelines/{name}/readings{query}", io.BytesIO(body), headers=ARROW_HEADERS
         )
         assert (report["accepted"], report["refused"]) == (399_999, [[300_000, 300_001]])
         assert summarize_metric((await anext(events))[2]) == (199_999, 199_999)
@@ -285,39 +291,67 @@ async def test_pmu_readings_count_once_through_redundant_streams_bad_frames_and_
         assert await gateway.read_metric("dropped_messages_total", reason="checksum") == 1
 
 
-@pytest.mark.parametrize("interruption", ["restart", "redeploy"])
-async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interruption(cluster, tmp_path, interruption):
-    pipeline = replace(make_pipeline(interruption), deadline_ms=60_000)
+NEW_PRIMARY_FAILURE = pytest.mark.xfail(
+    reason="a redeployment gives a source another primary, which has no record of its early readings",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    ("interruption", "is_member"),
+    [
+        ("restart", False),
+        ("redeploy", False),
+        ("restart", True),
+        pytest.param("redeploy", True, marks=NEW_PRIMARY_FAILURE),
+    ],
+)
+async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interruption(
+    cluster, tmp_path, interruption, is_member
+):
+    name = f"{interruption}-{int(is_member)}"
+    # If members cover the first window, the next result waits for the deadline of those between.
+    pipeline = replace(make_pipeline(name), deadline_ms=15_000 if is_member else 60_000)
     await deploy_pipeline(cluster, pipeline)
-    path, fields = f"/v1/pipelines/{interruption}/readings", {"max_lead_ms": 60_000, "min_coverage": 0.1}
+    path, fields = f"/v1/pipelines/{name}/readings", {"min_coverage": 0.1}
     async with contextlib.AsyncExitStack() as stack:
-        allocator = stack.enter_context(contextlib.closing(PortAllocator(None)))
-        fields |= NON_MEMBER | {"listen": f"127.0.0.1:{allocator.allocate_port()}"}  # a member would forward
+        if not is_member:  # its address identifies it
+            allocator = stack.enter_context(contextlib.closing(PortAllocator(None)))
+            fields |= NON_MEMBER | {"listen": f"127.0.0.1:{allocator.allocate_port()}", "max_lead_ms": 60_000}
         gateway = await stack.enter_async_context(start_gateway(cluster, tmp_path, **fields))
         open_ns = get_next_window_ns()
-        early_ns = open_ns + 50 * 10**9
+        early_ns = open_ns + (4 if is_member else 50) * 10**9  # the other member has the default max_lead_ms
         await asyncio.sleep(WINDOW_MS / 1000)
-        body = encode_json([*make_rows(open_ns + 1, {"a": 900}), *make_rows(early_ns + 1, {"c": 900})])
-        assert (await gateway.send_request("POST", path, body))[1]["accepted"] == 2
+        early_sources = "bcd" if is_member else "c"  # so that each shard has one
+        early_rows = make_rows(early_ns + 1, dict.fromkeys(early_sources, 900))
+        body = encode_json([*make_rows(open_ns + 1, {"a": 900}), *early_rows])
+        assert (await gateway.send_request("POST", path, body))[1]["accepted"] == 1 + len(early_sources)
         if interruption == "restart":
             gateway.process.kill()
             gateway.process.wait()
             gateway = await stack.enter_async_context(start_gateway(cluster, tmp_path, **fields))
         else:
             async with ridethrough.connect(cluster.client_config) as client:
-                await client.admin.undeploy(interruption)
+                await client.admin.undeploy(name)
 
             async def is_undeployed():
                 return (await gateway.send_request("POST", path))[0] == 404
 
             await wait_until(is_undeployed)
             await deploy_pipeline(cluster, pipeline, gateway)
-        async with gateway.open_stream(interruption) as events:
+        async with gateway.open_stream(name) as events:
             # A reading at the start of a window does not prove that this gateway has the others.
-            for start_ns, source in [(open_ns, "a"), (early_ns, "c"), (early_ns + WINDOW_NS, "c")]:
-                assert (await post_window(gateway, interruption, start_ns, {source: 1}))["accepted"] == 1
+            for start_ns, sources in [(open_ns, "a"), (early_ns, early_sources), (early_ns + WINDOW_NS, "c")]:
+                report = await post_window(gateway, name, start_ns, dict.fromkeys(sources, 1))
+                assert report["accepted"] == len(sources)
                 await asyncio.sleep(0.3)
-            assert (await anext(events))[2]["window_start_ms"] == (early_ns + WINDOW_NS) // 10**6
+            results = (data async for kind, _, data in events if kind == "result")
+            result = await anext(results)
+            while is_member and result["window_start_ms"] * 10**6 <= early_ns:  # the other member may have both
+                assert summarize_metric(result) == (2 * result["covered_count"], 901 * result["covered_count"])
+                result = await anext(results)
+            assert result["window_start_ms"] == (early_ns + WINDOW_NS) // 10**6
 
 
 async def test_timestamps_in_milliseconds_get_a_hint(cluster, tmp_path):
