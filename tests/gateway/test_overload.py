@@ -174,3 +174,17 @@ def test_twice_the_capacity_sheds_whole_streams_instead_of_most_readings_of_each
 @pytest.mark.xfail(reason="H11: receiving its requests exceeds the capacity", raises=AssertionError, strict=True)
 def test_a_lone_client_at_twice_the_capacity_can_be_kept_on_time():
     assert select_half_of_the_load("json", 1)[2] <= 0.5
+
+
+@pytest.mark.parametrize(
+    ("has_handover", "lag_s", "expected_index"), [(False, 0.5, 1), (True, 0.5, 6), (True, 0.8, 1), (True, 0.2, None)]
+)
+def test_a_handover_delays_shedding_only_for_a_while_and_a_moderate_lag(has_handover, lag_s, expected_index):
+    controller, budgets = OverloadController(0, 0), []
+    if has_handover:
+        controller.record_handover()
+    for index in range(1, 10):
+        controller.record_batch(1000, lag_s, 1.0)
+        controller.close_interval(index * INTERVAL_S, index * INTERVAL_S, 1.0)
+        budgets.append(controller.budget)
+    assert next((index for index, budget in enumerate(budgets) if budget < 1), None) == expected_index

@@ -119,6 +119,7 @@ class PipelineInput:
         self.declared_counts: IntArray = np.zeros(0, np.int64)  # by source: readings per metric and window, or 0
         self.producer = producer
         self.metrics = context.metrics
+        self.overload = context.overload
         self.on_shed: Callable[[IntArray], None] = lambda _: None  # gets the shed sources in each interval
         self._context = context
         self._config = context.config
@@ -338,7 +339,7 @@ class PipelineInput:
 
     def record_lag(self, stream: InputStream, reading_count: int, newest_ns: int) -> None:
         lag_s = (self.read_time_ns() - newest_ns) / 1e9 + stream.poll_duration_s
-        self._context.overload.record_batch(reading_count, lag_s, self.graph.deadline_ms / 1000)
+        self.overload.record_batch(reading_count, lag_s, self.graph.deadline_ms / 1000)
 
     def _find_newest_time(self, timestamps: IntArray) -> int:
         """Ignore the timestamps that the producer refuses as `future`."""

@@ -22,6 +22,8 @@ _SENDER_LAG_MARGIN, _MIN_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SHARE, _MAX_SENDER_LA
 _SENDER_LAG_SAMPLE_COUNT = 3
 # A busy gateway raises its budget by this factor per interval, after this many with a lag that far below the target.
 _PROBE_FACTOR, _MIN_PROBE_DELAY, _MAX_PROBE_DELAY, _PROBE_LAG_MARGIN = 1.1, 3, 120, 0.1
+# For this many intervals after a handover, shedding starts only above this share of the deadline.
+_HANDOVER_INTERVAL_COUNT, _HANDOVER_LAG_SHARE = 6, 0.7
 _MIN_GAIN, _MAX_GAIN = 0.15, 0.5
 _MAX_BACKLOG_S = 30.0  # a larger lag is more likely a wrong timestamp
 _FULL_QUEUE_LAG_S = 1.5
@@ -71,6 +73,7 @@ class OverloadController:
         self._capacity = 1.0  # the smoothed budget at which the lag would stay constant
         self._admitted_share = 1.0  # of the previous interval
         self._probe_delay, self._timely_count = _MIN_PROBE_DELAY, 0  # intervals
+        self._handover_count = 0  # remaining intervals
         self._target_share = TARGET_LAG_SHARE
         self._lag_shares: deque[float] = deque(maxlen=_SENDER_LAG_SAMPLE_COUNT)  # of the deadline, by interval
         self._weighted_lag = self._weighted_share = 0.0
@@ -84,6 +87,10 @@ class OverloadController:
         self._lagging_count += reading_count * (excess_lag_s > 0)
         self._weighted_lag += reading_count * excess_lag_s
 
+    def record_handover(self) -> None:
+        """Requests wait while their shards change owners. That one backlog says nothing about the capacity."""
+        self._handover_count = _HANDOVER_INTERVAL_COUNT
+
     def close_interval(self, busy_seconds: float, now: float, admitted_share: float) -> None:
         """`admitted_share` is the part of the offered load that the current selection costs."""
         duration_s = now - self._start_time
@@ -96,9 +103,11 @@ class OverloadController:
             if excess_lag_s <= 0:
                 self._max_utilization = min(self._max_utilization + _UTILIZATION_PROBE_STEP, 1.0)
             is_saturated = min(utilization, self._utilization) >= SATURATED_UTILIZATION * self._max_utilization
+        is_tolerated = self._handover_count > 0 and self._weighted_share < _HANDOVER_LAG_SHARE * self._reading_count
+        self._handover_count = max(self._handover_count - 1, 0)
         if self._should_probe(is_saturated, excess_lag_s):
             self.budget = self._capacity = min(self.budget * _PROBE_FACTOR, 1.0)
-        elif self.budget < 1 or (is_saturated and excess_lag_s > 0):
+        elif self.budget < 1 or (is_saturated and excess_lag_s > 0 and not is_tolerated):
             progress = 1 - (excess_lag_s - self._excess_lags[-1]) / duration_s  # event time per elapsed time
             capacity = (admitted_share + self._admitted_share) / 2 * _clip(progress, _MIN_PROGRESS, 1 / _MIN_PROGRESS)
             load = _clip(mean_utilization / self._max_utilization, _MIN_BUDGET, 1)

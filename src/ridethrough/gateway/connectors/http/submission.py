@@ -55,6 +55,7 @@ class _PrimaryInput(ShardProducer):
         self._pipeline = pipeline
         self._forwarder = forwarder
         self._network = network
+        self._map: ShardMap | None = None
 
     def admit_readings(self, operation: Operation, is_copy: bool) -> IntArray | None:
         is_shed = self._pipeline.get_schema().is_shed
@@ -74,6 +75,9 @@ class _PrimaryInput(ShardProducer):
 
     def record_map(self, shard_map: ShardMap) -> None:
         """Only its primary may shed a source, because no other gateway could declare the gap in time."""
+        previous, self._map = self._map, shard_map
+        if previous is not None and previous.shards != shard_map.shards and (previous.peers or shard_map.peers):
+            self._pipeline.overload.record_handover()
         is_shed, table = self._pipeline.get_schema().is_shed, self._pipeline.streams
         streams = [stream for stream in table.streams.values() if stream.input == SHARDED_HTTP]
         is_remote = ~shard_map.is_primary & np.isin(table.source_streams, [stream.index for stream in streams])
