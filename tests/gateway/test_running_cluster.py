@@ -35,6 +35,7 @@ from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.config import ClientConfig, load_config, write_config
+from ridethrough.model.epoch.membership import LEASE_MS
 from ridethrough.model.pipeline import Source
 from ridethrough.testbed.hosting.ports import PortAllocator
 from ridethrough.transport.tcp import read_clock
@@ -291,20 +292,12 @@ async def test_pmu_readings_count_once_through_redundant_streams_bad_frames_and_
         assert await gateway.read_metric("dropped_messages_total", reason="checksum") == 1
 
 
-NEW_PRIMARY_FAILURE = pytest.mark.xfail(
-    reason="a redeployment gives a source another primary, which has no record of its early readings",
-    raises=AssertionError,
-    strict=True,
-)
-
-
 @pytest.mark.parametrize(
     ("interruption", "is_member"),
     [
         ("restart", False),
         ("redeploy", False),
         ("restart", True),
-        pytest.param("redeploy", True, marks=NEW_PRIMARY_FAILURE),
     ],
 )
 async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interruption(
@@ -352,6 +345,30 @@ async def test_no_window_is_covered_that_lacks_a_reading_from_before_an_interrup
                 assert summarize_metric(result) == (2 * result["covered_count"], 901 * result["covered_count"])
                 result = await anext(results)
             assert result["window_start_ms"] == (early_ns + WINDOW_NS) // 10**6
+
+
+async def test_members_cover_no_window_that_lacks_an_early_reading_from_before_a_redeployment(cluster, tmp_path):
+    pipeline, path = make_pipeline("redeployed"), "/v1/pipelines/redeployed/readings"
+    await deploy_pipeline(cluster, pipeline)
+    async with start_gateway(cluster, tmp_path, min_coverage=0.1) as gateway:
+        early_ns = get_next_window_ns() + 4 * 10**9
+        body = encode_json(make_rows(early_ns + 1, dict.fromkeys("bcd", 900)))
+        assert (await gateway.send_request("POST", path, body))[1]["accepted"] == 3
+        async with ridethrough.connect(cluster.client_config) as client:
+            await client.admin.undeploy("redeployed")
+
+        async def is_undeployed():
+            return (await gateway.send_request("POST", path))[0] == 404
+
+        await wait_until(is_undeployed)
+        last_ns = get_next_window_ns() + (LEASE_MS + 5000) * 10**6  # 5000 is max_lead_ms
+        await deploy_pipeline(cluster, pipeline, gateway)
+        async with gateway.open_stream("redeployed") as events:
+            assert (await post_window(gateway, "redeployed", early_ns, dict.fromkeys("bcd", 1)))["late"] == 3
+            await asyncio.sleep(last_ns / 1e9 - time.time() - 2)
+            assert (await post_window(gateway, "redeployed", last_ns, dict.fromkeys("bcd", 1)))["accepted"] == 3
+            result = await anext(data async for kind, _, data in events if kind == "result")
+            assert result["window_start_ms"] * 10**6 == last_ns
 
 
 async def test_timestamps_in_milliseconds_get_a_hint(cluster, tmp_path):

@@ -14,7 +14,7 @@ from pyroaring import BitMap
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import Epoch
-from ridethrough.model.epoch.membership import GatewayMember
+from ridethrough.model.epoch.membership import LEASE_MS, GatewayMember
 from ridethrough.model.epoch.owners import Shard
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
 from ridethrough.placer.gateways.members import RETENTION_MS, GatewayChange, mark_down, remove_expired, update_members
@@ -25,6 +25,7 @@ from ridethrough.placer.gateways.shards import ShardPlanner
 class GatewayPlan(NamedTuple):
     gateways: tuple[GatewayMember, ...]
     shards: dict[str, tuple[Shard, ...]]  # by pipeline
+    undeployed_shards: tuple[tuple[str, int], ...] = ()  # as in `Epoch`
 
 
 class _CatalogCounts(msgspec.Struct):
@@ -64,6 +65,16 @@ def _index_members(members: Sequence[GatewayMember]) -> dict[int, GatewayMember]
     return {item.incarnation or item.last_incarnation: item for item in members}
 
 
+def _list_undeployed_shards(previous: Epoch, specification: Specification, now_ms: int) -> dict[str, int]:
+    """A deployment under the same name may give a source a primary that has no record of its early readings."""
+    end_times = {name: end_ns for name, end_ns in previous.undeployed_shards if end_ns > now_ms * 10**6}
+    for item in previous.ownerships:
+        if item.shards and item.pipeline not in specification.pipelines:
+            lead_ms = max((member.max_lead_ms for member in previous.gateways), default=0)
+            end_times[item.pipeline] = (now_ms + LEASE_MS + lead_ms) * 10**6
+    return end_times
+
+
 def plan_gateways(
     previous: Epoch,
     specification: Specification,
@@ -92,17 +103,25 @@ def plan_gateways(
     pool, former = GatewayPool(members, inventory), _index_members(previous.gateways)
     # A gateway reports its `last_incarnation` once it has been a member.
     has_unknown_owners = is_restore or any(item.last_incarnation not in (0, *former) for item in change.reported)
+    undeployed = _list_undeployed_shards(previous, specification, now_ms)
     for name, version in pipelines.items():
         if pool.live or shards[name]:
             planner = ShardPlanner(
-                pool, former, number, now_ms, _get_open_ms(version), change.may_move, has_unknown_owners
+                pool,
+                former,
+                number,
+                now_ms,
+                _get_open_ms(version),
+                change.may_move,
+                has_unknown_owners,
+                undeployed.get(name, 0),
             )
             shards[name] = planner.plan_shards(shards[name], _divide_sources(pool, version))
     owners = _list_owners(shards) | {0}
     members = [
         mark_down(item, now_ms) if item.is_leaving and item.incarnation not in owners else item for item in members
     ]
-    return GatewayPlan(tuple(members), shards)
+    return GatewayPlan(tuple(members), shards, tuple(undeployed.items()))
 
 
 def find_step_time(epoch: Epoch, specification: Specification) -> float:

@@ -31,6 +31,7 @@ class ShardPlanner:
     open_ms: int  # for which a window stays open: its length and its deadline
     may_move: bool
     has_unknown_owners: bool = False  # a restore has lost earlier shards, so sources without one may have had owners
+    min_start_ns: int = 0  # of a source without a shard, which an earlier deployment may have had
 
     def plan_shards(self, shards: Sequence[Shard], ranges: Sequence[Range]) -> tuple[Shard, ...]:
         """Return shards that partition the items of `ranges`, by their lowest item."""
@@ -94,7 +95,7 @@ class ShardPlanner:
         if first := self._find_successor(shard):
             start_ns = max(start_ns, self.now_ms * 10**6)
         else:
-            first = self.pool.select_first(order)
+            first, start_ns = self.pool.select_first(order), max(start_ns, self.min_start_ns)
             if shard.owners or self.has_unknown_owners:
                 former = [self.former[owner] for owner in shard.owners if owner in self.former] or order
                 start_ms = self.now_ms + LEASE_MS + max(item.max_lead_ms for item in former)

@@ -76,7 +76,7 @@ def build_ownership_fields(
     wall_time: float,
     updated: Mapping[str, Ownership],
 ) -> dict[str, Any]:
-    """Return `gateways` and `ownerships` of epoch `number`. `updated` has the pipelines' new groups and fences."""
+    """Return the gateways' and owners' fields of epoch `number`. `updated` has the pipelines' new groups and fences."""
     if previous is None:
         return {}
     mapper, ownerships = SourceMapper(previous.specification, specification), {}
@@ -97,5 +97,6 @@ def build_ownership_fields(
         )
     return {
         "gateways": plan.gateways,
+        "undeployed_shards": plan.undeployed_shards,
         "ownerships": tuple(item for item in ownerships.values() if item.generation or item.shards),
     }

@@ -1,0 +1,13 @@
+# W132: A redeployment covered a window without an early reading
+
+**Symptom.** Member gateways acknowledged a reading 4 s ahead of the clock. The pipeline was undeployed and deployed again, and that window was
+covered with one reading of two. A test that had been narrowed to gateways that are no members found it, once it ran with members again.
+
+**Cause.** A gateway's record of early readings protects only its own sources. The new deployment's shards started at 0, and gave the source
+another primary.
+
+**Fix.** An epoch keeps the name of an undeployed pipeline with shards for the lease and `max_lead_ms`, and new shards of that name start then. So such
+a redeployment refuses HTTP readings as `late` for up to 6 s. Keeping the old primaries would cost nothing, but the new catalog may differ.
+
+**Test.** `tests/gateway/test_running_cluster.py::test_members_cover_no_window_that_lacks_an_early_reading_from_before_a_redeployment`. It replaces a
+case of the test above it, which expected those readings to be accepted and the very next window to be covered.
