@@ -35,3 +35,35 @@ In an earlier series, 62745e0 lost up to 0.77 at a return and once timed out, on
 
 **Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
 A lagging or returning replica sends each window once and never its raw readings, and no leaf waits for it (`tests/worker/test_replicas.py`).
+
+## Member gateways
+
+`redundant_gateway_return_loses_windows` posts every reading to two members without `?redundant=true`, at about 70% of a core each.
+It still failed, for three other reasons. The returning gateway's backlog, the first suspect, was not one of them.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| Half of the shards move back 7 s after the return. Their replay blocked the event loop, and the placers removed the new primary. | "gateway failed" 0.29 s after "gateway shards moved", and 0.31 s after the failover at the crash | The replay has steps by source, with heartbeats between them. They include probe replies, because one replay then exceeded the peer's 0.7 s. |
+| A partly shed request cost more than a whole one, so the overload sustained itself. | 251 ns per reading while shedding, against 166. In microbenchmarks, the `refused` ranges took 23 ns and the join with a copy 14. | A kernel encodes the ranges in 5 ns. Shed rows are left out of the comparison with the log, and a copy's lag does not count. |
+| The controller took the backlog of a replay for a loss of capacity. | A run shed 0.036 coverage-seconds at the move. The cause is inferred from that timing. | For 3 s after shards change owners, shedding starts at 70% of the deadline. |
+
+Each run had five cores of a 32-core VM, beside other work. The case calibrates its rate, which was 3.7 to 5.9 million readings/s. No result was wrong.
+
+| Code | Lost coverage-seconds in each run |
+|---|---|
+| Before | 0, 0.52, 14.7 |
+| With the first two fixes | 0, 0.068, 0.036, 0 |
+| With all three | 0, 2.59, 0, 0, 0, 0 |
+
+The 0.068 came 35 s after the move, when a gateway's CPU time rose from 60% to 99% at a constant rate. After 4 s at 6.5 million readings/s and a
+return to 3.8, coverage was 56% after 14 s before the fixes, and whole from the fifth window on with the second fix, in one run each.
+
+**Rejected:** A member sent each report to its peers, which answered a copy without decoding it. Both copies usually arrive together, so that
+saved little: that overload cost 3.0 instead of 3.7 coverage-seconds, and two pairs of returns at 4.3 million readings/s lost 2.2 and 2.2 instead of 0 and 2.7.
+
+**Tests:** `tests/gateway/connectors/http/test_submission.py`, `test_a_copy_of_a_partly_shed_request_needs_no_join_until_the_shed_sources_change`
+and `test_a_handover_delays_shedding_only_for_a_while_and_a_moderate_lag`
+
+**Still open:** In the run that lost 2.59, the survivor was already saturated as the primary of every shard, and the loss began with the move. A move just
+before a deadline replays two windows, for 0.5 s or more, although the former primary has delivered the first. Moving just after a deadline, or
+replaying between requests, would shorten the pause; neither was built. Recovery from an overload still takes more than two windows.
