@@ -1,4 +1,4 @@
-"""Opens the stores, the backup and the archive that commit 2e1f414 wrote with write_fixtures.sh."""
+"""Opens the stores, the backup and the archive that commits 2e1f414 and 5ea35c4 wrote with write_fixtures.sh."""
 
 import asyncio
 import json
@@ -23,14 +23,17 @@ from tests.polling import wait_until
 
 pytestmark = pytest.mark.cluster
 
-FIXTURES = Path(__file__).with_name("2e1f414")
-INVENTORY = load_inventory(FIXTURES / "inventory.yaml")
+FIRST_RELEASE = Path(__file__).with_name("2e1f414")
+RELEASES = pytest.mark.parametrize(
+    "release", [FIRST_RELEASE, FIRST_RELEASE.with_name("5ea35c4")], ids=lambda path: path.name
+)
+INVENTORY = load_inventory(FIRST_RELEASE / "inventory.yaml")
 SOURCES = list(range(24))
 READINGS_PER_WINDOW = 60
 
 
-def extract_fixture(name, directory):
-    with tarfile.open(FIXTURES / f"{name}.tar.xz") as archive:
+def extract_fixture(name, directory, release=FIRST_RELEASE):
+    with tarfile.open(release / f"{name}.tar.xz") as archive:
         archive.extractall(directory, filter="data")
 
 
@@ -73,23 +76,24 @@ async def check_results(client):
     assert result.metrics["value"].total == pytest.approx(2.0 * len(SOURCES))
 
 
-async def check_deployment(directory, placer_count, history_name, etcd_overrides=None):
+async def check_deployment(directory, placer_count, history_name, etcd_overrides=None, release=FIRST_RELEASE):
     options = ClusterOptions(placer_count=placer_count, etcd_overrides=etcd_overrides or {})
     async with LocalCluster(INVENTORY, options, directory) as cluster, connect(cluster.client_config) as client:
         await check_results(client)
         config = ("--config", cluster.directory.client_config_path)
         status = json.loads(await run_command("status", *config))
         history = json.loads(await run_command("history", "--limit", "1000", *config))
-    expected = json.loads((FIXTURES / f"{history_name}-history.json").read_text())
+    expected = json.loads((release / f"{history_name}-history.json").read_text())
     assert select_fields(history[: len(expected)], expected) == expected
     assert len(status["pipelines"]["grid"]["assignments"]) == 11
     assert status["clusters"]["south-1"]["state"] == "drained"
 
 
+@RELEASES
 @pytest.mark.parametrize(("name", "placer_count"), [("sqlite", 1), ("etcd", 3)])
-async def test_store_produces_results(tmp_path, name, placer_count):
-    extract_fixture(name, tmp_path)
-    await check_deployment(tmp_path, placer_count, name)
+async def test_store_produces_results(tmp_path, name, placer_count, release):
+    extract_fixture(name, tmp_path, release)
+    await check_deployment(tmp_path, placer_count, name, release=release)
 
 
 @pytest.mark.skipif("ETCD_EXECUTABLES" not in os.environ, reason="scripts/test builds the other versions, with Go")
@@ -117,21 +121,23 @@ async def test_load_check_passes_on_a_stored_pipeline(tmp_path):
     assert report["violations"] == []
 
 
-async def test_backup_produces_results(tmp_path):
+@RELEASES
+async def test_backup_produces_results(tmp_path, release):
     store = SqliteStore(tmp_path / "placer-0" / "store.sqlite")
-    await store.put_all(decode_backup((FIXTURES / "grid.backup").read_bytes()))
+    await store.put_all(decode_backup((release / "grid.backup").read_bytes()))
     await store.close()
-    await check_deployment(tmp_path, 1, "sqlite")
+    await check_deployment(tmp_path, 1, "sqlite", release=release)
 
 
-async def test_archive_is_read_and_extended(tmp_path):
+@RELEASES
+async def test_archive_is_read_and_extended(tmp_path, release):
     async def count_new_results(output):
-        expected = list(map(json.loads, (FIXTURES / f"archive-{output}.jsonl").read_text().splitlines()))
+        expected = list(map(json.loads, (release / f"archive-{output}.jsonl").read_text().splitlines()))
         lines = (await run_command("archive", tmp_path / "archive", "grid", output)).splitlines()
         assert select_fields(list(map(json.loads, lines[: len(expected)])), expected) == expected != []
         return len(lines) - len(expected)
 
-    extract_fixture("archive", tmp_path)
+    extract_fixture("archive", tmp_path, release)
     extract_fixture("sqlite", tmp_path / "data")
     assert [await count_new_results(output) for output in ("root", "classifier")] == [0, 0]
     archive = ArchiveConfig(data_directory=str(tmp_path / "archive"), retention_days=36_500)
