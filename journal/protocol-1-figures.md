@@ -57,7 +57,7 @@ Latency depends on the VM's host: with heavy CPU steal, two fault-free runs of 8
 alternating, at 50% utilization. Flink 2.3.0 has batched input. Its first heartbeat timeout is the lowest that ran
 for 20 s without a restart on an idle VM; the second is for leader faults. At 60 workers both are 200 ms, because no trial at
 150 ms completed.
-[Its method and remaining biases](../benchmarks/flink/README.md). The target is half of Flink's figure.
+[Its method and remaining biases](../benchmarks/peers/flink/README.md). The target is half of Flink's figure.
 
 | | 10 workers | Flink | Ratio | 60 workers | Flink | Ratio |
 |---|---|---|---|---|---|---|

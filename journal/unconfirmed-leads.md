@@ -51,3 +51,17 @@ random order, `wait` took at most 8.8 s.
 
 A raised etcd election timeout does stay raised until all placers restart together, as the manual says. It reaches at most 1.6 s
 by default, which delays a commit after the Raft leader's loss. It was left alone, because lowering it needs a new generation.
+
+## After source ownership
+
+An independent promise check ran six times on real processes, with 101 faults and 35,951 results. Its only wrong results were two windows of redundant HTTP
+gateways (W71). These observations were not traced:
+
+- Six availability violations under overlapping faults, and ten `not_owner` refusals on starved cores.
+- A redundant producer's complete copy was not counted while its claim was pending during a leader's crash.
+- After an `undeploy`, a member refused `?redundant=true` readings as `late` for 8 s. The shard's start time probably binds that input too.
+- A producer that reopens during a failover can get `late`, where the manual says that the window is incomplete.
+- In the simulator, a gateway that is cut off with a majority of the placers from most relays leaves the other side its lease. No acknowledged reading was lost in
+  33 runs, but nothing is known to exclude it.
+- `test_rotation_of_every_credential...`, `test_a_full_size_solve...`, `test_fleet_applies_faults...` and `test_three_empty_disks...` each failed on cores that other runs
+  saturated, and passed on an idle machine.

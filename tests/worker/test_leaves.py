@@ -161,3 +161,9 @@ def test_an_empty_source_delays_a_result_only_until_its_owners_have_sealed_it(
     result = seal_second_window(pair, values_by_producer)
     assert (result.missing_reasons, round(result.latency_ms)) == (expected_reasons, expected_latency_ms)
     assert result.conflicting == result.to_dict()["conflicting"] == []
+
+
+@pytest.mark.parametrize(("value", "expected_reason"), [(None, "silent"), (np.nan, "incomplete")])
+def test_a_missing_source_of_a_sole_redundant_owner_awaits_a_second_until_the_release_time(value, expected_reason):
+    result = seal_second_window(ProducerPair(make_pipeline(2, 1), is_redundant=True), [(0, value)])
+    assert (result.missing_reasons, round(result.latency_ms)) == ({"sub-1": expected_reason}, 900)
