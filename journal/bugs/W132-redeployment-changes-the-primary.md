@@ -6,8 +6,14 @@ covered with one reading of two. A test that had been narrowed to gateways that 
 **Cause.** A gateway's record of early readings protects only its own sources. The new deployment's shards started at 0, and gave the source
 another primary.
 
-**Fix.** An epoch keeps the name of an undeployed pipeline with shards for the lease and `max_lead_ms`, and new shards of that name start then. So such
+**Fix.** An epoch keeps the name of an undeployed pipeline with forwarded HTTP sources for the lease and `max_lead_ms`, and new shards of that name start then. So such
 a redeployment refuses HTTP readings as `late` for up to 6 s. Keeping the old primaries would cost nothing, but the new catalog may differ.
+
+**A first attempt** did so for every pipeline with shards, and a Kafka input then lost its open window after a redeployment. A primary closes a shard's
+windows in the sealer that all of its inputs share.
+
+**Open.** That still makes the other inputs of a pipeline with HTTP sources late for those 6 s, as it can after both owners of a shard fail. And an
+undeployment before the pipeline's first HTTP claim is granted records nothing. A start time that binds only forwarded readings would close both.
 
 **Test.** `tests/gateway/test_running_cluster.py::test_members_cover_no_window_that_lacks_an_early_reading_from_before_a_redeployment`. It replaces a
 case of the test above it, which expected those readings to be accepted and the very next window to be covered.

@@ -103,7 +103,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     recent_history: tuple[bytes, ...] = ()  # for the placers: the encoded entries of the last epochs, up to this one
     gateways: tuple[GatewayMember, ...] = ()
     ownerships: tuple[Ownership, ...] = ()  # of the deployments that have had a claim, or have shards
-    # The recently undeployed pipelines that had shards, each with the time before which readings may be acknowledged.
+    # The recently undeployed pipelines with forwarded sources, each with the time until which readings were accepted.
     undeployed_shards: tuple[tuple[str, int], ...] = ()  # Unix nanoseconds
     inherited_placement: PlacementOrigin | None = None  # of an ownership epoch
     inherited_digest: bytes = b""  # of the epoch that `inherited_placement` names
