@@ -16,7 +16,7 @@ from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.transport import messages, tcp
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
-from ridethrough.worker.core import PLACER_BACKOFF_PER_WORKER
+from ridethrough.worker.control_plane import PLACER_BACKOFF_PER_WORKER
 from ridethrough.worker.relay import Relay
 
 WORKER_HOST = "127.0.0.3"  # not the testbed's, to whose nodes a placer would send its preamble

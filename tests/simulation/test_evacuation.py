@@ -218,7 +218,7 @@ def test_lost_packets_on_changing_links_to_one_worker_evacuate_nobody():
         report = WorkerLinkReport(1, (), {receiver.process.identity.incarnation: 0.6})
         for step in range(16):
             for host in senders[step % 4 :: 4]:
-                host.process.node._placer_links.broadcast(report)
+                host.process.node.control.placer_links.broadcast(report)
             cluster.scheduler.run_for(0.5)
         assert not observation.list_causes()
 

@@ -67,7 +67,7 @@ def test_false_link_reports_and_probe_results_remove_nobody(monkeypatch, cluster
         report = messages.WorkerLinkReport(100, (), dict.fromkeys(list_incarnations(cluster.workers[-1:]), 9.0))
         unregistered = [cluster.network._open_link(liar.process, address) for address in cluster.placer_addresses * 2]
         for _ in range(60):
-            for link in (*unregistered, *liar.process.node._placer_links.list_links()):
+            for link in (*unregistered, *liar.process.node.control.placer_links.list_links()):
                 link.send(report)
             cluster.scheduler.run_for(0.5)
         assert not observation.list_causes()
