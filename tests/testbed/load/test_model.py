@@ -36,6 +36,15 @@ def test_no_reading_is_sent_before_its_timestamp():
     assert schedule.get_due_time(schedule.tick_count - 1) == pytest.approx(WINDOW + 1, abs=1e-6)
 
 
+@pytest.mark.parametrize("window_ms", [20, 100, 1000])
+def test_the_last_tick_is_sent_after_its_timestamps_and_before_the_watermark(window_ms):
+    model = create_model(replace(PIPELINE, window_ms=window_ms))
+    schedule = WindowSchedule(model, WINDOW * 1000 // window_ms, 0, ALL_SOURCES)
+    tick = schedule.tick_count - 1
+    newest_time = schedule.make_batches(tick)[0].timestamps.max() / 1e9
+    assert newest_time - 1e-6 <= schedule.find_send_time(tick) < schedule.end_ns / 1e9
+
+
 def test_values_are_distinct_per_source_and_sum_exactly_in_any_order():
     sources, _, values = collect_readings(create_model(), WINDOW)
     assert len(set(zip(sources.tolist(), values.tolist(), strict=True))) == len(values)

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from ridethrough.gateway.formats.records import Reading
-from ridethrough.model.arrays import IntArray
+from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.testbed.load.schedule import Batch, WindowSchedule
 
@@ -16,17 +16,19 @@ class JsonEncoder:
 
     def __init__(self, pipeline: Pipeline) -> None:
         self._names = np.array([source.name for source in pipeline.sources], dtype=object)
+        self._watermark_sources, self._encoded_names = NO_INDICES, b"[]"
 
     def list_readings(self, batch: Batch) -> list[Reading]:
         metrics = [batch.metric] * len(batch.values)
         return list(map(Reading, self._names[batch.sources], batch.timestamps.tolist(), batch.values.tolist(), metrics))
 
-    def encode_batch(self, batch: Batch) -> bytes:
-        return msgspec.json.Encoder().encode_lines(self.list_readings(batch))
+    def encode_batches(self, batches: list[Batch]) -> bytes:
+        return b"".join(map(msgspec.json.Encoder().encode_lines, map(self.list_readings, batches)))
 
     def encode_watermark(self, schedule: WindowSchedule) -> bytes:
-        names = self._names[schedule.reporting_sources].tolist()
-        return msgspec.json.encode({"timestamp_ns": schedule.end_ns, "sources": names})
+        if not np.array_equal(sources := schedule.reporting_sources, self._watermark_sources):
+            self._watermark_sources, self._encoded_names = sources, msgspec.json.encode(self._names[sources].tolist())
+        return b'{"timestamp_ns":%d,"sources":%s}' % (schedule.end_ns, self._encoded_names)
 
 
 class ArrowEncoder(JsonEncoder):
@@ -42,14 +44,17 @@ class ArrowEncoder(JsonEncoder):
         self._dictionary_indices = np.zeros(len(self._names), np.int32)
         self._dictionary_indices[sources] = np.arange(len(sources))
 
-    def encode_batch(self, batch: Batch) -> bytes:
+    def encode_batches(self, batches: list[Batch]) -> bytes:
         import pyarrow as pa
 
+        metrics, *parts = zip(*batches, strict=True)
+        sources, timestamps, values = map(np.concatenate, parts)
+        metric_indices = np.arange(len(batches), dtype=np.int16).repeat([len(batch.sources) for batch in batches])
         columns = {
-            "source": pa.DictionaryArray.from_arrays(self._dictionary_indices[batch.sources], self._dictionary),
-            "metric": pa.DictionaryArray.from_arrays(np.zeros(len(batch.sources), np.int8), [batch.metric]),
-            "timestamp_ns": batch.timestamps,
-            "value": batch.values,
+            "source": pa.DictionaryArray.from_arrays(self._dictionary_indices.take(sources), self._dictionary),
+            "metric": pa.DictionaryArray.from_arrays(metric_indices, pa.array(metrics, pa.string())),
+            "timestamp_ns": timestamps,
+            "value": values,
         }
         record_batch, sink = pa.record_batch(columns), pa.BufferOutputStream()
         with pa.ipc.new_stream(sink, record_batch.schema) as writer:

@@ -1,4 +1,4 @@
-"""Sends each batch to one gateway through a `Balancer`, and reports what the gateways acknowledged.
+"""Sends each tick to one gateway through a `Balancer`, and reports what the gateways acknowledged.
 
 A window's requests overlap. Its watermark and the next window's readings follow their replies, so a retry is late only
 if the window has expired.
@@ -15,7 +15,7 @@ from ridethrough.model.pipeline import Pipeline
 from ridethrough.testbed.load.balancer import Balancer, Response
 from ridethrough.testbed.load.encoding import create_encoder
 from ridethrough.testbed.load.schedule import WindowSchedule
-from ridethrough.testbed.load.sender import WindowOutcome, pace_batches, read_true_time
+from ridethrough.testbed.load.sender import WindowOutcome, pace_ticks, read_true_time
 
 
 class _Report(msgspec.Struct):
@@ -50,12 +50,12 @@ class HttpSender:
     async def send_window(self, schedule: WindowSchedule, first_tick: int) -> WindowOutcome:
         requests = []
         async with asyncio.TaskGroup() as group:
-            async for batch in pace_batches(schedule, first_tick):
-                if len(batch.sources):
-                    body = self._encoder.encode_batch(batch)
+            async for batches in pace_ticks(schedule, first_tick):
+                if reading_count := sum(len(batch.sources) for batch in batches):
+                    body = self._encoder.encode_batches(batches)
                     request = self._post_request(schedule, "readings", body, self._encoder.content_type)
-                    requests.append((len(batch.sources), group.create_task(request)))
-                    await asyncio.sleep(0)  # so that it starts before the next batch is prepared
+                    requests.append((reading_count, group.create_task(request)))
+                    await asyncio.sleep(0)  # so that it starts before the next tick is prepared
         outcome = WindowOutcome()
         for reading_count, task in requests:
             record_response(outcome, reading_count, task.result())

@@ -174,7 +174,7 @@ class LoadModel:
         """Return the ordinary deviation of each source's mean, indexed by metric and source."""
         return compute_signal(self.profile.signal, self.profile.seed, window, *self._levels.shape)
 
-    def compute_means(self, window: int) -> FloatArray:
-        means = self._levels + self.compute_noise(window) + self.compute_steps(window)
+    def compute_means(self, window: int, sources: IntArray | slice = slice(None)) -> FloatArray:
+        means = self._levels[:, sources] + self.compute_noise(window)[:, sources] + self.compute_steps(window)[sources]
         quantized: FloatArray = np.rint(means / RESOLUTION) * RESOLUTION
         return quantized

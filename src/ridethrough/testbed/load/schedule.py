@@ -8,6 +8,7 @@ from ridethrough.model.arrays import FloatArray, IntArray, expand_ranges
 from ridethrough.testbed.load.model import RAMP_SLOPE, LoadModel
 
 MAX_TICK_COUNT = 10_000
+MAX_LAST_TICK_LEAD_S = 0.01
 
 
 class Batch(NamedTuple):
@@ -28,7 +29,7 @@ class WindowSchedule:
         self._delay_seconds = model.get_delay_ms(group_index) / 1000
         self.sources = sources
         self.counts = model.compute_counts(window)[sources]
-        self.first_values = model.compute_means(window)[:, sources] - (self.counts - 1) * RAMP_SLOPE
+        self.first_values = model.compute_means(window, sources) - (self.counts - 1) * RAMP_SLOPE
         self._intervals = self._window_ns // np.maximum(self.counts, 1)
         self.tick_count = min(max(2, round(window_ms / model.profile.tick_ms)), MAX_TICK_COUNT)
         self.end_ns = self.start_ns + self._window_ns
@@ -37,6 +38,13 @@ class WindowSchedule:
 
     def get_due_time(self, tick: int) -> float:
         return (self.start_ns + self._window_ns * (tick + 1) // self.tick_count) / 1e9 + self._delay_seconds
+
+    def find_send_time(self, tick: int) -> float:
+        """The last tick need not wait for the window's end, so that only the watermark remains to be sent then."""
+        if tick < self.tick_count - 1:
+            return self.get_due_time(tick)
+        tail_ns = self._window_ns - int(((self.counts - 1) * self._intervals).max(initial=0))
+        return self.get_due_time(tick) - min(tail_ns / 1e9, MAX_LAST_TICK_LEAD_S)
 
     def count_readings(self, tick_count: int) -> int:
         """Return the number of readings in the first `tick_count` ticks."""
@@ -49,12 +57,12 @@ class WindowSchedule:
 
     def _create_batches(self, starts: IntArray, lengths: IntArray) -> list[Batch]:
         ordinals = expand_ranges(starts, lengths)
-        sources = np.repeat(self.sources, lengths)
-        timestamps = self.start_ns + ordinals * np.repeat(self._intervals, lengths)
+        columns = np.arange(len(lengths)).repeat(lengths)
+        sources, timestamps = self.sources.take(columns), self.start_ns + ordinals * self._intervals.take(columns)
         ramp = ordinals * (2 * RAMP_SLOPE)
         batches = []
         for metric, first_values, has_metric in zip(self._metrics, self.first_values, self._has_metrics, strict=True):
-            rows = slice(None) if has_metric.all() else np.repeat(has_metric, lengths)
-            values = np.repeat(first_values, lengths) + ramp
-            batches.append(Batch(metric, sources[rows], timestamps[rows], values[rows]))
+            rows = slice(None) if has_metric.all() else has_metric.take(columns).nonzero()[0]
+            values = first_values.take(columns[rows]) + ramp[rows]
+            batches.append(Batch(metric, sources[rows], timestamps[rows], values))
         return batches

@@ -37,15 +37,26 @@ class WindowSender(Protocol):
         """Called once the outcome is in the history."""
 
 
-async def sleep_until_due(schedule: WindowSchedule, tick: int) -> None:
-    while (delay := schedule.get_due_time(tick) - read_true_time()) > 0:
+async def sleep_until(true_time: float) -> None:
+    while (delay := true_time - read_true_time()) > 0:
         await asyncio.sleep(delay)
 
 
-async def pace_batches(schedule: WindowSchedule, first_tick: int) -> AsyncIterator[Batch]:
+async def sleep_until_due(schedule: WindowSchedule, tick: int) -> None:
+    await sleep_until(schedule.get_due_time(tick))
+
+
+async def pace_ticks(schedule: WindowSchedule, first_tick: int) -> AsyncIterator[list[Batch]]:
+    """Yield each tick's batches at its send time, and return at the window's end."""
     for tick in range(first_tick, schedule.tick_count):
         batches = schedule.make_batches(tick)
-        await sleep_until_due(schedule, tick)
+        await sleep_until(schedule.find_send_time(tick))
+        yield batches
+    await sleep_until_due(schedule, schedule.tick_count - 1)
+
+
+async def pace_batches(schedule: WindowSchedule, first_tick: int) -> AsyncIterator[Batch]:
+    async for batches in pace_ticks(schedule, first_tick):
         for batch in batches:
             yield batch
 
@@ -58,7 +69,8 @@ class ProducerSender:
         outcome = WindowOutcome()
         async for batch in pace_batches(schedule, first_tick):
             report = await self._producer.send(batch.sources, batch.timestamps, batch.values, metric=batch.metric)
-            outcome.refused.update(outcome.reading_count + int(index) for index in report.refused)
+            if len(report.refused):
+                outcome.refused.update(BitMap(report.refused).shift(outcome.reading_count))
             outcome.reading_count += len(batch.sources)
         return outcome
 
