@@ -7,11 +7,11 @@ from datetime import UTC, datetime
 
 import numpy as np
 
-from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.formats.mapped_json import MappedDecoder
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.kernels import load_kernels
+from ridethrough.model.field_mapping import FieldMapping
 
 SOURCE_COUNT, TIME_MS, REPEAT_COUNT = 40_000, 1_800_000_000_020, 15
 METRICS = ["value", "frequency", "voltage", "current"]

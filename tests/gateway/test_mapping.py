@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 
 from ridethrough.gateway.formats import mapped_json, yyjson_library
-from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.gateway.formats.mapped_json import MappedDecoder
 from ridethrough.gateway.formats.mapped_records import FieldTree, decode_mapped_records
 from ridethrough.gateway.formats.readings import UNKNOWN, Schema
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.field_mapping import FieldMapping
 
 TIME_NS = 1_800_000_000_123_000_000  # 2027-01-15T08:00:00.123Z
 SCHEMA = Schema()

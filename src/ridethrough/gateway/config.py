@@ -1,19 +1,19 @@
 """A gateway's configuration file."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
-from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import Role, ServerConfig, split_address
+from ridethrough.model.connectors import MessageFormat, PmuStream, check_mapping_format
+from ridethrough.model.field_mapping import FieldMapping
 from ridethrough.model.fields import PositiveFloat, Probability
 
 MEBIBYTE = 2**20
 
 PositiveInt = Annotated[int, Meta(ge=1, le=2**62)]
-Quantity = Literal["frequency", "rocof", "magnitude", "angle", "analog"]
 
 
 class IngestLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -32,43 +32,20 @@ class ArchiveConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omi
     max_bytes: Annotated[int, Meta(ge=MEBIBYTE)] = 10 * 2**30
 
 
-class PmuChannel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
-    """The field of each station's data block that supplies one metric."""
+class PmuConfig(PmuStream, frozen=True, kw_only=True):
+    """A device that is pinned to this gateway."""
 
-    quantity: Quantity
-    name: str | None = None  # CHNAM of a phasor or an analog value
-    scale: Annotated[float, Meta(ge=-1e100, le=1e100)] = 1.0
-
-    def __post_init__(self) -> None:
-        needs_name = self.quantity not in ("frequency", "rocof")
-        if needs_name != (self.name is not None):
-            raise ValueError(f"quantity {self.quantity!r} {'needs a' if needs_name else 'takes no'} channel name")
-
-
-class PmuConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
-    """One IEEE C37.118.2 stream, from a PMU or a phasor data concentrator."""
-
-    address: str
-    id_code: Annotated[int, Meta(ge=1, le=65534)]
     pipeline: str
-    channels: Annotated[dict[str, PmuChannel], Meta(min_length=1)]  # by metric
-    sources: dict[str, str] = {}  # station IDCODE or name to source; by default the station name is the source
-    max_time_error_s: PositiveFloat = 0.01
-    timeout_s: PositiveFloat = 5.0  # for which a data frame may be overdue before the gateway reconnects
-
-    def __post_init__(self) -> None:
-        split_address(self.address)
 
 
 class KafkaInput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
     topic: str
     pipeline: str
-    format: Literal["json", "arrow"] = "json"
+    format: MessageFormat = "json"
     mapping: FieldMapping | None = None
 
     def __post_init__(self) -> None:
-        if self.mapping is not None and self.format != "json":
-            raise ValueError(f"a mapping needs the format 'json', not {self.format!r}")
+        check_mapping_format(self.mapping, self.format)
 
 
 class KafkaOutput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -78,12 +55,14 @@ class KafkaOutput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
 
 
 class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
-    brokers: Annotated[tuple[str, ...], Meta(min_length=1)]
-    properties: dict[str, str | int | float | bool] = {}  # passed to librdkafka; may hold credentials
+    brokers: tuple[str, ...] = ()  # of `inputs` and `outputs`
+    properties: dict[str, str | int | float | bool] = {}  # for librdkafka, also of placed connectors; may be secret
     inputs: tuple[KafkaInput, ...] = ()
     outputs: tuple[KafkaOutput, ...] = ()
 
     def __post_init__(self) -> None:
+        if (self.inputs or self.outputs) and not self.brokers:
+            raise ValueError("inputs and outputs need at least one entry in brokers")
         for broker in self.brokers:
             split_address(broker)
         if len({(entry.topic, entry.pipeline) for entry in self.inputs}) < len(self.inputs):

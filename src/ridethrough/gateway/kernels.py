@@ -9,13 +9,13 @@ from ridethrough.gateway.connectors.http.operation_log import match_readings
 from ridethrough.gateway.connectors.http.operations import NO_READINGS
 from ridethrough.gateway.connectors.http.refused_ranges import encode_refused_ranges
 from ridethrough.gateway.connectors.kafka import binding
-from ridethrough.gateway.formats.field_mapping import FieldMapping
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
 from ridethrough.gateway.formats.line_parser import parse_lines
 from ridethrough.gateway.formats.mapped_json import MappedDecoder
 from ridethrough.gateway.formats.readings import Schema, select_used_rows
 from ridethrough.gateway.native import BLOCK_SIZE
 from ridethrough.gateway.streams import InputStream, StreamTable
+from ridethrough.model.field_mapping import FieldMapping
 
 
 def load_kernels() -> None:

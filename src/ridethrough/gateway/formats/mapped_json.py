@@ -7,7 +7,6 @@ from typing import cast
 import numpy as np
 
 from ridethrough.gateway.formats import yyjson_library
-from ridethrough.gateway.formats.field_mapping import MAX_DEPTH, FieldMapping
 from ridethrough.gateway.formats.mapped_parser import (
     MAX_INTEGER_SIZE,
     NUMBER_POOL_SIZE,
@@ -28,6 +27,7 @@ from ridethrough.gateway.formats.readings import (
 )
 from ridethrough.model.arrays import IndexArray, compute_offsets
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.field_mapping import MAX_DEPTH, FieldMapping
 
 _PADDING = bytes(yyjson_library.PADDING_SIZE)
 _MIN_VALUE_BYTES = len('"a":1,')

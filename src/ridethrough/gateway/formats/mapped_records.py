@@ -9,11 +9,11 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from ridethrough.gateway.formats.field_mapping import MESSAGE_KEY, FieldMapping
 from ridethrough.gateway.formats.readings import Readings, Schema, resolve_names
 from ridethrough.gateway.formats.records import decode_with_non_finite
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.field_mapping import MESSAGE_KEY, FieldMapping
 
 UNIT_NANOSECONDS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1, "iso8601": 0}
 _DECIMAL_PATTERN = re.compile(r"(\d{1,19})(?:\.(\d{1,9})\d*)?", re.ASCII)

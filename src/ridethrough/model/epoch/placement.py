@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
+from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.epoch.membership import CauseKind, Evacuation, GatewayMember
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.model.epoch.replicas import Replica, RunningReplicas
@@ -105,6 +106,8 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     ownerships: tuple[Ownership, ...] = ()  # of the deployments that have had a claim, or have shards
     # The recently undeployed pipelines with forwarded sources, each with the time until which readings were accepted.
     undeployed_shards: tuple[tuple[str, int], ...] = ()  # Unix nanoseconds
+    connector_digest: bytes = b""  # of the connector document; empty without connectors
+    connector_shards: tuple[ConnectorShard, ...] = ()
     inherited_placement: PlacementOrigin | None = None  # of an ownership epoch
     inherited_digest: bytes = b""  # of the epoch that `inherited_placement` names
 

@@ -12,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from synchrophasor.frame import CommonFrame, HeaderFrame
 
-from ridethrough.gateway.config import PmuChannel, PmuConfig
+from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.fields import build_field_table
 from ridethrough.gateway.connectors.c37118.frames import (
     Command,
@@ -26,6 +26,7 @@ from ridethrough.gateway.connectors.c37118.measurements import FrameDecoder
 from ridethrough.gateway.connectors.c37118.polling import SocketPoller
 from ridethrough.gateway.connectors.c37118.session import PmuSession
 from ridethrough.gateway.formats.readings import Schema
+from ridethrough.model.connectors import PmuChannel
 from tests.gateway.connectors.c37118.devices import STREAM_ID, encode_data, encode_frame, make_block, make_configuration
 
 CHANNELS = {

@@ -4,13 +4,14 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from ridethrough.gateway.config import PmuChannel, PmuConfig
+from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.frames import decode_configuration
 from ridethrough.gateway.connectors.c37118.health import report_health
 from ridethrough.gateway.connectors.c37118.receiver import FrameReceiver
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.streams import StreamTable
+from ridethrough.model.connectors import PmuChannel
 from tests.gateway.connectors.c37118.devices import encode_data, encode_frame, make_block, make_configuration
 
 FREQUENCY, ANGLE = PmuChannel(quantity="frequency"), PmuChannel(quantity="angle", name="VA")

@@ -6,13 +6,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.gateway.config import PmuChannel, PmuConfig
+from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.fields import FIELD_DTYPE
 from ridethrough.gateway.connectors.c37118.frames import Configuration, decode_configuration
 from ridethrough.gateway.connectors.c37118.receiver import SHED, FrameReceiver, load_kernels
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.streams import StreamTable
+from ridethrough.model.connectors import PmuChannel
 from tests.gateway.connectors.c37118.devices import encode_frame, make_configuration
 from tests.gateway.processes import TIMEOUT_S
 

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 import ridethrough
 from ridethrough.gateway.config import KafkaConfig, KafkaInput, KafkaOutput
-from ridethrough.gateway.formats.field_mapping import FieldMapping
+from ridethrough.model.field_mapping import FieldMapping
 from tests.gateway.connectors.kafka.brokers import PASSWORD
 from tests.gateway.encoding import encode_arrow, encode_json
 from tests.gateway.pipelines import (

@@ -7,10 +7,11 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.gateway.config import PmuChannel, PmuConfig
+from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.claims import Series
 from ridethrough.gateway.connectors.c37118.frames import Configuration, Station
 from ridethrough.gateway.formats.readings import UNKNOWN, Schema
+from ridethrough.model.connectors import PmuChannel
 from ridethrough.model.documents.messages import quote_value
 
 DATA_ERROR_BITS = 0xC000

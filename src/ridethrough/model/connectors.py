@@ -1,0 +1,122 @@
+"""The connector file schema: the inputs that the placers assign to the member gateways."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from ridethrough.model.config import split_address
+from ridethrough.model.field_mapping import FieldMapping
+from ridethrough.model.fields import Name, PositiveFloat
+from ridethrough.model.pipeline import MAX_RATE
+
+MAX_CONNECTOR_COUNT = 200_000
+MAX_REPLICA_COUNT = 4
+MAX_TOPIC_SHARD_COUNT = 256
+
+Quantity = Literal["frequency", "rocof", "magnitude", "angle", "analog"]
+MessageFormat = Literal["json", "arrow"]
+Names = Annotated[tuple[str, ...], Meta(min_length=1)]
+ReplicaCount = Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)]
+Rate = Annotated[float, Meta(ge=0, le=MAX_RATE)]
+
+
+class PmuChannel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True, gc=False):
+    """The field of each station's data block that supplies one metric."""
+
+    quantity: Quantity
+    name: str | None = None  # CHNAM of a phasor or an analog value
+    scale: Annotated[float, Meta(ge=-1e100, le=1e100)] = 1.0
+
+    def __post_init__(self) -> None:
+        needs_name = self.quantity not in ("frequency", "rocof")
+        if needs_name != (self.name is not None):
+            raise ValueError(f"quantity {self.quantity!r} {'needs a' if needs_name else 'takes no'} channel name")
+
+
+class PmuStream(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    """One IEEE C37.118.2 stream, from a PMU or a phasor data concentrator."""
+
+    address: str
+    id_code: Annotated[int, Meta(ge=1, le=65534)]
+    transport: Literal["tcp", "udp"] = "tcp"
+    channels: Annotated[dict[str, PmuChannel], Meta(min_length=1)]  # by metric
+    sources: dict[str, str] = {}  # station IDCODE or name to source; by default the station name is the source
+    max_time_error_s: PositiveFloat = 0.01
+    timeout_s: PositiveFloat = 5.0  # for which a data frame may be overdue before the gateway reconnects
+
+    def __post_init__(self) -> None:
+        split_address(self.address)
+
+
+class PmuConnector(PmuStream, frozen=True, kw_only=True, tag_field="kind", tag="c37118"):
+    """A device, of which each of `replicas` gateways has one connection."""
+
+    name: Name
+    pipelines: Names
+    replicas: ReplicaCount = 2
+    allowed: Names | None = None  # the clusters or domains whose gateways can reach it
+    rate: Rate | None = None  # readings/s; by default it is estimated from the rates of the pipelines' sources
+
+
+class KafkaConnector(
+    msgspec.Struct,
+    frozen=True,
+    forbid_unknown_fields=True,
+    omit_defaults=True,
+    kw_only=True,
+    tag_field="kind",
+    tag="kafka",
+):
+    """A topic, whose partitions are divided into `shards`. Credentials stay in each gateway's `kafka.properties`."""
+
+    name: Name
+    brokers: Names
+    topic: Annotated[str, Meta(min_length=1, max_length=249)]
+    format: MessageFormat = "json"
+    mapping: FieldMapping | None = None
+    pipelines: Names
+    shards: Annotated[int, Meta(ge=1, le=MAX_TOPIC_SHARD_COUNT)] = 24
+    replicas: ReplicaCount = 2
+    allowed: Names | None = None
+    rate: Rate | None = None
+
+    def __post_init__(self) -> None:
+        for broker in self.brokers:
+            split_address(broker)
+        check_mapping_format(self.mapping, self.format)
+
+
+class HttpConnector(
+    msgspec.Struct,
+    frozen=True,
+    forbid_unknown_fields=True,
+    omit_defaults=True,
+    kw_only=True,
+    tag_field="kind",
+    tag="http",
+):
+    """The field names of the JSON requests for `pipelines`. It has no shards, because every gateway serves HTTP."""
+
+    name: Name
+    mapping: FieldMapping | None = None
+    pipelines: Names
+
+
+ShardedConnector = PmuConnector | KafkaConnector
+Connector = PmuConnector | KafkaConnector | HttpConnector
+
+
+class ConnectorDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The inputs that the placers assign to the member gateways."""
+
+    connectors: Annotated[tuple[Connector, ...], Meta(max_length=MAX_CONNECTOR_COUNT)]
+
+
+def get_kind(connector: Connector) -> str:
+    return str(connector.__struct_config__.tag)
+
+
+def check_mapping_format(mapping: FieldMapping | None, message_format: MessageFormat) -> None:
+    if mapping is not None and message_format != "json":
+        raise ValueError(f"a mapping needs the format 'json', not {message_format!r}")
