@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from pyroaring import FrozenBitMap
 
+from ridethrough.operators.anomaly import baseline
 from ridethrough.operators.anomaly.baseline import Baseline
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
+from ridethrough.operators.anomaly.scoring import ScoredWindow
 from ridethrough.operators.interface import InputResult, OperatorContext, OperatorWindow, SourceMeans
 
 SOURCE_COUNT, WINDOW_COUNT = 8, 150
@@ -80,3 +82,29 @@ def test_revisions_in_any_order_take_bounded_work_and_leave_the_state_unchanged(
     for _ in range(300):
         classifier.evaluate_window(make_window(int(generator.integers(WINDOW_COUNT)), generator.integers(1, 9)))
     assert len(windows) < 15 * 300 and classifier.encode_state() == state
+
+
+@pytest.mark.parametrize("lag", [0, 1, 2, 4])
+def test_each_window_is_scored_once(lag, monkeypatch):
+    scored = []
+    monkeypatch.setattr(baseline, "ScoredWindow", lambda *args: (scored.append(1), ScoredWindow(*args))[1])
+    classifier = make_classifier()
+    for index in range(WINDOW_COUNT):
+        classifier.evaluate_window(make_window(index))
+        if index >= lag:
+            classifier.commit_window(make_window(index - lag))
+    assert len(scored) == WINDOW_COUNT  # the first window has no rows to score until it is learned
+
+
+@pytest.mark.parametrize("lag", [0, 1, 2, 4, 9])
+def test_evaluations_never_change_the_committed_state(lag):
+    primary, standby, generator, counts = make_classifier(), make_classifier(), np.random.default_rng(lag), {}
+    for index in range(WINDOW_COUNT):
+        for revised in (index, *generator.integers(max(index - lag, 0), index + 1, generator.choice([0, 0, 1]))):
+            counts[revised] = generator.choice([5, 8, 8])
+            primary.evaluate_window(make_window(revised, counts[revised]))
+        if index >= lag and generator.random() < 0.9:
+            count = counts[index - lag] if generator.random() < 0.9 else 3
+            for classifier in (primary, standby):
+                classifier.commit_window(make_window(index - lag, count))
+            assert primary.encode_state() == standby.encode_state()

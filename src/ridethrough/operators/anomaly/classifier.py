@@ -8,8 +8,8 @@ import numpy as np
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import Anomaly
-from ridethrough.operators.anomaly.baseline import Baseline
-from ridethrough.operators.anomaly.lookahead import Lookahead, WindowMeans
+from ridethrough.operators.anomaly.baseline import Baseline, WindowMeans
+from ridethrough.operators.anomaly.lookahead import Lookahead
 from ridethrough.operators.interface import Classification, OperatorContext, OperatorWindow
 
 DEFAULT_THRESHOLD = 4.0  # the highest round value that finds 95% of six-sigma steps in their first window
@@ -38,8 +38,7 @@ class AnomalyClassifier:
         self._threshold: float = context.parameters.get("threshold", DEFAULT_THRESHOLD)
         is_angle = np.array([metric in context.angle_metrics for metric in context.metrics])
         warmup_windows = context.parameters.get("warmup_windows", DEFAULT_WARMUP_WINDOWS)
-        self._baseline = Baseline(len(self._input_names), is_angle, self._threshold, warmup_windows)
-        self._lookahead = Lookahead(self._baseline)
+        self._lookahead = Lookahead(Baseline(len(self._input_names), is_angle, self._threshold, warmup_windows))
 
     def evaluate_window(self, window: OperatorWindow) -> Classification:
         self._lookahead.record_input(item := self._read_window(window))
@@ -54,23 +53,24 @@ class AnomalyClassifier:
         self._lookahead.commit_window(self._read_window(window))
 
     def encode_state(self) -> bytes:
-        sources = {index: self._context.source_names[index] for index in self._baseline.list_sources()}
+        baseline = self._lookahead.committed
+        sources = {index: self._context.source_names[index] for index in baseline.list_sources()}
         header = _StateHeader(dict(enumerate(self._input_names)), sources, dict(enumerate(self._context.metrics)))
         file = io.BytesIO()
         file.write(msgspec.json.encode(header) + b"\n")
-        self._baseline.write_state(file)
+        baseline.write_state(file)
         return file.getvalue()
 
     def restore_state(self, state: bytes) -> None:
         file = io.BytesIO(state)
         header = msgspec.json.decode(file.readline(), type=_StateHeader)
-        self._baseline.read_state(
+        self._lookahead.committed.read_state(
             file,
             _map_indices(header.inputs, self._input_names),
             _map_indices(header.sources, self._context.source_names),
             _map_indices(header.metrics, self._context.metrics),
         )
-        self._lookahead.discard_committed(invalidates_branches=True)
+        self._lookahead.handle_restore()
 
     def _read_window(self, window: OperatorWindow) -> WindowMeans:
         parts = {

@@ -138,8 +138,12 @@ class ScoredWindow:
         extremes: FloatArray = np.where(highest > -lowest, highest, lowest)
         return extremes
 
-    def learn_values(self, threshold: float) -> InputHistory:
-        """Update the series, except where the score exceeds `threshold`, and return the inputs' new history."""
+    def learn_values(self, series: Series, threshold: float) -> InputHistory:
+        """Update `series`, except where the score exceeds `threshold`, and return the inputs' new history.
+
+        `series` is the scored one or a copy of it. A `ScoredWindow` can be learned only once.
+        """
+        self._series = series
         is_deviating = np.abs(self.scores) > threshold
         self._learn_series(is_deviating)
         counts = np.maximum(self._history.deviation_counts + 2 * is_deviating - 1, 0)

@@ -4,6 +4,7 @@ Every array has the metric and the row as its last two axes. The rows are ordere
 contiguous memory, and a few metrics at a time fit in the CPU's cache.
 """
 
+import copy
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -78,37 +79,52 @@ class InputGroups:
         return Selection((metrics, rows), (metrics, self._row_groups[rows]))
 
 
+class _Arrangement(NamedTuple):
+    """Where the rows of one window belong. Consecutive windows usually have the same keys."""
+
+    keys: IntArray
+    unknown: IntArray  # the indices of the keys without a row
+    positions: IntArray | None  # by row: its index in `keys`. None if the keys are exactly those of the rows.
+    absent_rows: IntArray
+
+
 class SeriesTable:
     keys: IntArray  # ascending
     series: Series
+    _arrangement: _Arrangement  # of the last keys
 
     def __init__(self, metric_count: int) -> None:
         self._metric_count = metric_count
         self._set_rows(np.zeros(0, np.int64), _create_series(metric_count, 0, np.dtype(np.float32)))
 
-    def arrange_means(self, keys: IntArray, means: FloatArray) -> tuple[FloatArray, BoolArray]:
-        """Return `means` by metric and row, with NaN for absent rows, and whether each of `keys` has a row."""
-        rows, is_known = self._find_rows(keys)
-        if not is_known.all():
-            rows, means = rows[is_known], means[is_known]
-        positions, values = np.full(len(self.keys), -1), np.empty(self.series.value.shape)
-        positions[rows], step = np.arange(len(rows)), _TRANSPOSED_VALUE_COUNT // self._metric_count + 1
-        for start in range(0, len(positions) if len(rows) else 0, step):
-            values[:, start : start + step] = means.take(positions[start : start + step], axis=0).T
-        values[:, positions < 0] = np.nan
-        return values, is_known
+    def arrange_means(self, keys: IntArray, means: FloatArray) -> tuple[FloatArray, IntArray]:
+        """Return `means` by metric and row, with NaN for absent rows, and the indices of the `keys` without a row."""
+        _, unknown, positions, absent_rows = self._arrange_keys(keys)
+        values, step = np.empty(self.series.value.shape), _TRANSPOSED_VALUE_COUNT // self._metric_count + 1
+        for start in range(0, len(self.keys) if len(keys) else 0, step):
+            rows = slice(start, start + step)
+            values[:, rows] = (means[rows] if positions is None else means.take(positions[rows], axis=0)).T
+        values[:, absent_rows] = np.nan
+        return values, unknown
 
-    def prepare_rows(self, keys: IntArray, means: FloatArray) -> None:
-        """Give each of `keys` a row, with a precision that can hold the changes of `means`."""
+    def prepare_rows(self, keys: IntArray, means: FloatArray) -> bool:
+        """Give each of `keys` a row, precise enough for the changes of `means`. Return whether the table changed."""
+        series = self.series
         magnitude = max(np.fmax.reduce(means, None, initial=0), -np.fmin.reduce(means, None, initial=0))
-        if 2 * magnitude > MAX_FLOAT32_CHANGE:
-            self.series = Series(*(item.astype(float) if item.dtype == np.float32 else item for item in self.series))
-        if len(keys := keys[~self._find_rows(keys)[1]]):
+        if 2 * magnitude > MAX_FLOAT32_CHANGE and series.trend.dtype == np.float32:
+            self.series = Series(*(item.astype(float) if item.dtype == np.float32 else item for item in series))
+        if len(keys := keys[self._arrange_keys(keys).unknown]):
             old_keys = np.where(self.series.age.min(axis=0) < RETENTION_WINDOWS, self.keys, -1)
             columns = zip(
                 self.series, _create_series(self._metric_count, len(keys), self.series.trend.dtype), strict=True
             )
             self._set_rows(np.concatenate([old_keys, keys]), Series(*(np.concatenate(pair, -1) for pair in columns)))
+        return self.series is not series
+
+    def copy_rows(self) -> "SeriesTable":
+        table = copy.copy(self)
+        table.series = Series(*(column.copy() for column in self.series))
+        return table
 
     def write_state(self, file: BinaryIO) -> None:
         *columns, changes = self.series
@@ -127,9 +143,16 @@ class SeriesTable:
         inputs, sources = np.divmod(keys, 1 << SOURCE_BITS)
         self._set_rows(input_map[inputs] << SOURCE_BITS | source_map[sources], series)
 
-    def _find_rows(self, keys: IntArray) -> tuple[IntArray, BoolArray]:
-        rows = self.keys.searchsorted(keys)
-        return rows, np.append(self.keys, -1)[rows] == keys
+    def _arrange_keys(self, keys: IntArray) -> _Arrangement:
+        if not np.array_equal(keys, self._arrangement.keys):
+            rows, positions = self.keys.searchsorted(keys), np.full(len(self.keys), -1)
+            is_known = np.append(self.keys, -1)[rows] == keys
+            positions[rows[is_known]] = np.flatnonzero(is_known)
+            unknown, absent_rows = np.flatnonzero(~is_known), np.flatnonzero(positions < 0)
+            self._arrangement = _Arrangement(
+                keys, unknown, None if np.array_equal(keys, self.keys) else positions, absent_rows
+            )
+        return self._arrangement
 
     def _set_rows(self, keys: IntArray, series: Series) -> None:
         """A negative key removes its row."""
@@ -138,6 +161,7 @@ class SeriesTable:
         self.keys = keys[order]
         self.series = series if is_ordered else Series(*(column.take(order, axis=-1) for column in series))
         self.groups = InputGroups(self.keys >> SOURCE_BITS)
+        self._arrangement = _Arrangement(self.keys, order[:0], None, order[:0])
 
 
 def _mark_warming_up(series: Series) -> BoolArray:
