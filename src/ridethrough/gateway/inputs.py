@@ -22,6 +22,7 @@ from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_bu
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.config import split_address
+from ridethrough.model.connectors import KafkaConnector
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.epoch.owners import derive_owner
 from ridethrough.transport.tcp import TcpNetwork
@@ -169,11 +170,19 @@ class InputRegistry:
             yield "c37118", "C37.118.2", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
         if self._config.kafka is not None:
             from ridethrough.gateway.connectors.kafka.clients import build_properties
-            from ridethrough.gateway.connectors.kafka.reader import read_topic
+            from ridethrough.gateway.connectors.kafka.reader import TopicReader
 
             properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
             for entry in self._config.kafka.inputs:
                 if entry.pipeline == name:
-                    is_shared = sum(other.topic == entry.topic for other in self._config.kafka.inputs) > 1
-                    run = partial(read_topic, entry, pipeline, properties, self._metrics, is_shared)
-                    yield "kafka", f"Kafka topic {entry.topic}", run
+                    inputs = self._config.kafka.inputs
+                    settings = KafkaConnector(
+                        name=entry.topic,
+                        brokers=self._config.kafka.brokers,
+                        topic=entry.topic,
+                        format=entry.format,
+                        mapping=entry.mapping,
+                        pipelines=tuple(other.pipeline for other in inputs if other.topic == entry.topic),
+                    )
+                    (reader := TopicReader(settings, properties, self._metrics)).set_pipelines([pipeline])
+                    yield "kafka", f"Kafka topic {entry.topic}", reader.run

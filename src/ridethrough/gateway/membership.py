@@ -23,6 +23,7 @@ from ridethrough.transport.messages import (
     GatewayProbe,
     GatewayRefusal,
     Message,
+    PartitionReport,
     Ping,
     Pong,
 )
@@ -52,6 +53,7 @@ class Membership:
         self.record: EpochRecord | None = None
         self.on_epoch: list[Callable[[EpochRecord], None]] = []
         self.forwarder: Node | None = None  # receives the messages of other gateways
+        self.report_handlers: dict[bytes, Callable[[PartitionReport], None]] = {}  # of the Kafka readers
         self.refusal: str | None = None  # why the placers do not admit this gateway
         self._config = config
         self._follower = self.probe.follower
@@ -110,6 +112,9 @@ class Membership:
             case Forward() | ForwardReply() | GatewayProbe():
                 if self.forwarder is not None:
                     self.forwarder.handle_message(link, message, now)
+            case PartitionReport():
+                if handler := self.report_handlers.get(message.connector):
+                    handler(message)
             case GatewayRefusal():
                 if self.refusal != message.reason and not self.is_member:
                     logger.error("the placers do not admit this gateway: %s", message.reason)

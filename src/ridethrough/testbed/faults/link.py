@@ -27,6 +27,7 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
     messages.PathProbe: Traffic.DATA,
     **dict.fromkeys((messages.ReportAcknowledgement, messages.GatewayHeartbeat), Traffic.HEARTBEATS),
     **dict.fromkeys((messages.Forward, messages.ForwardReply, messages.GatewayProbe), Traffic.DATA),
+    messages.PartitionReport: Traffic.DATA,
     **dict.fromkeys((messages.DataMessage, messages.DeliveryMessage, messages.Ping, messages.Pong), Traffic.DATA),
 }
 

@@ -53,6 +53,8 @@ from ridethrough.transport.messages.gateways import (
     GatewayHeartbeat,
     GatewayProbe,
     GatewayRefusal,
+    PartitionReport,
+    SeenSources,
 )
 from ridethrough.transport.messages.liveness import (
     MAX_PATH_PROBE_BYTES,
@@ -121,6 +123,7 @@ __all__ = [
     "OwnerId",
     "Partial",
     "Partials",
+    "PartitionReport",
     "PathProbe",
     "PathProbeRequest",
     "PathProbeResult",
@@ -136,6 +139,7 @@ __all__ = [
     "RelayReport",
     "Release",
     "ReportAcknowledgement",
+    "SeenSources",
     "Stage",
     "StateAcknowledgements",
     "StateRecords",

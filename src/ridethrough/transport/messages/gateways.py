@@ -24,6 +24,29 @@ class GatewayProbe(Message, frozen=True):
     is_reply: bool = False
 
 
+class SeenSources(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a `PartitionReport` adds about one pipeline. Sources are indices into its catalog."""
+
+    catalog_digest: bytes
+    partitions: dict[int, BitMap]  # sources that have had readings in each partition
+    watermarks: list[tuple[int, BitMap]]  # timestamps, for sources that may be in another shard
+
+
+class PartitionReport(Message, frozen=True):
+    """Between the owners of one Kafka connector's shards. It continues the sender's report with the previous number."""
+
+    connector: bytes  # a digest of its settings
+    sender: int
+    generation: int  # of `groups` and the seen sources
+    sequence: int
+    is_full: bool  # it continues no report
+    groups: list[int]  # the lowest partition of each partition's group
+    pipelines: dict[str, SeenSources]
+    positions: dict[int, int]  # by partition: the offset before which every source has been reported
+    is_waiting: bool  # for the receiver's positions
+    needs_full_report: bool
+
+
 class ForwardedReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Little-endian columns of equal length, and a watermark that follows them."""
 

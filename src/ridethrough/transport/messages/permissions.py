@@ -30,6 +30,7 @@ from ridethrough.transport.messages.gateways import (
     GatewayHeartbeat,
     GatewayProbe,
     GatewayRefusal,
+    PartitionReport,
 )
 from ridethrough.transport.messages.liveness import (
     Heartbeat,
@@ -63,7 +64,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *_ENDPOINT_MESSAGES,
     ),
     Role.READER: _SUBSCRIBER_MESSAGES,
-    Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward),
+    Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward, PartitionReport),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
 SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)

@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 
 from ridethrough.gateway.connectors.kafka.binding import Instant, SourceBinding, Timing
+from ridethrough.gateway.connectors.kafka.groups import PartitionGroups
 from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
 from ridethrough.gateway.formats.readings import Readings
+from ridethrough.model.window_schedule import WindowSchedule
 
 MS = 10**6
 START_MS, STEP_MS, WINDOW_MS, DEADLINE_MS, LATENESS_MS, INTERVAL_MS = 1_800_000_000_000, 20, 1000, 1000, 100, 100
@@ -42,8 +44,10 @@ class Topic:
             self.brokers[partition].pauses.append(interval)
         self.progress = PartitionProgress()
         self.progress.extend_partitions(PARTITION_COUNT)
-        self.binding = SourceBinding(self.progress)
-        timing = Timing(WINDOW_MS * MS, DEADLINE_MS * MS, LATENESS_MS * MS, 5000 * MS)
+        self.progress.set_schedules([schedule := WindowSchedule(WINDOW_MS, DEADLINE_MS)])
+        (groups := PartitionGroups()).extend_partitions(PARTITION_COUNT, is_local=True)
+        self.binding = SourceBinding(self.progress, groups)
+        timing = Timing.from_schedule(schedule, LATENESS_MS, 5000 * MS)
         self.binding.set_pipeline(timing, np.full(source_count, declared_count), 1)
         self.sent, self.released = defaultdict(set), defaultdict(list)  # timestamps, by source and window
         self.seals = {}  # by source and window: the delay after its end, and the timestamps released until then
@@ -69,7 +73,7 @@ class Topic:
             if broker.is_paused(now_ms):
                 continue
             if broker.request_ms is not None:
-                times = broker.request_ms * MS, now_ms * MS, DEADLINE_MS * MS
+                times = broker.request_ms * MS, now_ms * MS
                 self.progress.record_end_offset(partition, len(broker.log), *times)
                 broker.request_ms = None
             while broker.queue and broker.queue[0][0] <= now_ms and not broker.is_paused(now_ms - 3 * STEP_MS):

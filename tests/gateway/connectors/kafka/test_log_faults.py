@@ -9,16 +9,16 @@ import os
 import signal
 import time
 import zlib
-from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException
 from confluent_kafka.admin import NewPartitions
 
-from ridethrough.gateway.config import KafkaConfig, KafkaInput
+from ridethrough.gateway.config import KafkaConfig
 from ridethrough.gateway.connectors.kafka.clients import build_properties
-from ridethrough.gateway.connectors.kafka.reader import read_topic
+from ridethrough.gateway.connectors.kafka.reader import TopicReader
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.ingest import IngestReport
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -26,9 +26,10 @@ from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import EncodedResult
 from ridethrough.gateway.sinks.kafka.sink import KafkaSink
 from ridethrough.gateway.streams import StreamTable
+from ridethrough.model.connectors import KafkaConnector
 from ridethrough.model.errors import RidethroughError
 from tests.gateway.encoding import encode_json
-from tests.gateway.pipelines import make_pipeline, make_rows
+from tests.gateway.pipelines import WINDOW_MS, make_rows
 from tests.gateway.processes import TIMEOUT_S
 from tests.gateway.sinks.test_archive import write_results
 from tests.polling import wait_until
@@ -41,7 +42,10 @@ HOUR_MS = 3_600_000
 class RecordingPipeline:
     """Replaces a `PipelineInput` whose windows of the last ten minutes are open."""
 
-    name, start_ns, max_lead_ns, graph = "grid", 0, 5 * 10**9, make_pipeline("grid")
+    name, start_ns, max_lead_ns = "grid", 0, 5 * 10**9
+    graph = SimpleNamespace(window_ms=WINDOW_MS, deadline_ms=2000, depth=1)
+    view = SimpleNamespace(deployment=SimpleNamespace(catalog_digest=b"catalog"))
+    producer = SimpleNamespace(view=view, catalog_indices=np.arange(1))
     allowed_lateness_ms, declared_counts = 100, np.zeros(1, np.int64)
 
     def __init__(self):
@@ -100,10 +104,15 @@ async def run_adapter(run):
         await asyncio.wait([task])
 
 
+def create_reader(topic, pipeline, properties):
+    settings = KafkaConnector(name=topic, brokers=(), topic=topic, pipelines=("grid",))
+    (reader := TopicReader(settings, properties, GatewayMetrics())).set_pipelines([pipeline])
+    return reader
+
+
 @contextlib.asynccontextmanager
 async def run_reader(kafka, topic):
-    pipeline, config = RecordingPipeline(), KafkaInput(topic=topic, pipeline="grid")
-    async with run_adapter(partial(read_topic, config, pipeline, create_properties(kafka), GatewayMetrics())):
+    async with run_adapter(create_reader(topic, pipeline := RecordingPipeline(), create_properties(kafka)).run):
         yield pipeline
 
 
@@ -158,7 +167,7 @@ async def test_a_header_key_that_is_not_utf_8_is_ignored(kafka):
 
 
 async def test_a_message_with_a_future_timestamp_causes_no_replay_of_the_history_after_it(kafka, monkeypatch):
-    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.partitions._MAX_POLL_MESSAGES", 10)
+    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.consumer._MAX_POLL_MESSAGES", 10)
     submit_readings = RecordingPipeline.submit_readings  # with this delay, reading the history would take 100 s
     monkeypatch.setattr(RecordingPipeline, "submit_readings", lambda *call: time.sleep(0.02) or submit_readings(*call))
     kafka.create_topic("future", config={"message.timestamp.after.max.ms": str(2**62)})
@@ -309,8 +318,7 @@ async def test_no_client_is_created_while_a_broker_advertises_a_remote_host(kafk
     sink.enqueue_result(create_window_result(HOUR_MS))
     with pytest.raises(RidethroughError, match=r"set security\.protocol"):
         await sink.write_results()
-    config = KafkaInput(topic="remote", pipeline="grid")
-    async with run_adapter(partial(read_topic, config, pipeline, properties, GatewayMetrics())):
+    async with run_adapter(create_reader("remote", pipeline, properties).run):
         await wait_until(lambda: "unavailable" in pipeline.problems.values())
     assert not any(bootstrap_servers) and set(checked_hosts) == {"127.0.0.1"}
 
@@ -324,9 +332,8 @@ async def test_running_clients_stop_when_a_leader_advertises_an_unchecked_host(k
     sink.enqueue_result(create_window_result(time.time_ns() // 10**6))
     with pytest.raises(RidethroughError, match="advertises a new host"):
         await asyncio.wait_for(sink.write_results(), TIMEOUT_S)
-    config = KafkaInput(topic="moved", pipeline="grid")
     with pytest.raises(ExceptionGroup) as raised:
-        await asyncio.wait_for(read_topic(config, RecordingPipeline(), properties, GatewayMetrics()), TIMEOUT_S)
+        await asyncio.wait_for(create_reader("moved", RecordingPipeline(), properties).run(), TIMEOUT_S)
     assert raised.group_contains(RidethroughError, match="advertises a new host")
 
 
@@ -427,7 +434,7 @@ async def test_an_added_partition_is_read(kafka):
 
 
 async def test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap(kafka, consumers, monkeypatch):
-    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.partitions._STALL_TIMEOUT_S", 1.5)
+    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.consumer._STALL_TIMEOUT_S", 1.5)
     kafka.create_topic("stalled")
     send_values(kafka, "stalled", [1])
     async with run_reader(kafka, "stalled") as pipeline:
@@ -440,7 +447,7 @@ async def test_a_consumer_that_fetches_nothing_is_replaced_without_a_gap(kafka, 
 
 @pytest.mark.parametrize("broker", [1, 0], ids=["new_epoch", "restarted_controller"])
 async def test_a_truncated_log_is_a_gap_and_an_intact_one_is_none(kafka, consumers, monkeypatch, broker):
-    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.partitions._STALL_TIMEOUT_S", 3600)
+    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.consumer._STALL_TIMEOUT_S", 3600)
     topics = f"truncated{broker}", f"intact{broker}"
     for topic in topics:
         kafka.create_topic(topic, [[broker]])

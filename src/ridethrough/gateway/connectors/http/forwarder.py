@@ -218,6 +218,9 @@ class Forwarder:
         if not pipeline.map.peers:  # saves an iteration of the event loop
             pipeline.advance(now)
 
+    def find_link(self, owner: int) -> Link | None:
+        return self._peers.find_link(owner)
+
     def send_heartbeats(self) -> None:
         """Tell the placers and the other gateways that this one works, although it reads no message for now."""
         self._membership.send_heartbeat()

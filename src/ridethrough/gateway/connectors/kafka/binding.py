@@ -5,7 +5,8 @@ the window's readings before the row arrived. So the row is released once these 
 its arrival:
 
 - For a bound source, those of its group. Partitions in which one source has had readings form a group.
-- For a source that is not bound yet, all. If its group is one partition, a stalled one is skipped after a timeout.
+- For a source that is not bound yet, all. If its group is one partition, a stalled one is skipped after a timeout,
+  unless it belongs to another shard and no owner of that shard reports.
 - For a window with fewer readings than usual for its declared rate, and for a watermark from another group, all.
 
 A source is bound once its first sealing row has been released. A row is also released once the windows that it could
@@ -17,13 +18,16 @@ from typing import NamedTuple
 
 import numpy as np
 
+from ridethrough.gateway.connectors.kafka.groups import UNSEEN, PartitionGroups, bind_sources
 from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
 from ridethrough.gateway.formats.readings import Readings, concatenate_readings
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
-_UNSEEN, _NEVER = -1, 2**62
-_STALL_SHARE, _MAX_STALL_NS = 0.5, 3 * 10**9  # the share is of the deadline
+FORWARDED = -1  # in place of the partition of a watermark that another gateway has read
+_NEVER = 2**62
+_MAX_STALL_S = 3.0
 _LEAD_MARGIN_NS = 10**9  # the producer reads the clock later
 # The usual count falls quickly and rises slowly, so it stays near the lowest count of a source with jitter.
 _FALLING_GAIN, _RISING_GAIN = 1 / 2, 1 / 64
@@ -38,6 +42,13 @@ class Timing(NamedTuple):
     deadline_ns: int
     lateness_ns: int
     max_lead_ns: int
+    stall_ns: int  # without progress, after which a partition counts as stalled
+
+    @classmethod
+    def from_schedule(cls, schedule: WindowSchedule, lateness_ms: float, max_lead_ns: int) -> "Timing":
+        window_ns, deadline_ns = schedule.window_ms * 10**6, schedule.deadline_ms * 10**6
+        stall_ns = int(min(max(schedule.slack, schedule.release_delay / 2) / 2, _MAX_STALL_S) * 1e9)
+        return cls(window_ns, deadline_ns, int(lateness_ms * 10**6), max_lead_ns, stall_ns)
 
 
 class Instant(NamedTuple):
@@ -47,7 +58,7 @@ class Instant(NamedTuple):
 
 class _Tables(NamedTuple):
     groups: IndexArray  # the lowest partition of each partition's group
-    partitions: IndexArray  # by source: the first one with its readings, or _UNSEEN
+    partitions: IndexArray  # by source: the first one with its readings, or UNSEEN
     is_bound: BoolArray  # by source
     is_held: BoolArray  # by source; it remains set until all batches are examined again
     declared_counts: IntArray  # by source: readings per metric and window, or 0
@@ -74,12 +85,14 @@ def _select_rows(batch: Batch, rows: IntArray, unknown_names: tuple[str, ...] = 
 class SourceBinding:
     """Call `set_pipeline` first."""
 
-    def __init__(self, progress: PartitionProgress) -> None:
-        self._progress = progress
-        self._timing = Timing(1, 0, 0, 0)
+    def __init__(self, progress: PartitionProgress, groups: PartitionGroups) -> None:
+        self.timing = Timing(1, 0, 0, 0, 0)
+        self.seen_count = 0  # of the sources whose partition is known
+        self._progress, self._groups = progress, groups
         self._batches: list[Batch] = []  # in the order of arrival
         indices, flags, series = np.zeros(0, np.int32), np.zeros(0, np.bool_), np.zeros((0, 0, _COLUMN_COUNT), np.int64)
         self._tables = _Tables(indices, indices, flags, flags, np.zeros(0, np.int64), np.zeros((0, 0)), series)
+        self._seen_sources = indices  # in the order in which their partitions became known
 
     def set_pipeline(self, timing: Timing, declared_counts: IntArray, metric_count: int) -> None:
         """The source and metric counts may only grow."""
@@ -88,56 +101,75 @@ class SourceBinding:
         usual_counts = np.pad(old.usual_counts, series_padding, constant_values=np.nan)
         usual_counts[np.pad(old.declared_counts, padding) != declared_counts] = np.nan
         self._tables = old._replace(
-            partitions=np.pad(old.partitions, padding, constant_values=_UNSEEN),
+            partitions=np.pad(old.partitions, padding, constant_values=UNSEEN),
             is_bound=np.pad(old.is_bound, padding),
             is_held=np.pad(old.is_held, padding),
             declared_counts=declared_counts,
             usual_counts=np.where(np.isnan(usual_counts), declared_counts[:, None], usual_counts),
-            series=np.pad(old.series, (*series_padding, (0, 0))) * (timing.window_ns == self._timing.window_ns),
+            series=np.pad(old.series, (*series_padding, (0, 0))) * (timing.window_ns == self.timing.window_ns),
         )
-        self._timing = timing
-
-    def get_group(self, partition: int) -> int:
-        """Return the lowest partition of the group of `partition`."""
-        return int(self._tables.groups[partition]) if partition < len(self._tables.groups) else partition
+        self.timing, self._seen_sources = timing, np.pad(self._seen_sources, padding)
 
     def list_awaited_partitions(self) -> set[int]:
         """Return the partitions whose progress may release a held row."""
         holding = {batch.partition for batch in self._batches}
-        return set(range(len(self._tables.groups))) - (holding if len(holding) == 1 else set()) if holding else set()
+        return set(range(len(self._groups.lowest))) - (holding if len(holding) == 1 else set()) if holding else set()
 
-    def add_readings(self, partition: int, readings: Readings, arrival_ns: int) -> bool:
-        """Return whether groups have been merged."""
-        self._extend_groups()
+    def list_seen_sources(self, start: int) -> tuple[IndexArray, IndexArray]:
+        """Return the sources that were seen after the first `start`, and a partition of each."""
+        sources = self._seen_sources[start : self.seen_count]
+        return sources, self._tables.partitions[sources]
+
+    def record_sources(self, partition: int, sources: IndexArray) -> None:
+        """This gateway or another one has read readings of `sources` in `partition`."""
+        tables = self._groups.lowest, self._tables.partitions
+        self.seen_count = bind_sources(*tables, sources, partition, self._seen_sources, self.seen_count)
+
+    def forget_sources(self) -> None:
+        """Call `restart_partitions` for every partition afterwards."""
+        self._tables.partitions[:], self.seen_count = UNSEEN, 0
+
+    def add_readings(self, partition: int, readings: Readings, arrival_ns: int) -> None:
         self._batches.append(Batch(partition, readings, False, arrival_ns))
-        return bool(_bind_sources(self._tables.groups, self._tables.partitions, readings.sources, partition))
+        self.record_sources(partition, readings.sources)
 
-    def add_watermark(self, partition: int, timestamp_ns: int, sources: IndexArray, arrival_ns: int) -> None:
-        """`sources` may contain repeats and negative indices."""
+    def add_watermark(self, partition: int, timestamp_ns: int, sources: IndexArray, arrival_ns: int) -> IndexArray:
+        """`sources` may contain repeats and negative indices. Return those that another gateway may read."""
         is_named = np.zeros(len(self._tables.partitions), np.bool_)
         is_named[sources[sources >= 0]] = True
         named = is_named.nonzero()[0].astype(np.int32)
-        rows = Readings(named, named, np.full(len(named), timestamp_ns), np.zeros(len(named)))
-        self._batches.append(Batch(partition, rows, True, arrival_ns))
+        if len(own := named[~self._mark_remote(named)]):
+            rows = Readings(own, own, np.full(len(own), timestamp_ns), np.zeros(len(own)))
+            self._batches.append(Batch(partition, rows, True, arrival_ns))
+        is_foreign = np.append(self._groups.lowest != self._groups.get_group(partition), True)  # the last for UNSEEN
+        return named.compress(is_foreign[self._tables.partitions[named]])
+
+    def restart_partitions(self, is_changed: BoolArray) -> None:
+        """The marked partitions are no longer read, or are read from the start of the open windows."""
+        self._batches = [item for item in self._batches if item.partition < 0 or not is_changed[item.partition]]
+        is_affected = np.append(is_changed, is_changed.all())[self._tables.partitions]
+        self._tables.series[is_affected], self._tables.is_bound[is_affected] = 0, False
 
     def release_rows(self, now: Instant) -> list[Batch]:
         """Return the rows that need not wait. Pass all of the readings to the producer before any watermark."""
-        self._extend_groups()
+        if self._tables.groups is not self._groups.lowest:
+            self._tables = self._tables._replace(groups=self._groups.lowest)
         released: list[Batch] = []
         has_advanced = self._examine_batches(now, released, False)
         while has_advanced:  # a source that has held rows
             self._tables.is_held[:] = False
             has_advanced = self._examine_batches(now, released, True)
+        for batch in released:
+            if batch.is_watermark and (is_remote := self._mark_remote(batch.rows.sources)).any():
+                batch.rows = _select_rows(batch, (~is_remote).nonzero()[0])
         return released
 
-    def _extend_groups(self) -> None:
-        if len(groups := self._tables.groups) < (count := len(self._progress.proven_times)):
-            self._tables = self._tables._replace(
-                groups=np.append(groups, np.arange(len(groups), count, dtype=np.int32))
-            )
+    def _mark_remote(self, sources: IndexArray) -> BoolArray:
+        """A watermark must not seal these, because this gateway may have a part of their readings."""
+        return np.append(~self._groups.is_local, False).take(self._tables.partitions[sources])
 
     def _examine_batches(self, now: Instant, released: list[Batch], is_forced: bool) -> bool:
-        timing, has_advanced, remaining = self._timing, False, []
+        timing, has_advanced, remaining = self.timing, False, []
         expired_window = (now.fleet_ns - timing.deadline_ns) // timing.window_ns
         latest_ns = now.fleet_ns + timing.max_lead_ns + _LEAD_MARGIN_NS
         proofs: dict[int, tuple[int, int, bool]] = {}
@@ -145,7 +177,8 @@ class SourceBinding:
             limits = *self._compute_limits(batch, now, proofs), expired_window
             if limits != batch.limits or is_forced:
                 batch.limits, is_held = limits, np.empty(len(batch.rows.sources), np.bool_)
-                settings = timing.window_ns, timing.lateness_ns, latest_ns, batch.partition, int(batch.is_watermark)
+                group = self._groups.get_group(batch.partition)
+                settings = timing.window_ns, timing.lateness_ns, latest_ns, group, int(batch.is_watermark)
                 held_count, is_advanced = _hold_rows(
                     self._tables, *_convert_columns(batch.rows), settings, limits, is_held
                 )
@@ -166,16 +199,18 @@ class SourceBinding:
 
         `proofs` caches, by partition, the proven time of the other partitions of its group and of all others.
         """
-        timing, proven_times, groups = self._timing, self._progress.proven_times, self._tables.groups
+        timing, proven_times, groups = self.timing, self._progress.proven_times, self._tables.groups
         if batch.partition not in proofs:
             others = np.where(np.arange(len(groups)) == batch.partition, _NEVER, proven_times)
-            members = others[groups == groups[batch.partition]]
-            proofs[batch.partition] = int(members.min()), int(others.min()), len(members) == 1
+            members = others[groups == self._groups.get_group(batch.partition)]
+            all_ns = int(others.min())
+            proofs[batch.partition] = int(members.min()) if len(members) else all_ns, all_ns, len(members) == 1
         group_ns, all_ns, is_alone = proofs[batch.partition]
         responsive_ns = all_ns
-        stall_start_ns = now.monotonic_ns - min(int(_STALL_SHARE * timing.deadline_ns), _MAX_STALL_NS)
+        stall_start_ns = now.monotonic_ns - timing.stall_ns
         if is_alone and batch.arrival_ns < stall_start_ns:
             is_responsive = self._progress.advance_times >= stall_start_ns
+            is_responsive |= ~self._groups.is_local & (self._progress.report_times < stall_start_ns)
             is_responsive[batch.partition] = False
             responsive_ns = int(proven_times.min(initial=_NEVER, where=is_responsive))
 
@@ -198,28 +233,13 @@ def _convert_columns(readings: Readings) -> tuple[IndexArray, IndexArray, IntArr
 
 
 def load_kernels() -> None:
-    progress = PartitionProgress()
+    progress, groups = PartitionProgress(), PartitionGroups()
     progress.extend_partitions(1)
-    binding = SourceBinding(progress)
+    groups.extend_partitions(1, True)
+    groups.merge_groups([0])
+    binding = SourceBinding(progress, groups)
     binding.add_readings(0, concatenate_readings([]), 0)
     binding.release_rows(Instant(0, 0))
-
-
-@compile_kernel
-def _bind_sources(groups: IndexArray, partitions: IndexArray, sources: IndexArray, partition: int) -> bool:
-    has_merged = False
-    for source in sources:
-        first = partition if source < 0 else partitions[np.uint64(source)]
-        if first == partition:
-            continue
-        if first == _UNSEEN:
-            partitions[source] = partition
-        elif groups[first] != groups[partition]:
-            lower, higher = min(groups[first], groups[partition]), max(groups[first], groups[partition])
-            for index in range(len(groups)):
-                groups[index] = lower if groups[index] == higher else groups[index]
-            has_merged = True
-    return has_merged
 
 
 @compile_inline
@@ -242,8 +262,8 @@ def _advance_series(
     limits: tuple[int, ...],
 ) -> int:
     """Let a range of the metrics of `source` seal the windows before `window`. Return 1, 0 if they could, or -1."""
-    window_ns, partition, first = settings[0], settings[3], tables.partitions[source]
-    is_foreign = first != _UNSEEN and tables.groups[first] != tables.groups[partition]
+    window_ns, group, first = settings[0], settings[3], tables.partitions[source]
+    is_foreign = first != UNSEEN and tables.groups[first] != group
     awaited, is_sealing = _ALL if is_foreign else _GROUP if tables.is_bound[source] else _RESPONSIVE, False
     for metric in range(first_metric, end_metric):
         state = tables.series[source, metric]
@@ -262,7 +282,7 @@ def _advance_series(
             change = min(state[_FIRST_COUNT], tables.declared_counts[source]) - usual
             tables.usual_counts[source, metric] += change * (_FALLING_GAIN if change < 0 else _RISING_GAIN)
         _open_window(state, window, window_ns)
-    tables.is_bound[source] = first != _UNSEEN
+    tables.is_bound[source] = first != UNSEEN
     return 1
 
 

@@ -21,6 +21,7 @@ logger = logging.getLogger(__name__)
 
 PROTOCOL = "kafka"
 REQUEST_TIMEOUT_S = 2.0
+METADATA_INTERVAL_S = 1.0
 
 
 def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: GatewayMetrics) -> dict[str, Any]:

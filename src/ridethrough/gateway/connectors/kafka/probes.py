@@ -25,14 +25,14 @@ class HighWatermarkProbe:
         self._clients: dict[int, OffsetClient] = {}  # by broker
         self._requests: dict[int, tuple[set[int], asyncio.Future[tuple[dict[int, int], int, int]]]] = {}
 
-    def update_requests(self, leaders: dict[int, int], awaited: set[int], deadline_ns: int) -> None:
+    def update_requests(self, leaders: dict[int, int], awaited: set[int]) -> None:
         """Record the answers that have arrived, and send the next requests. Call this after each poll."""
         for broker, (partitions, request) in list(self._requests.items()):
             if request.done():
                 offsets, sent_ns, answer_ns = self._requests.pop(broker)[1].result()
                 for partition in partitions:
                     if partition in offsets:
-                        self._progress.record_end_offset(partition, offsets[partition], sent_ns, answer_ns, deadline_ns)
+                        self._progress.record_end_offset(partition, offsets[partition], sent_ns, answer_ns)
                     else:
                         self._progress.record_failure(partition, sent_ns)
         selected = self._progress.select_partitions(awaited, time.monotonic_ns())
@@ -57,7 +57,7 @@ class HighWatermarkProbe:
         sent_ns = time.monotonic_ns()
         try:
             ends = self._clients[broker].find_offsets(partitions, LATEST_TIMESTAMP)
-        except KafkaException:  # the periodic queries of `PartitionSet` report it
+        except KafkaException:  # the periodic queries of `PositionFinder` report it
             ends = {}
         return (
             {partition: end.offset for partition, end in ends.items() if end.offset >= 0},

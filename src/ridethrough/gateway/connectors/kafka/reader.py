@@ -1,278 +1,252 @@
-"""Decodes the messages of one Kafka topic, and passes their readings to a pipeline's producer."""
+"""Reads a gateway's shards of one Kafka topic with one consumer, and feeds them to the topic's pipelines."""
 
 import asyncio
-import logging
 import time
-from collections import Counter, defaultdict
-from collections.abc import Iterator
-from contextlib import suppress
-from dataclasses import replace
-from operator import methodcaller
-from typing import Any
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
 
-import numpy as np
-from confluent_kafka import Message
+from confluent_kafka import KafkaException, Message
+from msgspec.structs import replace
 
-from ridethrough.gateway.config import MEBIBYTE, KafkaInput
-from ridethrough.gateway.connectors.kafka.binding import Instant, Timing
-from ridethrough.gateway.connectors.kafka.clients import PROTOCOL
-from ridethrough.gateway.connectors.kafka.partitions import PartitionSet
-from ridethrough.gateway.formats.json_lines import CHUNK_BYTES
-from ridethrough.gateway.formats.mapped_json import MappedDecoder
-from ridethrough.gateway.formats.readings import Readings, Schema, concatenate_readings
-from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput, load_decoder
-from ridethrough.gateway.input_health import InputHealth
+from ridethrough.gateway.connectors.kafka.binding import Instant
+from ridethrough.gateway.connectors.kafka.clients import METADATA_INTERVAL_S, check_advertised_hosts
+from ridethrough.gateway.connectors.kafka.consumer import PartitionConsumer
+from ridethrough.gateway.connectors.kafka.feed import DecodedMessages, PipelineFeed
+from ridethrough.gateway.connectors.kafka.feeds import FeedSet
+from ridethrough.gateway.connectors.kafka.health import WHOLE_TOPIC, PartitionHealth
+from ridethrough.gateway.connectors.kafka.messages import sort_messages, split_messages
+from ridethrough.gateway.connectors.kafka.positions import PositionFinder
+from ridethrough.gateway.connectors.kafka.probes import HighWatermarkProbe
+from ridethrough.gateway.connectors.kafka.progress import NO_POSITION
+from ridethrough.gateway.connectors.kafka.topics import TopicMonitor
+from ridethrough.gateway.connectors.kafka.tracker import TopicTracker
+from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.model.arrays import IndexArray
-from ridethrough.model.documents.messages import quote_value
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.connectors import KafkaConnector
+from ridethrough.model.encoding import ENCODER, compute_digest
+from ridethrough.model.epoch.connectors import ConnectorShard
+from ridethrough.model.errors import RidethroughError
+from ridethrough.transport.messages import PartitionReport
+from ridethrough.transport.node import Link
 
-logger = logging.getLogger(__name__)
-
-_MAX_BATCH_BYTES = 2 * MEBIBYTE
+_MAX_THREAD_COUNT = 256  # they start on demand: one polls, one waits for metadata, and one queries each broker
+_MAX_QUEUED_REPORTS = 10_000  # a dropped one is noticed, and causes a full report
 _MIN_SKIPPED_MS = 1000  # a shorter expired backlog is read, because a new position costs several round trips
-# An expired reading shows that its source was observed before the open windows. The decoders skip none of this many
-# readings after a start, which bounds the cost at high rates.
-_UNFILTERED_READING_COUNT = 2_000_000
-
-_REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
-_SAMPLE_BYTES = 100
-_OPENING_BRACE = ord("{")
-
-_Body = tuple[bytes, Message]
-_call_headers = methodcaller("headers")
 
 
-async def read_topic(
-    config: KafkaInput,
-    pipeline: PipelineInput,
-    properties: dict[str, Any],
-    metrics: GatewayMetrics,
-    is_shared: bool = False,
-) -> None:
-    """Feed `pipeline` from `config.topic` until cancelled. `is_shared` means that it also feeds another pipeline."""
-    partitions = PartitionSet(config, pipeline, properties, metrics)
-    reader = _MessageReader(config, pipeline, partitions, metrics, is_shared)
-    try:
-        await partitions.open_clients()
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(partitions.discover_partitions())
-            while True:
-                for batch in _split_messages(await partitions.poll_messages()):
-                    await reader.submit_messages(batch)
-                    await asyncio.sleep(0)
-                partitions.update_progress()
-                reader.release_rows()
-                reader.report_health()
-    finally:
-        await partitions.close()
+class Peers(NamedTuple):
+    """A member gateway's connections to the others."""
+
+    owner: int
+    find_link: Callable[[int], Link | None]
+    report_handlers: dict[bytes, Callable[[PartitionReport], None]]  # by `PartitionReport.connector`
 
 
-def _read_headers(message: Message) -> dict[str, Any]:
-    """Return the headers, or none if a key is not UTF-8.
+class TopicReader:
+    """It reads the whole topic, until `set_shards` is called. The setters may be called at any time."""
 
-    For such a key, the library sets an exception but returns a tuple with a null pointer. A direct call can miss that
-    exception once the interpreter has specialized it, whereas `methodcaller` always checks the result.
-    """
-    try:
-        return dict(_call_headers(message) or ())
-    except (SystemError, UnicodeDecodeError):
-        return {}
+    def __init__(
+        self, settings: KafkaConnector, properties: dict[str, Any], metrics: GatewayMetrics, peers: Peers | None = None
+    ) -> None:
+        self._settings, self._properties, self._metrics = settings, properties, metrics
+        self._peers = peers or Peers(0, lambda _: None, {})
+        self._pipelines: Sequence[PipelineInput] = ()
+        self._has_pipelines = asyncio.Event()
+        self._shards: Sequence[ConnectorShard] | None = None
+        self._reading_counts: Counter[int] = Counter()  # by shard
+        self._session: _Session | None = None
+
+    def set_pipelines(self, pipelines: Sequence[PipelineInput]) -> None:
+        self._pipelines = pipelines
+        (self._has_pipelines.set if pipelines else self._has_pipelines.clear)()
+        if self._session is not None:
+            self._session.feeds.set_pipelines(pipelines)
+
+    def set_shards(self, shards: Sequence[ConnectorShard] | None) -> None:
+        """`shards` are all of the connector's, in the order of their indices. A pinned connector has None."""
+        self._shards = shards
+        if self._session is not None and shards is not None:
+            self._session.tracker.set_shards([shard.owners for shard in shards], self._peers.owner)
+
+    def collect_progress(self) -> dict[int, tuple[int, bool]]:
+        """Return, by own shard, its count of readings so far, and whether its replay has ended."""
+        own = [0] if self._shards is None else [item.index for item in self._shards if self._peers.owner in item.owners]
+        replaying = self._session.list_replaying_shards() if self._session is not None else own
+        return {index: (self._reading_counts[index], index not in replaying) for index in own}
+
+    def describe_problem(self) -> str:
+        return self._session.describe_problem() if self._session is not None else ""
+
+    async def run(self) -> None:
+        """Read until cancelled. After an exception, it may be called again."""
+        while not self._pipelines:
+            await self._has_pipelines.wait()
+        # Only what decides the messages' sources, so that the gateways can adopt another change one at a time.
+        log_settings = replace(self._settings, pipelines=(), shards=1, replicas=1, allowed=None, rate=None)
+        tracker = TopicTracker(connector := compute_digest(ENCODER.encode(log_settings)))
+        feeds = FeedSet(self._settings, self._pipelines, tracker, self._metrics)
+        self._session = session = _Session(
+            self._settings.topic, self._properties, self._metrics, feeds, self._peers, self._reading_counts
+        )
+        self.set_shards(self._shards)
+        handlers = self._peers.report_handlers
+        handlers[connector] = handler = session.reports.append
+        try:
+            await session.read_topic()
+        finally:
+            self._session = None
+            if handlers.get(connector) is handler:
+                del handlers[connector]
 
 
-def _split_messages(messages: list[Message]) -> Iterator[list[Message]]:
-    """Divide a backlog, so that its first readings do not become late while its last ones are decoded."""
-    start = byte_count = 0
-    for index, message in enumerate(messages, start=1):
-        byte_count += len(message)
-        if byte_count > _MAX_BATCH_BYTES or index == len(messages):
-            yield messages[start:index]
-            start, byte_count = index, 0
+class _Session:
+    """One set of librdkafka clients, and what is known about the topic while they last."""
 
-
-def _group_json_bodies(bodies: list[_Body]) -> Iterator[list[_Body]]:
-    """Group small bodies to be decoded together.
-
-    No JSON value contains a closing brace, a newline and an opening brace in a row. So bodies that start and end with
-    a brace are valid when joined only if each is valid alone.
-    """
-    group: list[_Body] = []
-    byte_count = 0
-    for entry in bodies:
-        body = entry[0]
-        if len(body) >= CHUNK_BYTES // 4 or body[0] != _OPENING_BRACE or not body.endswith((b"}\n", b"}", b"}\r\n")):
-            yield [entry]
-            continue
-        if byte_count + len(body) >= CHUNK_BYTES:
-            yield group
-            group, byte_count = [], 0
-        group.append(entry)
-        byte_count += len(body) + 1
-    if group:
-        yield group
-
-
-class _MessageReader:
     def __init__(
         self,
-        config: KafkaInput,
-        pipeline: PipelineInput,
-        partitions: PartitionSet,
+        topic: str,
+        properties: dict[str, Any],
         metrics: GatewayMetrics,
-        is_shared: bool,
+        feeds: FeedSet,
+        peers: Peers,
+        reading_counts: Counter[int],
     ) -> None:
-        self._config = config
-        self._pipeline = pipeline
-        self._partitions = partitions
-        self._binding = partitions.binding
-        self._metrics = metrics
-        self._is_shared = is_shared
-        self._decode = load_decoder(config.format)
-        self._mapped_decoder = MappedDecoder(config.mapping) if config.mapping is not None else None
-        self._log_time = 0.0
-        metrics.dropped_messages.labels(PROTOCOL, "malformed")  # an alert sees an increase only in an existing series
-        self._reading_count = 0
-        self._version: tuple[Timing, int] | None = None  # of the pipeline that the binding has
-        self._dropped_counts: Counter[int] = Counter()  # by partition, among the current messages
-        self._message_health, self._reading_health = InputHealth("messages"), InputHealth("readings")
+        self.feeds, self.tracker = feeds, feeds.tracker
+        self.reports: deque[PartitionReport] = deque(maxlen=_MAX_QUEUED_REPORTS)
+        self._topic, self._peers, self._reading_counts = topic, peers, reading_counts
+        self._health = PartitionHealth(topic, feeds, metrics, properties["error_cb"])
+        self._properties = properties | {"error_cb": self._health.record_client_error}
+        self._replaying: set[int] = set()  # the local partitions that have not been read to their end yet
+        self._groups = b""  # with which the feeds' streams were last updated
 
-    async def submit_messages(self, messages: list[Message]) -> None:
-        groups: dict[tuple[int, int | None], list[_Body]] = defaultdict(list)  # by partition and watermark header
-        watermarks: list[tuple[int, int, IndexArray]] = []  # each with its partition
-        for message in messages:
-            if self._partitions.accept_message(message) and (body := message.value()):
-                try:
-                    headers, partition = _read_headers(message), message.partition() or 0
-                    if headers.get("type") == b"watermark":
-                        watermarks.append((partition, *self._pipeline.decode_watermark(body)[:2]))
-                    else:
-                        watermark_ns = self._parse_watermark_header(headers.get("watermark_ns"))
-                        groups[partition, watermark_ns].append((body, message))
-                except InvalidInputError as invalid:
-                    self._drop_message(message, invalid)
-        parts, used_count = [], len(watermarks) + self._dropped_counts.total() + sum(map(len, groups.values()))
-        for (partition, watermark_ns), bodies in groups.items():
-            decoded = await self._decode_bodies(bodies, watermark_ns)
-            parts += [(partition, readings) for readings in decoded]
-            if watermark_ns is not None:
-                watermarks += [(partition, watermark_ns, readings.sources) for readings in decoded]
-            if decoded:
-                reading_count = sum(len(readings.sources) for readings in decoded)
-                self._reading_count += reading_count
-                stream = self._partitions.get_stream(partition)
-                stream.record_messages(len(bodies), reading_count, FORMAT_COSTS[self._config.format])
-                self._check_message_time(bodies[-1][1], decoded[-1])
-        self._message_health.record_use(used_count - self._dropped_counts.total(), time.monotonic())
-        self._submit_rows(parts, watermarks)
+    def list_replaying_shards(self) -> list[int]:
+        tracker, groups = self.tracker, self.tracker.groups
+        if not len(groups.lowest):
+            return list(range(len(tracker.is_owned)))
+        partitions = self._replaying.union((~groups.is_local).nonzero()[0].tolist())
+        return [tracker.get_shard(partition) for partition in partitions]
 
-    def release_rows(self) -> None:
-        """Pass the rows that need not wait to the producer."""
-        self._update_binding()
-        batches = self._binding.release_rows(Instant(time.monotonic_ns(), self._pipeline.read_time_ns()))
-        get_stream = self._partitions.get_stream
-        if parts := [(get_stream(batch.partition), batch.rows) for batch in batches if not batch.is_watermark]:
-            self._record_outcomes(self._pipeline.submit_readings(parts, PROTOCOL), parts[-1][1])
-        for batch in batches:
-            if batch.is_watermark and len(sources := batch.rows.sources):
-                self._pipeline.advance_watermark(int(batch.rows.timestamps[0]), sources, get_stream(batch.partition))
+    def describe_problem(self) -> str:
+        return self._health.describe_problem() or next(filter(None, map(PipelineFeed.get_problem, self.feeds)), "")
 
-    def report_health(self) -> None:
-        now, label = time.monotonic(), f"the data of Kafka topic {self._config.topic}"
-        problem = self._message_health.describe_problem(now) or self._reading_health.describe_problem(now)
-        if problem and not self._pipeline.problems.get(label):
-            logger.error("a Kafka input is unusable", extra={"topic": self._config.topic, **problem._asdict()})
-        self._pipeline.problems[label] = problem.cause if problem else ""
+    async def read_topic(self) -> None:
+        executor, closers = ThreadPoolExecutor(_MAX_THREAD_COUNT), []
+        try:
+            hosts = await self._wait_for_local_hosts()
+            parts = self._topic, self._properties, self.feeds, self._health, executor
+            self._consumer = PartitionConsumer(*parts)
+            closers.append(self._consumer.take_closers)
+            self._finder = PositionFinder(*parts, self._consumer)
+            closers.append(self._finder.take_closers)
+            self._probe = HighWatermarkProbe(self._topic, self._properties, executor, self.tracker.progress)
+            monitor = TopicMonitor(self._topic, self._properties, hosts)
+            closers += [self._probe.take_closers, lambda: [monitor.close]]
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._finder.discover_partitions())
+                while True:
+                    self._check_topic(monitor)
+                    await self._read_messages()
+        finally:
+            self._health.clear_problems()
+            self.feeds.set_pipelines([])
+            await asyncio.to_thread(executor.shutdown)
+            await asyncio.gather(*(asyncio.to_thread(close) for take_closers in closers for close in take_closers()))
 
-    def _update_binding(self) -> None:
-        pipeline, schema = self._pipeline, self._pipeline.get_schema()
-        times_ms = pipeline.graph.window_ms, pipeline.graph.deadline_ms, pipeline.allowed_lateness_ms
-        timing = Timing._make([*(time_ms * 10**6 for time_ms in times_ms), pipeline.max_lead_ns])
-        if (timing, schema.version) != self._version:
-            self._version = timing, schema.version
-            self._binding.set_pipeline(timing, pipeline.declared_counts, len(schema.metric_names))
-
-    def _submit_rows(self, parts: list[tuple[int, Readings]], watermarks: list[tuple[int, int, IndexArray]]) -> None:
-        """A dropped message's readings may be of any source of its partition, and as late as the readings after it."""
-        self._update_binding()
-        arrival_ns, now_ns = time.monotonic_ns(), self._pipeline.read_time_ns()
-        for partition, readings in parts:
-            if self._binding.add_readings(partition, readings, arrival_ns):
-                self._partitions.merge_streams()
-        for watermark in watermarks:
-            self._binding.add_watermark(*watermark, arrival_ns)
-        dropped, self._dropped_counts = self._dropped_counts, Counter()
-        for partition in dropped:
-            times = concatenate_readings([readings for index, readings in parts if index == partition]).timestamps
-            newest_ns = times.max(initial=now_ns, where=times <= now_ns + self._pipeline.max_lead_ns)
-            self._partitions.record_gap(partition, int(newest_ns) + 1)
-        self.release_rows()
-        for partition in dropped:
-            self._partitions.interrupt_sources(partition)
-
-    def _record_outcomes(self, report: IngestReport, readings: Readings) -> None:
-        """Shedding has its own alert. A shared topic is expected to have other pipelines' readings."""
-        now = time.monotonic()
-        self._reading_health.record_use(report.accepted + report.repeated + report.shed, now)
-        for cause in _REFUSAL_CAUSES:
-            if (count := getattr(report, cause, 0)) and not (cause == "unknown" and self._is_shared):
-                self._reading_health.record_refusal(cause, count, self._describe_sample(cause, report, readings), now)
-
-    def _describe_sample(self, cause: str, report: IngestReport, readings: Readings) -> str:
-        if cause == "unknown":
-            return f"the pipeline lacks {quote_value(report.unknown_names[0]) if report.unknown_names else 'a metric'}"
-        if not len(readings.sources):
-            return "no sample"
-        # The first row that is the most extreme for `cause`.
-        keys = {"late": -readings.timestamps, "future": readings.timestamps}.get(cause, np.abs(readings.values))
-        row = int(keys.argmax())
-        sample = f"timestamp_ns {readings.timestamps[row]} at fleet time {self._pipeline.read_time_ns()}"
-        return f"{sample}, value {readings.values[row]}" + (f"; {report.hint}" if report.hint else "")
-
-    async def _decode_bodies(self, bodies: list[_Body], watermark_ns: int | None) -> list[Readings]:
-        schema, decoded = self._pipeline.get_request_schema(watermark_ns), []
-        if self._reading_count < _UNFILTERED_READING_COUNT:
-            schema = replace(schema, expiry_ms=0)
-        if self._mapped_decoder is not None:
-            keys = [message.key() for _, message in bodies]
-            readings, errors = await self._mapped_decoder.decode_messages([body for body, _ in bodies], keys, schema)
-            for index, error in errors.items():
-                self._drop_message(bodies[index][1], error)
-            return [readings]
-        for group in _group_json_bodies(bodies) if self._config.format == "json" else ([body] for body in bodies):
-            decoded += await self._decode_group(group, schema)
-        return decoded
-
-    async def _decode_group(self, bodies: list[_Body], schema: Schema) -> list[Readings]:
-        """Decode `bodies` as one. If that fails, decode each alone, so that an invalid one affects no other."""
-        decoded = []
-        if len(bodies) > 1:
-            with suppress(InvalidInputError):
-                return [await self._decode(b"\n".join([body for body, _ in bodies]), schema)]
-        for body, message in bodies:
+    async def _wait_for_local_hosts(self) -> set[str] | None:
+        while True:
             try:
-                decoded.append(await self._decode(body, schema))
-            except InvalidInputError as error:
-                self._drop_message(message, error)
-        return decoded
+                return await asyncio.to_thread(check_advertised_hosts, self._properties)
+            except KafkaException as error:
+                self._health.report_error([WHOLE_TOPIC], error.args[0])
+                await asyncio.sleep(METADATA_INTERVAL_S)
 
-    def _check_message_time(self, message: Message, readings: Readings) -> None:
-        """`readings` end with those of `message`. Seek past an expired backlog."""
-        if len(readings.timestamps) and (reading_ns := int(readings.timestamps[-1])) <= self._pipeline.read_time_ns():
-            self._partitions.record_clock_lag(message.partition() or 0, reading_ns - message.timestamp()[1] * 10**6)
-        is_old = 0 < message.timestamp()[1] < self._partitions.compute_seek_time_ms() - _MIN_SKIPPED_MS
-        is_expired = is_old and readings.timestamps.max(initial=0) < self._pipeline.get_schema().expiry_ms * 10**6
-        self._partitions.record_expiry(message.partition() or 0, bool(is_expired))
+    def _check_topic(self, monitor: TopicMonitor) -> None:
+        if monitor.detect_recreation():
+            for partition in self._consumer.cursors:
+                self.feeds.record_gap(partition, self.feeds.read_time_ns())
+            raise RidethroughError(f"Kafka topic {self._topic} was deleted and created again")
+        if monitor.has_unchecked_leader:
+            raise RidethroughError(f"a leader of Kafka topic {self._topic} advertises a new host")
 
-    def _parse_watermark_header(self, value: str | bytes | None) -> int | None:
-        return self._pipeline.parse_watermark(value.decode(errors="replace")) if isinstance(value, bytes) else None
+    async def _read_messages(self) -> None:
+        messages = await self._consumer.poll_messages(2 * self.feeds.get_tightest_schedule().batching_delay)
+        for batch in split_messages(messages):
+            await self._submit_messages(batch)
+            await asyncio.sleep(0)
+        self._update_progress()
+        self._release_rows()
+        self._send_reports()
+        for feed in self.feeds:
+            feed.report_health()
 
-    def _drop_message(self, message: Message, error: InvalidInputError) -> None:
-        self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
-        self._dropped_counts[message.partition() or 0] += 1
-        sample = f"{error}, in partition {message.partition()} at offset {message.offset()}"
-        body = (message.value() or b"")[:_SAMPLE_BYTES].decode(errors="backslashreplace")
-        self._message_health.record_refusal("malformed", 1, f"{sample}: {body!r}", time.monotonic())
-        if time.monotonic() - self._log_time >= 1:
-            self._log_time = time.monotonic()
-            location = {"topic": self._config.topic, "partition": message.partition(), "offset": message.offset()}
-            logger.warning("dropped an invalid Kafka message", extra={**location, "error": error})
+    async def _submit_messages(self, messages: list[Message]) -> None:
+        bodies = sort_messages(filter(self._consumer.accept_message, messages))
+        decoded = {feed: await feed.decode_messages(bodies) for feed in self.feeds}
+        decoded = {feed: decoded[feed] for feed in self.feeds if feed in decoded}  # one may have closed meanwhile
+        for feed, result in decoded.items():
+            feed.add_messages(result)
+            for partition, readings in result.readings:
+                self._reading_counts[self.tracker.get_shard(partition)] += len(readings.sources)
+        self._check_message_times(decoded)
+        self._release_rows()
+
+    def _check_message_times(self, decoded: dict[PipelineFeed, DecodedMessages]) -> None:
+        """Notice a sender's clock that is behind, and an expired backlog."""
+        now_ns, old_ms = self.feeds.read_time_ns(), self.feeds.compute_seek_time_ms() - _MIN_SKIPPED_MS
+        expiries: dict[int, bool] = {}
+        for feed, result in decoded.items():
+            for partition, (message, readings) in result.latest.items():
+                time_ms, timestamps = message.timestamp()[1], readings.timestamps
+                if len(timestamps) and (reading_ns := int(timestamps[-1])) <= now_ns:
+                    self._finder.record_clock_lag(partition, reading_ns - time_ms * 10**6)
+                expiries[partition] = (
+                    expiries.get(partition, True)
+                    and 0 < time_ms < old_ms
+                    and bool(timestamps.max(initial=0) < feed.pipeline.get_schema().expiry_ms * 10**6)
+                )
+        for partition, is_expired in expiries.items():
+            self._finder.record_expiry(partition, is_expired)
+
+    def _update_progress(self) -> None:
+        """Call this once the bindings have the readings of every polled message."""
+        progress = self.tracker.progress
+        self._probe.update_requests(self._finder.leaders, self.tracker.list_awaited_partitions())
+        positions = self._consumer.read_positions(self._replaying.union(progress.list_unreached_partitions()))
+        for partition, offset in positions.items():
+            progress.record_position(partition, offset, time.monotonic_ns())
+            if offset >= self._consumer.cursors[partition].replay_end:
+                self._replaying.discard(partition)
+
+    def _release_rows(self) -> None:
+        self.feeds.update_bindings()
+        tracker, consumer, now = self.tracker, self._consumer, Instant(time.monotonic_ns(), self.feeds.read_time_ns())
+        while self.reports:
+            if len((report := self.reports.popleft()).groups) > len(tracker.groups.lowest):
+                consumer.needs_positions.set()  # which also refreshes the metadata
+            tracker.handle_report(report, now)
+        changed = tracker.update_selection(now.monotonic_ns)
+        for partition in changed:
+            consumer.release_partition(partition)
+            consumer.skip_offsets.pop(partition, None)
+            (self._replaying.add if tracker.groups.is_local[partition] else self._replaying.discard)(partition)
+        previous_groups, self._groups = self._groups, tracker.groups.lowest.tobytes()
+        for feed in self.feeds:
+            if changed or self._groups != previous_groups:
+                feed.update_streams(not self._replaying.isdisjoint(changed))
+            feed.release_rows()
+
+    def _send_reports(self) -> None:
+        find_link = self._peers.find_link
+        reports = self.tracker.collect_reports(
+            self._read_positions, lambda owner: find_link(owner) is not None, time.monotonic_ns()
+        )
+        for receiver, report in reports:
+            if (link := find_link(receiver)) is not None:
+                link.send(report)
+
+    def _read_positions(self) -> dict[int, int]:
+        local = self.tracker.groups.is_local.nonzero()[0].tolist()
+        unreadable = [index for index in local if self._health.is_blocked(index) or self.feeds.is_shed(index)]
+        return dict.fromkeys(unreadable, NO_POSITION) | self._consumer.read_positions(local)

@@ -1,0 +1,220 @@
+"""Passes one topic's messages to one pipeline: through its binding to its producer, with their gaps."""
+
+import logging
+import time
+from collections import Counter
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from confluent_kafka import Message
+
+from ridethrough.gateway.connectors.kafka.binding import Batch, Instant, Timing
+from ridethrough.gateway.connectors.kafka.clients import PROTOCOL
+from ridethrough.gateway.connectors.kafka.messages import Body, MessageDecoder, SortedMessages
+from ridethrough.gateway.connectors.kafka.tracker import TopicTracker
+from ridethrough.gateway.formats.readings import Readings, concatenate_readings
+from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput
+from ridethrough.gateway.input_health import InputHealth
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.streams import NO_STREAM, InputStream
+from ridethrough.model.arrays import IndexArray
+from ridethrough.model.connectors import KafkaConnector
+from ridethrough.model.documents.messages import quote_value
+from ridethrough.model.epoch.owners import InputKey, InputKind
+from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.window_schedule import WindowSchedule
+
+logger = logging.getLogger(__name__)
+
+# An expired reading shows that its source was observed before the open windows. The decoders skip none of this many
+# readings after a partition is gained, which bounds the cost at high rates.
+_UNFILTERED_READING_COUNT = 2_000_000
+_REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
+_SAMPLE_BYTES = 100
+
+
+class DecodedMessages(NamedTuple):
+    readings: list[tuple[int, Readings]]  # each with its partition
+    watermarks: list[tuple[int, int, IndexArray]]  # partition, timestamp and sources
+    latest: dict[int, tuple[Message, Readings]]  # by partition: a message, and readings that end with its own
+
+
+class PipelineFeed:
+    def __init__(
+        self, settings: KafkaConnector, pipeline: PipelineInput, tracker: TopicTracker, metrics: GatewayMetrics
+    ) -> None:
+        self.pipeline = pipeline
+        self.schedule = WindowSchedule.from_graph(pipeline.graph)
+        self._settings, self._tracker, self._metrics = settings, tracker, metrics
+        self._input = InputKey(InputKind.KAFKA, is_redundant=True, name=settings.topic)
+        self._label = f"the data of Kafka topic {settings.topic}"
+        self._decoder = MessageDecoder(settings, self._drop_message)
+        self._binding = tracker.add_pipeline(pipeline.name)
+        self._version: object = None  # of the pipeline that the binding has
+        self._log_time = 0.0
+        self._reading_count = 0
+        self._dropped_counts: Counter[int] = Counter()  # by partition, among the current messages
+        self._interrupted: set[int] = set()  # the partitions whose sources are interrupted after the next release
+        self._message_health, self._reading_health = InputHealth("messages"), InputHealth("readings")
+        metrics.dropped_messages.labels(PROTOCOL, "malformed")  # an alert sees an increase only in an existing series
+
+    def close(self) -> None:
+        self._tracker.remove_pipeline(self.pipeline.name)
+        self.pipeline.problems.pop(self._label, None)
+
+    def update_binding(self) -> None:
+        pipeline, schema = self.pipeline, self.pipeline.get_schema()
+        if (version := (schema.version, pipeline.allowed_lateness_ms)) != self._version:
+            self._version, self.schedule = version, WindowSchedule.from_graph(pipeline.graph)
+            timing = Timing.from_schedule(self.schedule, pipeline.allowed_lateness_ms, pipeline.max_lead_ns)
+            self._binding.set_pipeline(timing, pipeline.declared_counts, len(schema.metric_names))
+            producer = pipeline.producer
+            self._tracker.set_catalog(pipeline.name, producer.view.deployment.catalog_digest, producer.catalog_indices)
+
+    async def decode_messages(self, messages: SortedMessages) -> DecodedMessages:
+        """Call `add_messages` with the result, before any other message is decoded."""
+        result = DecodedMessages([], [], {})
+        for body, message in messages.watermarks:
+            try:
+                result.watermarks.append((message.partition() or 0, *self.pipeline.decode_watermark(body)[:2]))
+            except InvalidInputError as error:
+                self._drop_message(message, error)
+        for (partition, header), bodies in messages.readings.items():
+            await self._decode_bodies(partition, header, bodies, result)
+        message_count = len(messages.watermarks) + sum(map(len, messages.readings.values()))
+        self._message_health.record_use(message_count - self._dropped_counts.total(), time.monotonic())
+        return result
+
+    def add_messages(self, messages: DecodedMessages) -> None:
+        """A dropped message's readings may be of any source of its partition, and as late as the readings after it."""
+        self.update_binding()
+        arrival_ns, now_ns = time.monotonic_ns(), self.pipeline.read_time_ns()
+        for partition, readings in messages.readings:
+            self._binding.add_readings(partition, readings, arrival_ns)
+        for watermark in messages.watermarks:
+            self._tracker.add_watermark(self.pipeline.name, *watermark, arrival_ns)
+        for partition in self._dropped_counts:
+            times = concatenate_readings([part for index, part in messages.readings if index == partition]).timestamps
+            newest_ns = times.max(initial=now_ns, where=times <= now_ns + self.pipeline.max_lead_ns)
+            self.record_gap(partition, int(newest_ns) + 1)
+        self._interrupted.update(self._dropped_counts)
+        self._dropped_counts.clear()
+
+    def release_rows(self) -> None:
+        """Pass the rows that need not wait to the producer. Its failure affects no other pipeline of the topic."""
+        batches = self._binding.release_rows(Instant(time.monotonic_ns(), self.pipeline.read_time_ns()))
+        try:
+            self._submit_batches(batches)
+        except RidethroughError as error:
+            self._metrics.errors.labels(PROTOCOL).inc()
+            row_count = sum(len(batch.rows.sources) for batch in batches)
+            self._reading_health.record_refusal("failed", row_count, str(error), time.monotonic())
+            for partition in {batch.partition for batch in batches}:
+                self.record_gap(partition, self.pipeline.read_time_ns() + self.pipeline.max_lead_ns)
+        while self._interrupted:
+            self.interrupt_sources(self._interrupted.pop())
+
+    def report_health(self) -> None:
+        now = time.monotonic()
+        problem = self._message_health.describe_problem(now) or self._reading_health.describe_problem(now)
+        if problem and not self.pipeline.problems.get(self._label):
+            logger.error("a Kafka input is unusable", extra={"topic": self._settings.topic, **problem._asdict()})
+        self.pipeline.problems[self._label] = problem.cause if problem else ""
+
+    def get_problem(self) -> str:
+        return self.pipeline.problems.get(self._label, "")
+
+    def get_stream(self, partition: int) -> InputStream:
+        """Return the stream that the partitions of a group share, so that they have gaps and are shed together."""
+        return self.open_stream(self._tracker.groups.get_group(partition))
+
+    def open_stream(self, partition: int) -> InputStream:
+        return self.pipeline.streams.open_stream((PROTOCOL, self._settings.name, partition), 0, self._input)
+
+    def record_gap(self, partition: int, until_ns: int) -> None:
+        """The partition's own stream keeps the gap for a restarted reader, which has no groups."""
+        for stream in {self.open_stream(partition), self.get_stream(partition)}:
+            self.pipeline.streams.record_gap(stream, until_ns)
+
+    def interrupt_sources(self, partition: int) -> None:
+        """A skipped reading may be ahead of the clock, so each source's gap lasts until its next reading."""
+        groups, streams = self._tracker.groups, self.pipeline.streams
+        members = (groups.lowest == groups.get_group(partition)).nonzero()[0].tolist()
+        streams.is_interrupted |= np.isin(streams.source_streams, [self.open_stream(index).index for index in members])
+
+    def update_streams(self, is_restarted: bool) -> None:
+        """Call this after the groups or the local partitions have changed."""
+        source_streams, remote_streams = self.pipeline.streams.source_streams, []
+        for partition, is_local in enumerate(self._tracker.groups.is_local.tolist()):
+            if not is_local:
+                remote_streams.append(self.open_stream(partition).index)
+            elif (own := self.open_stream(partition)).complete_since_ns > self.get_stream(partition).complete_since_ns:
+                self.record_gap(partition, own.complete_since_ns)
+        source_streams[np.isin(source_streams, remote_streams)] = NO_STREAM
+        self._reading_count *= not is_restarted
+
+    def compute_seek_time_ms(self) -> int:
+        """Return a message time that also precedes each source's last reading before the open windows."""
+        lead_ms = self.pipeline.max_lead_ns // 10**6
+        return self.pipeline.compute_replay_start_ms() - max(self.pipeline.graph.window_ms - lead_ms, 0)
+
+    async def _decode_bodies(
+        self, partition: int, header: str | bytes | None, bodies: list[Body], result: DecodedMessages
+    ) -> None:
+        try:
+            text = header.decode(errors="replace") if isinstance(header, bytes) else None
+            watermark_ns = None if text is None else self.pipeline.parse_watermark(text)
+        except InvalidInputError as error:
+            for _, message in bodies:
+                self._drop_message(message, error)
+            return
+        schema = self.pipeline.get_request_schema(watermark_ns)
+        if self._reading_count < _UNFILTERED_READING_COUNT:
+            schema = replace(schema, expiry_ms=0)
+        if not (decoded := await self._decoder.decode_bodies(bodies, schema)):
+            return
+        result.readings.extend((partition, readings) for readings in decoded)
+        if watermark_ns is not None:
+            result.watermarks.extend((partition, watermark_ns, readings.sources) for readings in decoded)
+        result.latest[partition] = bodies[-1][1], decoded[-1]
+        self._reading_count += (reading_count := sum(len(readings.sources) for readings in decoded))
+        self.get_stream(partition).record_messages(len(bodies), reading_count, FORMAT_COSTS[self._settings.format])
+
+    def _submit_batches(self, batches: list[Batch]) -> None:
+        if parts := [(self.get_stream(batch.partition), batch.rows) for batch in batches if not batch.is_watermark]:
+            self._record_outcomes(self.pipeline.submit_readings(parts, PROTOCOL), parts[-1][1])
+        for batch in batches:
+            if batch.is_watermark and len(sources := batch.rows.sources):
+                timestamp_ns = int(batch.rows.timestamps[0])
+                self.pipeline.advance_watermark(timestamp_ns, sources, self.get_stream(batch.partition))
+
+    def _record_outcomes(self, report: IngestReport, readings: Readings) -> None:
+        """Shedding has its own alert. A shared topic is expected to have other pipelines' readings."""
+        now, is_shared = time.monotonic(), len(self._settings.pipelines) > 1
+        self._reading_health.record_use(report.accepted + report.repeated + report.shed, now)
+        for cause in _REFUSAL_CAUSES:
+            if (count := getattr(report, cause, 0)) and not (cause == "unknown" and is_shared):
+                self._reading_health.record_refusal(cause, count, self._describe_sample(cause, report, readings), now)
+
+    def _describe_sample(self, cause: str, report: IngestReport, readings: Readings) -> str:
+        if cause == "unknown":
+            return f"the pipeline lacks {quote_value(report.unknown_names[0]) if report.unknown_names else 'a metric'}"
+        if not len(readings.sources):
+            return "no sample"
+        # The first row that is the most extreme for `cause`.
+        keys = {"late": -readings.timestamps, "future": readings.timestamps}.get(cause, np.abs(readings.values))
+        row = int(keys.argmax())
+        sample = f"timestamp_ns {readings.timestamps[row]} at fleet time {self.pipeline.read_time_ns()}"
+        return f"{sample}, value {readings.values[row]}" + (f"; {report.hint}" if report.hint else "")
+
+    def _drop_message(self, message: Message, error: InvalidInputError) -> None:
+        self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
+        self._dropped_counts[message.partition() or 0] += 1
+        sample = f"{error}, in partition {message.partition()} at offset {message.offset()}"
+        body = (message.value() or b"")[:_SAMPLE_BYTES].decode(errors="backslashreplace")
+        self._message_health.record_refusal("malformed", 1, f"{sample}: {body!r}", time.monotonic())
+        if time.monotonic() - self._log_time >= 1:
+            self._log_time = time.monotonic()
+            location = {"topic": self._settings.topic, "partition": message.partition(), "offset": message.offset()}
+            logger.warning("dropped an invalid Kafka message", extra={**location, "error": error})
