@@ -78,9 +78,9 @@ def test_a_proof_covers_its_payload():
         worker.verify_proof(proof, "a:1", b"changed")
 
 
-@pytest.mark.parametrize("version", [2, 4])
+@pytest.mark.parametrize("version", [3, 5])
 def test_another_protocol_version_is_refused_by_number(version):
-    with pytest.raises(ProtocolError, match=f"protocol version {version} is not supported; expected 3"):
+    with pytest.raises(ProtocolError, match=f"protocol version {version} is not supported; expected 4"):
         make_placer().verify_hello(messages.Hello(version, "reader-secret"))
 
 
@@ -256,7 +256,7 @@ def test_http_accepts_no_token_while_a_majority_of_the_placers_refuse_the_server
     config = make_config(Role.PLACER, placers=endpoints, follows_placer_tokens=True)
     keychain, successor = Keychain(config, role), Keychain(config, role)
     for address in addresses:
-        keychain.record_refusal(address, "protocol version 2 is not supported; expected 3")
+        keychain.record_refusal(address, "protocol version 2 is not supported; expected 4")
     for address in ("worker:1", None, addresses[1], addresses[1], addresses[2], addresses[3]):
         assert keychain.get_config().find_roles("reader-secret") and not keychain.has_token_majority
         keychain.record_refusal(address, INVALID_TOKEN_REASON)

@@ -229,7 +229,7 @@ class TcpLink(asyncio.Protocol):
                 elif type(message) is Compressed:
                     message = self._reader.decode_message(self._codec.expand_message(message))
                 self._verify_origin(message)
-                self.network.synchronized_node.handle_message(self, message, now)
+                self.deliver_message(message, now)
         except ProtocolError as error:
             self._refuse_peer(str(error))
         except NodeFailure as error:
@@ -238,6 +238,10 @@ class TcpLink(asyncio.Protocol):
             logger.exception("closed a link whose message could not be handled")
             self._report_close()
         self.network.schedule_advance()
+
+    def deliver_message(self, message: Message, now: Instant) -> None:
+        """Pass a decoded and verified message to the node."""
+        self.network.synchronized_node.handle_message(self, message, now)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.network.links.discard(self)

@@ -6,10 +6,12 @@ acknowledgement counts. No placer takes part, and no epoch is needed beyond the 
 
 import logging
 import math
-from collections.abc import Callable, Collection, Hashable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from dataclasses import dataclass
 
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.epoch import Epoch
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport import messages
 from ridethrough.transport.delivery.envelope import create_envelope, open_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
@@ -50,6 +52,8 @@ class Endpoint:
         on_open: Callable[[str, Link], None] | None = None,
     ) -> None:
         self.initial_round_trip = INITIAL_ROUND_TRIP  # that is assumed for a new direct link
+        self.round_trip = 0.0
+        self._graphs: list[CompiledGraph] = []
         self._signer = network.keychain
         self._deliver = deliver
         self._on_open = on_open
@@ -65,6 +69,17 @@ class Endpoint:
     def set_epoch(self, epoch: Epoch, now: float) -> None:
         self._sender.forwarder_map = ForwarderMap(epoch, self._signer.incarnation)
         self._schedule_link_update(now)
+
+    def set_graphs(self, graphs: Iterable[CompiledGraph]) -> None:
+        """Name the pipelines whose frames this node sends. The shortest deadline determines the timeouts."""
+        self._graphs = list(graphs)
+
+    def get_schedule(self, graph: CompiledGraph) -> WindowSchedule:
+        """Return the schedule of `graph` for the measured `round_trip`."""
+        return WindowSchedule.from_graph(graph, self.round_trip)
+
+    def request_acknowledgements(self, now: float) -> None:
+        """Ask each receiver to confirm its frames at once. At present every transmission does."""
 
     def set_destinations(self, addresses: Collection[str], spare_addresses: Collection[str], now: float) -> None:
         """Connect to `addresses` at once. The links to spares and to forwarders follow in the background."""

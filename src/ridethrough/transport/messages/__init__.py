@@ -72,6 +72,7 @@ from ridethrough.transport.messages.liveness import (
 )
 from ridethrough.transport.messages.permissions import PERMITTED_MESSAGES, SELF_IDENTIFYING_MESSAGES, SERVER_MESSAGES
 from ridethrough.transport.messages.placers import Diagnosis, PlacerHeartbeat, Votes
+from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
 
 __all__ = [
     "ACTIVATION_PERIOD",
@@ -131,11 +132,13 @@ __all__ = [
     "ProbeReply",
     "Proof",
     "RawReadings",
+    "RecordFrame",
     "Refusal",
     "Register",
     "RelayReport",
     "Release",
     "ReportAcknowledgement",
+    "RowFrame",
     "Stage",
     "StateAcknowledgements",
     "StateRecords",

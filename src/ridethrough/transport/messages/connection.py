@@ -8,7 +8,7 @@ import msgspec
 from ridethrough.model.config import Role
 from ridethrough.transport.messages.base import Message
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 
 class Certificate(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -45,6 +45,7 @@ from ridethrough.transport.messages.liveness import (
     ReportAcknowledgement,
 )
 from ridethrough.transport.messages.placers import Diagnosis, PlacerHeartbeat
+from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
 
 _ENDPOINT_MESSAGES = (Attach, AcknowledgementRequest, Acknowledgement, Envelope)
 _SUBSCRIBER_MESSAGES = (TimeRequest, Watch, CatalogRequest, Subscribe, Ping, LinkReport, *_ENDPOINT_MESSAGES)
@@ -55,10 +56,10 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *(TimeRequest, CatalogRequest, PathProbe, PathProbeResult, WorkerLinkReport),
         *_ENDPOINT_MESSAGES,
         *(Register, Leave, Heartbeat, RelayReport, ProbeReply, OperatorReports),
-        *(Watch, EpochUpdate, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),
+        *(Watch, EpochUpdate, RecordFrame, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),
     ),
     Role.PRODUCER: (
-        *(TimeRequest, Watch, CatalogRequest, Batch, Ping, LinkReport),
+        *(TimeRequest, Watch, CatalogRequest, RowFrame, Batch, Compressed, Ping, LinkReport),
         *(Claim, Release, FenceReply, LeafFenceRequest),
         *_ENDPOINT_MESSAGES,
     ),
@@ -66,7 +67,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
-SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)
+SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, RecordFrame, Partials, StateRecords)
 SERVER_MESSAGES: tuple[type[Message], ...] = (
     Refusal,
     Grant,
@@ -83,6 +84,7 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     PathProbe,
     ReportAcknowledgement,
     StateAcknowledgements,
+    RecordFrame,
     Partials,
     ClaimAcknowledgement,
     ClaimRefusal,

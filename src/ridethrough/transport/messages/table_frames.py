@@ -1,4 +1,4 @@
-"""The array data plane's messages. `operators.table_format` defines their contents. No role may send them yet."""
+"""The array data plane's messages. `operators.table_format` defines their contents."""
 
 from ridethrough.transport.messages.base import DataMessage
 
