@@ -1,9 +1,11 @@
 """The subscriber's state machine: follows one pipeline's outputs across workers. Performs no I/O.
 
 The subscriptions share the epochs, the catalog and the links. Each has its own queue, so none delays another. The work
-for a partial does not depend on the number of subscriptions.
+for a partial does not depend on the number of subscriptions. An aggregate's partials arrive as `RecordFrame`s, which
+are decoded once for each group of events, and other operators' as `Partials`.
 """
 
+import logging
 import math
 from collections.abc import Sequence
 
@@ -11,12 +13,22 @@ from msgspec.structs import replace
 
 from ridethrough.client.follower import EpochFollower
 from ridethrough.client.subscriber.output_links import OutputLinks
+from ridethrough.client.subscriber.record_decoding import LatestFrames, RecordDecoder
 from ridethrough.client.subscriber.subscription import Subscription
 from ridethrough.model.data.result import PipelineView
 from ridethrough.transport.backlog import Backlog
 from ridethrough.transport.delivery.peer import Destination
-from ridethrough.transport.messages import LINK_REPORT_INTERVAL, DeliveryMessage, Message, Partials
-from ridethrough.transport.node import Instant, Link, Network
+from ridethrough.transport.messages import (
+    LINK_REPORT_INTERVAL,
+    DeliveryMessage,
+    Message,
+    Partial,
+    Partials,
+    RecordFrame,
+)
+from ridethrough.transport.node import Instant, Link, Network, ProtocolError
+
+logger = logging.getLogger(__name__)
 
 
 class SubscriberCore:
@@ -26,8 +38,11 @@ class SubscriberCore:
         self.subscriptions: dict[Subscription, None] = {}
         self._links = OutputLinks(pipeline, self.follower, network, self.handle_message)
         self._endpoint = self._links.endpoint
-        self._backlog: Backlog[tuple[Destination | None, Partials]] = Backlog()
-        self._subscriptions_by_operator: dict[int, list[Subscription]] | None = None  # None while it is out of date
+        self._backlog: Backlog[tuple[Destination | None, Partials | RecordFrame]] = Backlog()
+        self._frames = LatestFrames()
+        self._decoders: dict[bytes, RecordDecoder] = {}  # by placement digest
+        # By placement digest and operator. None while it is out of date.
+        self._subscriptions_by_operator: dict[tuple[bytes, int], list[Subscription]] | None = None
         self._changed: dict[Subscription, None] = {}  # those that have accepted a partial since the last `advance`
         self._release_times: dict[Subscription, float] = {}  # in Unix seconds, of those with a window to release
         self._next_release_time = math.inf
@@ -51,8 +66,8 @@ class SubscriberCore:
         self._invalidate_publishers()
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
-        if isinstance(message, Partials):
-            self._accept_partials(self._endpoint.get_sender(link), message, now)
+        if isinstance(message, RecordFrame | Partials):
+            self._accept_output(self._endpoint.get_sender(link), message, now)
         elif isinstance(message, DeliveryMessage):
             self._endpoint.handle_message(link, message, now)
         else:
@@ -66,6 +81,7 @@ class SubscriberCore:
         self._endpoint.handle_close(link, now.monotonic)
 
     def advance(self, now: Instant) -> float:
+        self._decode_frames()
         self._release_results(now.wall)
         if now.monotonic >= self._link_update_time:
             self._update_links(now.monotonic)
@@ -82,11 +98,14 @@ class SubscriberCore:
         for subscription in self.subscriptions:
             subscription.adopt_view(view, now.monotonic)
         if previous is not None and previous.record.placement_digest == view.record.placement_digest:
+            self._decoders[view.record.placement_digest].ownership = view.record.epoch.find_ownership(self.pipeline)
             return
+        self._decoders[view.record.placement_digest] = RecordDecoder(view.record, view.deployment)
         self._endpoint.set_epoch(view.record.epoch, now.monotonic)
+        self._endpoint.set_graphs([view.graph])
         self._invalidate_publishers()
-        for sender, partials in self._backlog.take_messages():
-            self._accept_partials(sender, partials, now)
+        for sender, message in self._backlog.take_messages():
+            self._accept_output(sender, message, now)
 
     def _invalidate_publishers(self) -> None:
         self._link_update_time, self._subscriptions_by_operator = -math.inf, None
@@ -110,20 +129,47 @@ class SubscriberCore:
         spares = {subscription.output: subscription.spare_addresses for subscription in self.subscriptions}
         self._links.set_addresses(publishers, spares, self._renewed_outputs, now)
         self._renewed_outputs = set()
+        digests = {digest for subscription in self.subscriptions for digest, _ in subscription.list_publications()}
+        if self.follower.view is not None:
+            digests.add(self.follower.view.record.placement_digest)
+        self._decoders = {digest: decoder for digest, decoder in self._decoders.items() if digest in digests}
 
-    def _find_subscriptions(self, operator: int) -> list[Subscription]:
+    def _find_subscriptions(self, digest: bytes, operator: int) -> list[Subscription]:
         if self._subscriptions_by_operator is None:
             self._subscriptions_by_operator = {}
             for subscription in self.subscriptions:
-                for index in subscription.list_operators():
-                    self._subscriptions_by_operator.setdefault(index, []).append(subscription)
-        return self._subscriptions_by_operator.get(operator, [])
+                for key in subscription.list_publications():
+                    self._subscriptions_by_operator.setdefault(key, []).append(subscription)
+        return self._subscriptions_by_operator.get((digest, operator), [])
 
-    def _accept_partials(self, sender: Destination | None, message: Partials, now: Instant) -> None:
+    def _is_publisher(self, sender: Destination | None, message: Partials | RecordFrame, operator: int) -> bool:
+        subscriptions = self._find_subscriptions(message.epoch_digest, operator)
+        return bool(subscriptions) and subscriptions[0].is_publisher(sender, message)
+
+    def _accept_output(self, sender: Destination | None, message: Partials | RecordFrame, now: Instant) -> None:
         if self.follower.view is None or message.epoch > self.follower.view.record.epoch.number:
             self._backlog.add_message((sender, message), now.monotonic)
-            return
-        for partial in message.partials:
-            for subscription in self._find_subscriptions(partial.operator):
-                if subscription.accept_partial(sender, message, partial):
-                    self._changed[subscription] = None
+        elif isinstance(message, Partials):
+            for partial in message.partials:
+                if self._is_publisher(sender, message, partial.operator):
+                    self._offer_partial(message, partial)
+        elif (decoder := self._decoders.get(message.epoch_digest)) is not None:
+            operator = decoder.read_operator(message.records)
+            if self._is_publisher(sender, message, operator):
+                self._frames.add_frame(message)
+
+    def _decode_frames(self) -> None:
+        for frame in self._frames.take_frames():
+            if (decoder := self._decoders.get(frame.epoch_digest)) is None:
+                continue
+            try:
+                partials = decoder.decode_records(frame.records)
+            except ProtocolError as error:
+                logger.warning("dropped a frame", extra={"reason": str(error)})
+            else:
+                self._offer_partial(frame, partials[0])  # only the first record's sender is checked
+
+    def _offer_partial(self, message: Partials | RecordFrame, partial: Partial) -> None:
+        for subscription in self._find_subscriptions(message.epoch_digest, partial.operator):
+            subscription.accept_partial(message, partial)
+            self._changed[subscription] = None

@@ -15,8 +15,7 @@ from ridethrough.model.epoch.owners import Ownership
 from ridethrough.model.fused_graph import fuse_operators
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.aggregate import EMPTY_BITMAP
-from ridethrough.transport.messages import Partial, Stage
-from ridethrough.transport.messages.table_frames import RecordFrame
+from ridethrough.transport.messages import Partial, RecordFrame, Stage
 from ridethrough.transport.node import ProtocolError
 
 _EMPTY_MOMENTS = (0.0, 0.0, math.inf, -math.inf, 0.0, 0.0, 0.0, 0.0)
@@ -52,10 +51,16 @@ class RecordDecoder:
         self._deployment = deployment
         self._graph = record.graphs[deployment.graph_digest]
         self._slots = record.epoch.operator_slots[deployment.operators]
-        self._ownership = record.epoch.find_ownership(deployment.name)
+        self.ownership = record.epoch.find_ownership(deployment.name)  # an ownership epoch may replace it
         self._header = struct.Struct(f"<{wire.RECORD_HEADER_WIDTH}q{wire.MOMENT_WIDTH * len(self._graph.metrics)}d")
         self._moment_widths = [wire.Y_SUM + is_angle for is_angle in self._graph.is_angle.tolist()]
         self._scopes: dict[int, BitMap] = {}  # by operator
+
+    def read_operator(self, data: bytes) -> int:
+        """Return the first record's operator, which is negative if `data` is too short to name one."""
+        if len(data) < wire.WORD_BYTES:
+            return -1
+        return int.from_bytes(data[: wire.WORD_BYTES], "little", signed=True) - self._deployment.operator_offset
 
     def decode_records(self, data: bytes, ownership: Ownership | None = None) -> list[Partial]:
         """Raise `ProtocolError` if `data` is malformed. The caller checks each partial's sender.
@@ -77,7 +82,7 @@ class RecordDecoder:
             covered, annotations = self._get_scope(operator), EMPTY_BITMAP
             if entry_count:
                 entries = np.frombuffer(data, np.int64, entry_count, first_entry)
-                covered, annotations = self._apply_entries(covered, entries, ownership or self._ownership)
+                covered, annotations = self._apply_entries(covered, entries, ownership or self.ownership)
             summary = Summary(
                 covered, annotations, self._split_moments(values) if covered else (), data[first_mean:start]
             )

@@ -9,8 +9,9 @@ from ridethrough.client.subscriber.delivery import ResultSelector
 from ridethrough.model.data.result import PipelineView, Result
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport.delivery.peer import Destination
-from ridethrough.transport.messages import Partial, Partials
+from ridethrough.transport.messages import Partial, Partials, RecordFrame
 
 MAX_QUEUED_RESULTS = 1000  # results that are released together count as one until the queue is empty again
 
@@ -48,7 +49,7 @@ class Subscription:
             self._publishers = {}
         self._window_ms, self.error, self.spare_addresses = graph.window_ms, None, set()
         for publisher in self._publishers.values():
-            publisher.expiry = min(publisher.expiry, now + (graph.window_ms + graph.deadline_ms) / 1000)
+            publisher.expiry = min(publisher.expiry, now + WindowSchedule.from_graph(graph).drain_period)
         if (operator := graph.outputs.get(self.output)) is None:
             outputs = ", ".join(graph.outputs)
             self.error = InvalidInputError(
@@ -71,19 +72,21 @@ class Subscription:
     def list_publisher_addresses(self) -> set[str]:
         return {publisher.address for publisher in self._publishers.values()}
 
-    def list_operators(self) -> set[int]:
-        """Return the output's operator index in each epoch that has not drained."""
-        return {publisher.operator for publisher in self._publishers.values()}
+    def list_publications(self) -> list[tuple[bytes, int]]:
+        """Return the placement digest and the output's operator index of each epoch that has not drained."""
+        return [(digest, publisher.operator) for digest, publisher in self._publishers.items()]
 
-    def accept_partial(self, sender: Destination | None, message: Partials, partial: Partial) -> bool:
-        """Return whether `partial` is of this output and from the worker that its epoch names."""
+    def is_publisher(self, sender: Destination | None, message: Partials | RecordFrame) -> bool:
+        """Return whether `message` is from the worker that its epoch names for this output."""
         publisher = self._publishers.get(message.epoch_digest)
-        if publisher is None or publisher.operator != partial.operator:
+        if publisher is None or publisher.incarnation != message.incarnation:
             return False
-        if publisher.incarnation != message.incarnation or sender not in (publisher.address, publisher.incarnation):
-            return False
-        self._selector.add_candidate(publisher.view, message.window, partial)
-        return True
+        return sender in (publisher.address, publisher.incarnation)
+
+    def accept_partial(self, message: Partials | RecordFrame, partial: Partial) -> None:
+        """`partial` is of this output, and `is_publisher` holds for `message`."""
+        if (publisher := self._publishers.get(message.epoch_digest)) is not None:
+            self._selector.add_candidate(publisher.view, message.window, partial)
 
     def release_results(self, wall_time: float) -> float:
         """Queue the results that are due, and return the Unix time at which to call again."""
