@@ -12,7 +12,7 @@ from collections import defaultdict
 import numpy as np
 from pyroaring import BitMap
 
-from benchmarks.main_job.trials import make_scaled_workload
+from benchmarks.main_job.workloads import make_reference
 from ridethrough.client.producer.core import ProducerCore
 from ridethrough.model.epoch import CauseKind
 from ridethrough.model.epoch.owners import InputKey, InputKind, OwnerGroup, Ownership
@@ -131,7 +131,7 @@ def main():
     retain_freed_memory()
     warm_up()
     for seed in (1, 2, 3):
-        state = make_state(*make_scaled_workload(seed, arguments.scale, machines=arguments.machines))
+        state = make_state(*make_reference(seed, arguments.scale, machines=arguments.machines))
         proposal = Proposal(state, state.specification, MembershipChange(), PlacerSettings())
         state, _ = proposal.build_state(plan(state.specification.problem, thread_count=2), 3, START)
         first = grant_sources(state)

@@ -11,10 +11,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import ridethrough
+from benchmarks.main_job.workloads import make_reference
 from ridethrough.model.documents.writing import write_document
 from ridethrough.model.scenario import REVERSALS, Action, TimelineEvent
 from ridethrough.testbed.scenario import ScenarioRun
-from ridethrough.testbed.workload import make_grid_workload
 
 WARM_UP_SECONDS = 12  # the classifiers need ten windows
 RECOVERY_PHASE = 0.95  # recovery time is defined for a fault 50 ms before a window ends
@@ -43,16 +43,11 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--generator", type=Path, help="a script that writes the workload; default: the built-in one")
 
 
-def make_scaled_workload(seed: int, scale: int, **options):
-    sizes = {"source_count": 40_000, "readings_per_second": 2_000_000, "operator_count": 3000, "cluster_count": 60}
-    return make_grid_workload(seed, **{name: size * scale for name, size in sizes.items()}, **options)
-
-
 def write_workload(directory: Path, seed: int, generator: Path | None = None, utilization: float = 0.7, scale: int = 1):
     """Write `pipeline.json` and `inventory.json`, and return their contents."""
     paths = directory / "pipeline.json", directory / "inventory.json"
     if generator is None:
-        for path, document in zip(paths, make_scaled_workload(seed, scale, utilization=utilization), strict=True):
+        for path, document in zip(paths, make_reference(seed, scale, utilization=utilization), strict=True):
             write_document(document, path)
     else:
         options = [f"--seed={seed}", f"--utilization={utilization}", f"--scale={scale}"]

@@ -46,6 +46,7 @@ GatewaysOption = Annotated[
     list[str] | None, typer.Option("--gateway", metavar="CLUSTER", help="Also start a gateway in this cluster.")
 ]
 IngestOption = Annotated[IngestKind, typer.Option(help="How the load enters. All but producer need --gateway.")]
+TraceOption = Annotated[bool, typer.Option("--trace", help="Report the phases of a window and of each repair.")]
 MinCoverageOption = Annotated[float, typer.Option(min=0, max=1, help="Coverage at which a window is delivered.")]
 
 
@@ -188,6 +189,7 @@ def run_scenario_file(
         Path | None, typer.Option("--data-dir", help="Keep the logs and the history here.")
     ] = None,
     is_live: Annotated[bool, typer.Option("--live", help="Show each window's coverage on standard error.")] = False,
+    trace: TraceOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Start a cluster, deploy, send load, inject the scenario's faults, and check every result."""
@@ -203,6 +205,7 @@ def run_scenario_file(
             settings,
             producer_clusters=tuple(producer_clusters or ()),
             gateway_clusters=tuple(gateways or ()),
+            trace=trace,
         ),
         load=parse_assignments("--load", load, LoadProfile),
         ingest=ingest,

@@ -56,6 +56,7 @@ def run_host(
     gateways: testbed.GatewaysOption = None,
     producer_count: testbed.ProducerCountOption = None,
     min_coverage: testbed.MinCoverageOption = 1.0,
+    trace: testbed.TraceOption = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Print every host's processes as JSON, and exit.")] = False,
 ) -> None:
     """Run this host's share of the nodes, the load and the faults. Only --index differs between hosts."""
@@ -90,7 +91,13 @@ def run_host(
     with show_progress() as report_progress:
         options = ScenarioOptions(
             cluster=testbed.create_cluster_options(
-                placer_count, workers_per_cluster, tls, settings, fleet=fleet, gateway_clusters=tuple(gateways or ())
+                placer_count,
+                workers_per_cluster,
+                tls,
+                settings,
+                fleet=fleet,
+                gateway_clusters=tuple(gateways or ()),
+                trace=trace,
             ),
             load=testbed.parse_assignments("--load", load, LoadProfile),
             ingest=ingest,

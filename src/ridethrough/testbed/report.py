@@ -1,6 +1,7 @@
 """Merges what the hosts of a run have written, and checks it."""
 
 import itertools
+import math
 from collections import defaultdict
 from pathlib import Path
 
@@ -9,10 +10,13 @@ import msgspec
 from ridethrough.model.epoch import UNASSIGNED, decode_epoch
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.scenario import Action
+from ridethrough.testbed.cpu_usage import HostUsage
 from ridethrough.testbed.history.checker import check_history
 from ridethrough.testbed.history.files import read_history
-from ridethrough.testbed.history.records import EpochObserved, Record
-from ridethrough.testbed.history.report import Report, Violation, WindowPoint
+from ridethrough.testbed.history.records import EpochObserved, PipelineDefined, Record
+from ridethrough.testbed.history.report import FaultReport, Report, Violation, WindowPoint
+from ridethrough.testbed.trace.files import read_traces
+from ridethrough.testbed.trace.phases import Phases, RepairEpoch, compute_phases, merge_usages
 
 SUMMARY_SUFFIX = ".run.json"
 
@@ -34,7 +38,7 @@ class HostSummary(msgspec.Struct):
     end_time: float
     steps: list[Step] = []
     failures: list[Violation] = []  # faults that could not be injected, and processes that exited without one
-    cores: dict[str, float] = {}
+    usage: HostUsage | None = None  # before the first fault
 
 
 class LossEpisode(msgspec.Struct, frozen=True):
@@ -62,6 +66,7 @@ class ScenarioReport(Report, kw_only=True):
     steps: list[Step]
     loss_episodes: list[LossEpisode]
     epochs: list[EpochSummary]
+    phases: Phases | None = None  # of a traced run
 
 
 def check_run(history_directory: Path) -> ScenarioReport:
@@ -74,20 +79,32 @@ def check_run(history_directory: Path) -> ScenarioReport:
     host_count, end_time = len({item.host_index for item in summaries}), max(item.end_time for item in summaries)
     report = check_history(records, start_times[0], end_time, allows_external_faults=host_count > 1)
     report.violations += [failure for summary in summaries for failure in summary.failures]
-    return ScenarioReport(
+    usage = merge_usages(list({item.host_index: item.usage for item in summaries if item.usage}.values()))
+    merged = ScenarioReport(
         **msgspec.structs.asdict(report),
         start_time=start_times[0],
         host_count=host_count,
-        cores=_sum_cores(summaries),
+        cores=usage.cores if usage else {},
         steps=merge_steps(summaries),
         loss_episodes=find_loss_episodes(report.series, report.lost_coverage_seconds),
         epochs=_summarize_epochs(records),
     )
+    pipeline = next((record.pipeline for record in records if isinstance(record, PipelineDefined)), None)
+    if pipeline is not None and (traces := read_traces(history_directory)):
+        faults = [_find_repair(merged, fault) for fault in report.faults]
+        merged.phases = compute_phases(traces, pipeline, report.series, faults)
+    return merged
 
 
-def _sum_cores(summaries: list[HostSummary]) -> dict[str, float]:
-    hosts = {summary.host_index: summary.cores for summary in summaries if summary.cores}.values()
-    return {kind: round(sum(cores[kind] for cores in hosts), 3) for kind in next(iter(hosts), {})}
+def _find_repair(report: ScenarioReport, fault: FaultReport) -> tuple[FaultReport, RepairEpoch | None, float]:
+    """Return `fault` with the epoch that removed the last of its workers, and the time of the next step."""
+    own_step = min(report.steps, key=lambda step: abs(step.time - fault.time))
+    end_time = min((step.time for step in report.steps if step.index > own_step.index), default=math.inf)
+    if fault.commit_seconds is None or not report.epochs:
+        return fault, None, end_time
+    commit_ms = (fault.time + fault.commit_seconds) * 1000
+    epoch = min(report.epochs, key=lambda item: abs(item.observed_ms - commit_ms))
+    return fault, RepairEpoch(epoch.number, epoch.detected_ms), end_time
 
 
 def merge_steps(summaries: list[HostSummary]) -> list[Step]:

@@ -21,7 +21,7 @@ from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.model.scenario import ADMIN_ACTIONS, Action, Scenario, TimelineEvent
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster, ProgressCallback
-from ridethrough.testbed.cpu_usage import CpuSample, compute_cores, sample_cpu_times
+from ridethrough.testbed.cpu_usage import CpuSample, compute_usage, sample_cpu_times
 from ridethrough.testbed.history.files import HistoryWriter
 from ridethrough.testbed.history.observation import describe_inventory, record_request
 from ridethrough.testbed.history.recorder import RecorderConfig, run_recorder
@@ -42,6 +42,7 @@ from ridethrough.testbed.timeline import (
     sleep_until,
     validate_static_targets,
 )
+from ridethrough.testbed.trace.collector import TraceCollector
 
 _CLIENT_TIMEOUT = 120.0  # for a producer or a subscriber to start or stop
 _CONNECTION_ALLOWANCE = 0.5  # from the last client's start to the first measured window
@@ -128,6 +129,7 @@ class ScenarioRun:
                 is_fleet=self._fleet is not None,
                 sends_admin_requests=self._is_coordinator,
             )
+            self._trace = resources.enter_context(TraceCollector(self.cluster)) if self.cluster.options.trace else None
             await self._deploy_pipeline()
             await self._start_clients()
             self._load_time = time.time()  # after `start_time` on a host that rejoins
@@ -168,6 +170,8 @@ class ScenarioRun:
         for process_exit in (await self.cluster.get_process_status()).exits:
             self._summary.failures.append(Violation(Promise.HISTORY, process_exit.describe_exit(), time.time()))
         self._write_summary()
+        if self._trace is not None:
+            await self._trace.save_trace(self.history_directory / self._writer.name, self._summary.usage)
         self._is_finished = True
         if self._fleet is not None:
             await asyncio.sleep(_FLEET_SHUTDOWN_DELAY)
@@ -320,11 +324,11 @@ class ScenarioRun:
         await self._player.play_events(schedule, skip_before)
 
     def _measure_cores(self, end_time: float) -> asyncio.Task[None]:
-        """Only the first call counts. The summary has no `cores` if `end_time` leaves no time to measure them."""
+        """Only the first call counts. The summary has no `usage` if `end_time` leaves no time to measure it."""
 
         async def record_cores() -> None:
             if end_time > max(self.start_time, self._load_time) + _POLL_INTERVAL:
-                self._summary.cores = compute_cores(
+                self._summary.usage = compute_usage(
                     await self._first_cpu_sample, await self._sample_cpu_times(end_time)
                 )
 

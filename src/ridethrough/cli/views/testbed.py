@@ -12,6 +12,7 @@ from rich.table import Table
 from rich.text import Text
 
 from ridethrough.cli.views.formatting import format_coverage, print_json
+from ridethrough.cli.views.phases import print_phases
 from ridethrough.cli.views.terminal import console, create_table, error_console
 from ridethrough.model.data.result import Result
 from ridethrough.model.pipeline import Pipeline
@@ -124,6 +125,8 @@ def print_report(report: ScenarioReport, as_json: bool) -> None:
             for episode in report.loss_episodes
         ],
     )
+    if report.phases is not None:
+        print_phases(report.phases, report.start_time)
     console.print(f"{report.window_count:,} windows at {report.readings_per_second:,.0f} readings/s")
     if report.cores:
         cores = ", ".join(f"{kind}s {count:.2f}" for kind, count in report.cores.items() if count)

@@ -57,6 +57,9 @@ class ClusterOptions:
     list_gateway_pmus: Callable[[Topology, NodeSpec], list[dict[str, Any]]] | None = None  # its `[[pmus]]` entries
     etcd_overrides: dict[str, Any] = field(default_factory=dict)  # fields of `EtcdConfig`
     fleet: FleetOptions | None = None
+    # Records the phases of windows and repairs. It is off because it adds to every frame's CPU time. Turn it on to
+    # find where latency arises. See journal/main-job-phases.md.
+    trace: bool = False
 
     @property
     def host_index(self) -> int:
@@ -105,7 +108,10 @@ def write_configuration(directory: DataDirectory, topology: Topology, options: C
     credentials = Credentials(fleet.credentials_directory) if fleet else ensure_credentials(directory.credentials_path)
     builder = _ConfigBuilder(directory, topology, options, credentials)
     placers = {node.index: builder.create_placer_config(node) for node in local_placers}
-    host_config = HostConfig(options.host_index, builder.listen_host, builder.create_worker_template(), placers)
+    worker_template = builder.create_worker_template()
+    host_config = HostConfig(options.host_index, builder.listen_host, worker_template, placers, options.trace)
+    if options.trace:
+        directory.events_path.mkdir(exist_ok=True)
     write_private_file(directory.inventory_path, msgspec.json.encode(topology.inventory))
     write_private_file(directory.topology_path, msgspec.json.encode(topology))
     write_private_file(directory.host_config_path, msgspec.json.encode(host_config))

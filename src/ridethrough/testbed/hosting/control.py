@@ -37,6 +37,7 @@ class HostConfig(msgspec.Struct, frozen=True):
     listen_host: str
     worker_template: WorkerConfig
     placers: dict[int, PlacerConfig]  # of this host, by index
+    is_traced: bool = False
 
 
 class ActionRequest(msgspec.Struct, frozen=True, tag=True):
@@ -98,6 +99,7 @@ class DataDirectory:
         self.credentials_path = self.path / "credentials"
         self.logs_path = self.path / "logs"
         self.sockets_path = self.path / "sockets"
+        self.events_path = self.path / "events"
 
     def get_placer_path(self, index: int) -> Path:
         return self.path / f"placer-{index}"
@@ -116,6 +118,9 @@ class DataDirectory:
     def get_log_path(self, node: NodeSpec) -> Path:
         stem = f"workers-{node.cluster:.200}" if node.kind is NodeKind.WORKER else f"{node.kind}-{node.index}"
         return self.logs_path / f"{stem}.log"
+
+    def get_event_log_path(self, node: NodeSpec) -> Path:
+        return self.events_path / str(node.id)
 
     def remove_sockets(self) -> None:
         for path in self.sockets_path.glob("*"):

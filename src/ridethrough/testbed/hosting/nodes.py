@@ -20,6 +20,7 @@ from ridethrough.testbed.faults.table import FaultTable
 from ridethrough.testbed.faults.timing import TimingFaults
 from ridethrough.testbed.hosting.control import DataDirectory, HostConfig, LaunchRequest, get_peer_socket_name
 from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
+from ridethrough.testbed.trace.events import EventLog, create_traced_link_type
 from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.server import logger as worker_logger
 from ridethrough.worker.server import run_worker
@@ -57,6 +58,9 @@ class NodeRunner:
     def run_node(self, node: NodeSpec) -> None:
         self.table.on_change = TimingFaults(node.id).apply_state
         TcpNetwork.link_type = create_link_type(self.table, node.id, self._node_ids)
+        if self.config.is_traced:
+            event_log = EventLog(self.directory.get_event_log_path(node))
+            TcpNetwork.link_type = create_traced_link_type(TcpNetwork.link_type, event_log)
         if node.kind is NodeKind.WORKER:
             if self._worker_count > _MAX_WORKERS_AT_NORMAL_PRIORITY:
                 _lower_priority()
