@@ -8,9 +8,10 @@ import numpy as np
 
 from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.subscriber.core import SubscriberCore
+from ridethrough.client.subscriber.record_decoding import RecordDecoder
 from ridethrough.model.config import Role
 from ridethrough.model.epoch import CauseKind
-from ridethrough.operators.moments import SourceWindows, reduce_sources
+from ridethrough.operators import table_format as wire
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
 from ridethrough.placer.ownership.coordinator import ClaimCoordinator
@@ -28,11 +29,12 @@ ROOT_SUBSCRIBER = 10**6  # an incarnation
 PLACER_ADDRESS = "placer:0"
 
 
-def make_batch(graph, window, sources, values):
-    """Return a batch with one reading for each source, from an owner whose epoch no worker has yet."""
-    counts, readings = np.ones((len(sources), 1), int), np.array(values, float)[:, None]
-    rows = reduce_sources(SourceWindows(np.array(sources), counts, np.zeros(len(sources), bool), readings))
-    return messages.Batch(1, graph.schema_digest, window, rows.tobytes(), owner=1, epoch=2**62)
+def make_row_frame(graph, window, sources, values):
+    """Return a frame with one reading for each source, from an owner whose epoch no worker has yet."""
+    rows = np.zeros((len(sources), wire.compute_row_width(1, has_angles=False)))
+    rows.view(np.int64)[:, 0], rows[:, 1 + wire.ROW_COUNT] = sources, 1
+    rows[:, 1 + wire.ROW_SUM : 1 + wire.ROW_SQUARES] = np.array(values, float)[:, None]
+    return messages.RowFrame(1, 2**62, graph.schema_digest, window, rows.tobytes())
 
 
 class MemoryLink:
@@ -127,6 +129,7 @@ class DataPlane:
     def __init__(self, pipeline, worker_count, producer_count=1, filter_message=lambda message: message, **options):
         self.state = make_state(pipeline, make_inventory(worker_count, 1, capacity=10**6))
         self.record, self.now = self.state.record, Instant(0, WINDOW)
+        self._placements = {}  # the records, by digest
         self.clock_step = 0.0  # of fleet time
         self.queue, self.delivered, self.workers = deque(), [], {}
         self._subscribers, self._networks, self._replies = [], {}, []
@@ -179,6 +182,7 @@ class DataPlane:
     def publish_epoch(self, **fields):
         fields |= {"number": self.record.epoch.number + 1, "previous_digest": self.record.digest}
         self.record = replace_epoch_fields(self.record, **fields)
+        self._placements[self.record.placement_digest] = self.record
         for node in self._list_nodes():
             self.send_epoch(node)
 
@@ -252,8 +256,15 @@ class DataPlane:
         addresses = (address for link, address in links.items() if link.receiver and address != PLACER_ADDRESS)
         return sorted(map(list(self.workers).index, addresses))
 
+    def decode_partials(self, message):
+        """Return the partials in a `RecordFrame` or in `Partials`."""
+        if isinstance(message, messages.Partials):
+            return message.partials
+        record = self._placements[message.epoch_digest]
+        return RecordDecoder(record, record.epoch.deployments[0]).decode_records(message.records)
+
     def get_root_partial(self):
-        return self._subscriber.messages[-1].partials[0] if self._subscriber.messages else None
+        return self.decode_partials(self._subscriber.messages[-1])[0] if self._subscriber.messages else None
 
     def _create_node(self, node_type, *arguments, **options):
         role = {WorkerCore: Role.WORKER, ProducerCore: Role.PRODUCER, SubscriberCore: Role.READER}[node_type]

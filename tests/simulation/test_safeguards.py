@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
+from ridethrough.worker.dataflow.readings import WindowReadings
 
 from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.sealer import WindowSealer
@@ -22,7 +23,6 @@ from ridethrough.testbed.history.report import Promise
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.worker.dataflow.computation import Computation
 from ridethrough.worker.dataflow.core import Dataflow
-from ridethrough.worker.dataflow.readings import WindowReadings
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule, draw_schedule

@@ -1,13 +1,13 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from ridethrough.worker.dataflow.fusion import LeafGroups
 
 from ridethrough.client.subscriber.delivery import ResultSelector
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.transport.messages import Acknowledgement, Attach, Partials, Stage, Subscribe
 from ridethrough.transport.node import Instant
 from ridethrough.worker.dataflow.assignment import build_assignment, limit_draining
-from ridethrough.worker.dataflow.fusion import LeafGroups
 from tests.dataplane import DataPlane, make_batch
 from tests.epochs import RecordingLink, RecordingNetwork, make_state, make_view
 from tests.launchers import create_dataflow

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
+from ridethrough.worker.dataflow.owners import SourceOwners
+from ridethrough.worker.dataflow.readings import WindowReadings
 
 from ridethrough.model.epoch.owners import Fence, InputKey, InputKind, OwnerGroup, Ownership
 from ridethrough.operators.moments import HAS_RAW, SourceWindows, reduce_sources
 from ridethrough.transport.batches import encode_raw_readings, pack_rows
 from ridethrough.transport.messages import Attach, Batch, LeafFenceReply, LeafFenceRequest
 from ridethrough.transport.node import ProtocolError
-from ridethrough.worker.dataflow.owners import SourceOwners
-from ridethrough.worker.dataflow.readings import WindowReadings
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW, DataPlane, make_batch
 from tests.epochs import RecordingLink

@@ -36,6 +36,7 @@ class RotationChoice(StrEnum):
 
 class KernelUser(StrEnum):
     PLACER = "placer"
+    WORKER = "worker"
     GATEWAY = "gateway"
     PRODUCER = "producer"
 
@@ -111,6 +112,8 @@ def compile_kernels(kind: Annotated[KernelUser, typer.Argument(help="The process
     match kind:
         case KernelUser.PLACER:
             from ridethrough.placer.planning.kernel_loading import load_kernels
+        case KernelUser.WORKER:
+            from ridethrough.worker.dataflow.tables.kernel_loading import load_kernels
         case KernelUser.GATEWAY:
             from ridethrough.gateway.kernels import load_kernels
         case KernelUser.PRODUCER:

@@ -65,7 +65,7 @@ fi
 if $compile; then
     for name in $processes; do
         kind=${name%%-*}
-        if [ "$kind" != worker ] && is_generated "$config_directory/$name"; then
+        if is_generated "$config_directory/$name"; then
             run_on_host runuser -u "ridethrough-$kind" -- \
                 env "NUMBA_CACHE_DIR=/var/cache/ridethrough-$name" "$executable" compile-kernels "$kind"
         fi

@@ -2,21 +2,29 @@
 
 from collections.abc import Mapping, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from pyroaring import BitMap, FrozenBitMap
 
-from ridethrough.model.arrays import compute_offsets, take_ranges
+from ridethrough.model.arrays import FloatArray, IndexArray, compute_offsets, take_ranges
 from ridethrough.model.data.result import build_statistics
 from ridethrough.model.data.summary import Summary, merge_provenances
 from ridethrough.model.encoding import ENCODER, compute_digest, make_decoder
 from ridethrough.operators.aggregate import merge_summaries
 from ridethrough.operators.interface import InputResult, OperatorContext, OperatorWindow, Readings, SourceMeans
-from ridethrough.operators.moments import SourceWindows
 
 # Two epochs add the same readings in different orders, so the last bits of their sums differ.
 IGNORED_MANTISSA_BITS = 22
+
+
+class SourceWindows(NamedTuple):
+    """The raw readings of several sources for one window."""
+
+    sources: IndexArray
+    counts: IndexArray  # source by metric
+    readings: FloatArray  # rows of a value and its offset in the window in nanoseconds; by source, metric and time
 
 
 class _EncodedInput(msgspec.Struct, array_like=True, gc=False):

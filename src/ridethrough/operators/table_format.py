@@ -9,7 +9,10 @@ A *record* is the partial of one group of aggregates: the RECORD_ header, the mo
 `summary.Moments`, entries, and source means. It covers every source upstream of the group in its epoch, except those
 that its entries exclude. So a record without exceptions has a fixed width, whatever the number of sources.
 
-`operators.moments` defines the moments. They are float64, the counts too, and all other words are int64.
+Each reading is a point: (value - minimum, 0), or (cosine, sine) for an angle. X_SUM and Y_SUM add the points, and
+SQUARES adds their squared distances from their mean. Differences from the minimum are exact where readings are close,
+so the variance of 1e9 +/- 1e-6 stays accurate through any number of merges. The moments are float64, the counts too,
+and all other words are int64.
 """
 
 import numpy as np

@@ -7,33 +7,33 @@ cache misses after an idle period are not included, so declared capacity must le
 import itertools
 import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from ridethrough.importers.cost_model import CostModel
-from ridethrough.model.compiled_graph import CompiledGraph, compile_graph
-from ridethrough.model.data.summary import Summary
+from ridethrough.model.compiled_graph import compile_graph
 from ridethrough.model.encoding import ENCODER, make_decoder
+from ridethrough.model.epoch import Deployment, Epoch, EpochRecord
 from ridethrough.model.graph import build_graph
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, Operator, Output, Pipeline, Source
-from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
+from ridethrough.operators import table_format as wire
 from ridethrough.operators.execution import Executor, build_context, build_definition, load_kind
 from ridethrough.operators.inputs import encode_input, unite_summaries
-from ridethrough.operators.moments import SourceWindows, reduce_sources
 from ridethrough.process.setup import retain_freed_memory
-from ridethrough.transport.messages import Batch
-from ridethrough.worker.dataflow.rows import decode_batch
+from ridethrough.transport.messages import RecordFrame, RowFrame
+from ridethrough.transport.node import Instant
+from ridethrough.worker.dataflow.tables.core import HostInput, TableDataflow
 
-WindowTask = Callable[[], None]
+WindowTask = Callable[[], object]
 
 _WARMUP_COUNT = 2
 _SAMPLE_COUNT = 15
 _SOURCE_COUNT = 4096
 _INPUT_COUNT = 32
 
-_BATCH_DECODER = make_decoder(Batch)
-_SUMMARY_DECODER = make_decoder(Summary)
+_FRAME_DECODER = make_decoder(RowFrame | RecordFrame)
 
 
 def measure_costs() -> CostModel:
@@ -71,37 +71,28 @@ def measure_tasks(*tasks: WindowTask) -> list[float]:
 
 def make_leaf_task(source_count: int) -> WindowTask:
     """Return a function that does a leaf's work for one window."""
-    graph = _make_graph(1, source_count)
-    frame = ENCODER.encode(_make_batch(graph))
-
-    def process_window() -> None:
-        ENCODER.encode(summarize_leaves(decode_batch(_BATCH_DECODER.decode(frame), graph).rows, graph))
-
-    return process_window
+    record = _make_record(1, source_count, ANOMALY_KIND)
+    return _make_table_task(record, 0, [_make_row_frame(record)])
 
 
 def make_aggregate_task(input_count: int) -> WindowTask:
     """Return a function that does an aggregate's work for one window."""
-    frames = _make_summary_frames(_make_graph(input_count, 16))
-
-    def process_window() -> None:
-        summaries = [_SUMMARY_DECODER.decode(frame) for frame in frames]
-        ENCODER.encode(merge_summaries(summaries, keep_source_means=True))
-
-    return process_window
+    record = _make_record(input_count, 16, AGGREGATE_KIND)
+    return _make_table_task(record, input_count, _make_record_frames(record))
 
 
 def make_classifier_task(input_count: int, sources_per_input: int) -> WindowTask:
     """Return a function that encodes, scores and commits one window."""
-    graph = _make_graph(input_count, sources_per_input)
-    frames = _make_summary_frames(graph)
-    spec, windows = graph.specs[input_count], itertools.count()
+    record = _make_record(input_count, sources_per_input, ANOMALY_KIND)
+    graph, merge_frames = record.graphs[b""], _make_table_task(record, input_count, _make_record_frames(record))
+    spec = graph.specs[input_count]
     executor = Executor(load_kind(spec.kind), build_context(build_definition(graph, spec)))
 
     def process_window() -> None:
-        inputs = {spec.input_names[leaf]: _SUMMARY_DECODER.decode(frame) for leaf, frame in enumerate(frames)}
+        items = merge_frames()
+        inputs = {spec.input_names[item.partial.operator]: item.partial.summary for item in items}
         summary = unite_summaries(list(inputs.values()), keep_source_means=False)
-        data = encode_input(next(windows), summary.covered, inputs, [])
+        data = encode_input(items[0].window, summary.covered, inputs, [])
         executor.evaluate_window(data)
         executor.commit_window(data)
 
@@ -119,32 +110,81 @@ def _round_cost(cost_us: float) -> float:
     return float(f"{max(cost_us, 0):.2g}")
 
 
-def _make_graph(leaf_count: int, sources_per_leaf: int) -> CompiledGraph:
-    """Return the graph of `leaf_count` leaves followed by one classifier over them."""
+def _make_record(leaf_count: int, sources_per_leaf: int, root_kind: str) -> EpochRecord:
+    """Return an epoch of `leaf_count` leaves and one root over them. Each operator has the slot of its own index."""
     leaves = [
         Operator(f"leaf-{leaf}", AGGREGATE_KIND, 1, tuple(f"sub-{leaf}-{index}" for index in range(sources_per_leaf)))
         for leaf in range(leaf_count)
     ]
     inputs = tuple(leaf.name for leaf in leaves)
-    classifier = Operator("classifier", ANOMALY_KIND, 1, inputs=inputs, parameters={"warmup_windows": _WARMUP_COUNT})
+    parameters = {"warmup_windows": _WARMUP_COUNT} if root_kind == ANOMALY_KIND else {}
+    root = Operator("root", root_kind, 1, inputs=inputs, parameters=parameters)
     pipeline = Pipeline(
         name="costs",
         window_ms=1000,
         deadline_ms=1000,
         sources=tuple(Source(name) for leaf in leaves for name in leaf.sources),
-        operators=(*leaves, classifier),
-        outputs=(Output(classifier.name),),
+        operators=(*leaves, root),
+        outputs=(Output(root.name),),
     )
-    return compile_graph(build_graph(pipeline))
+    slots = np.arange(leaf_count + 1)
+    epoch = Epoch(
+        number=1,
+        previous_digest=b"",
+        cause="",
+        created_ms=0,
+        detected_ms=None,
+        inventory_digest=b"",
+        deployments=(Deployment(pipeline.name, b"", b"", b"", 0, len(slots)),),
+        drained_targets=(),
+        cluster_names=("",),
+        capacities=slots[:1],
+        slot_offsets=np.array([0, len(slots)]),
+        incarnations=slots + 1,
+        addresses=slots.astype("S").tobytes(),
+        schedulable=slots >= 0,
+        relay_slots=slots[:0],
+        operator_slots=slots,
+    )
+    return EpochRecord(epoch, b"", b"", {b"": compile_graph(build_graph(pipeline))}, {})
 
 
-def _make_batch(graph: CompiledGraph) -> Batch:
-    count = graph.source_count
-    values, counts = np.random.default_rng(0).normal(size=(count, 1)), np.ones((count, 1), dtype=np.int64)
-    rows = reduce_sources(SourceWindows(np.arange(count), counts, np.zeros(count, dtype=np.bool_), values))
-    return Batch(0, graph.schema_digest, 0, rows.tobytes())
+def _start_worker(record: EpochRecord, slot: int) -> TableDataflow:
+    worker = TableDataflow(slot + 1)
+    worker.activate_epochs([record], slot, Instant(0, 0))
+    return worker
 
 
-def _make_summary_frames(graph: CompiledGraph) -> list[bytes]:
-    summaries = summarize_leaves(decode_batch(_make_batch(graph), graph).rows, graph)
-    return [ENCODER.encode(summary) for _, summary in summaries]
+def _make_row_frame(record: EpochRecord) -> RowFrame:
+    """Return one reading of every source, from an owner with a later epoch."""
+    graph = record.graphs[b""]
+    rows = np.zeros((graph.source_count, wire.compute_row_width(1, has_angles=False)))
+    rows.view(np.int64)[:, 0], rows[:, 1 + wire.ROW_COUNT] = np.arange(len(rows)), 1
+    rows[:, 1 + wire.ROW_SUM : 1 + wire.ROW_SQUARES] = np.random.default_rng(0).normal(size=(len(rows), 1))
+    return RowFrame(1, record.epoch.number + 1, graph.schema_digest, 0, rows.tobytes())
+
+
+def _make_record_frames(record: EpochRecord) -> list[RecordFrame]:
+    rows, frames = _make_row_frame(record), []
+    for slot in range(len(record.epoch.operator_slots) - 1):
+        worker = _start_worker(record, slot)
+        worker.accept_rows(rows, Instant(0, 0))
+        frames += [frame for _, frame, _ in worker.collect_emission(Instant(0, 0))[0]]
+    return frames
+
+
+def _make_table_task(
+    record: EpochRecord, slot: int, frames: Sequence[RowFrame | RecordFrame]
+) -> Callable[[], list[HostInput]]:
+    """Return a function that decodes `frames` as those of the next window, merges them, and encodes the output."""
+    worker, windows, encoded = _start_worker(record, slot), itertools.count(), list(map(ENCODER.encode, frames))
+
+    def process_window() -> list[HostInput]:
+        now = Instant(window := next(windows), window)
+        for frame in (replace(_FRAME_DECODER.decode(data), window=window) for data in encoded):
+            (worker.accept_rows if isinstance(frame, RowFrame) else worker.accept_records)(frame, now)
+        emitted, host_inputs, _ = worker.collect_emission(now)
+        ENCODER.encode([frame for _, frame, _ in emitted])
+        return host_inputs
+
+    return process_window

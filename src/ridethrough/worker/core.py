@@ -62,12 +62,11 @@ class WorkerCore:
     def advance(self, now: Instant) -> float:
         is_heartbeat_due = now.monotonic >= self.control.next_heartbeat_time
         control_time = self.control.advance(now)
-        is_maintenance_due = is_heartbeat_due and (now.monotonic >= self._maintenance_time or self.operators.replicas)
-        if is_maintenance_due or now.monotonic >= self._dataflow.silence_report_time:
+        if is_heartbeat_due and (now.monotonic >= self._maintenance_time or self.operators.replicas):
             self._run_maintenance(now)
         if now.monotonic >= self._work_time or self.operators.replicas:  # whose processes wake this one too
-            self._work_time = min(self._dataflow.pacer.advance(now), self._dataflow.advance(now))
-        return min(control_time, self._dataflow.silence_report_time, self._work_time)
+            self._work_time = self._dataflow.advance(now)
+        return min(control_time, self._work_time)
 
     def _run_maintenance(self, now: Instant) -> None:
         self._maintenance_time = min(self._dataflow.expire_windows(now), now.monotonic + MAX_MAINTENANCE_INTERVAL)

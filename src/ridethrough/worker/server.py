@@ -12,6 +12,7 @@ from ridethrough.transport.messages import Register
 from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.config import WorkerConfig
 from ridethrough.worker.core import WorkerCore
+from ridethrough.worker.dataflow.tables.kernel_loading import load_kernels
 from ridethrough.worker.operator_host.host import OperatorHost
 from ridethrough.worker.operator_host.processes import ForkLauncher
 
@@ -40,6 +41,7 @@ def run_worker(config: WorkerConfig) -> None:
     host = config.advertised_host or split_address(config.listen)[0]
     if host in ("0.0.0.0", "::"):
         raise InvalidInputError(f"listen is {config.listen!r}, so advertised_host must name this machine")
+    load_kernels()
     if config.metrics_listen is not None:
         from ridethrough.worker.metrics import serve_metrics
 

@@ -1,13 +1,13 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from ridethrough.worker.dataflow.rows import decode_batch
 
 from ridethrough.client.producer import router
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.operators.moments import HAS_RAW
 from ridethrough.transport.messages import Batch
 from ridethrough.transport.node import Instant
-from ridethrough.worker.dataflow.rows import decode_batch
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
 from tests.pipelines import make_pipeline

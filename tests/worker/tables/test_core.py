@@ -151,8 +151,7 @@ def test_a_new_subscriber_gets_the_open_windows():
     plane = start_plane(views := make_epoch())
     deliver_frames(plane, create_all_frames(views))
     plane.partials.clear()
-    plane.workers["0"].resend_output(ROOT)
-    plane.run_until(1.0)
+    deliver_frames(plane, [item[:2] for item in plane.workers["0"].list_output_frames(ROOT, plane.now)])
     assert plane.get_result().coverage == 1
 
 

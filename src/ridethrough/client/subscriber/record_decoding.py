@@ -129,6 +129,18 @@ class RecordDecoder:
         )
         if len(absent := indices[kinds == wire.ABSENT]):
             unreported |= self._find_sources(np.isin(self._groups, absent).nonzero()[0]) & scope
+        annotations = self._annotate_sources(unreported, silent, incomplete, below_rate, ownership)
+        return scope - unreported - silent - incomplete, annotations
+
+    def annotate_absent(self, operators: list[int], ownership: Ownership | None = None) -> BitMap:
+        """Return the annotations for the sources upstream of `operators`, from which nothing has arrived."""
+        unreported = BitMap().union(*map(self._get_scope, operators))
+        return self._annotate_sources(unreported, EMPTY_BITMAP, EMPTY_BITMAP, EMPTY_BITMAP, ownership or self.ownership)
+
+    def _annotate_sources(
+        self, unreported: BitMap, silent: BitMap, incomplete: BitMap, below_rate: BitMap, ownership: Ownership
+    ) -> BitMap:
+        source_count = self._graph.source_count
         unreachable = BitMap().union(*(group.sources & unreported for group in ownership.groups))
         silent_leaves = self._graph.find_edges(convert_bitmap(silent | (unreported - unreachable)))[1]
         annotated = {
@@ -137,5 +149,4 @@ class RecordDecoder:
             Annotation.UNREACHABLE: convert_bitmap(unreachable),
             Annotation.SILENT_LEAF: silent_leaves,
         }
-        annotations = np.concatenate([values + annotation * source_count for annotation, values in annotated.items()])
-        return scope - unreported - silent - incomplete, _convert_indices(annotations)
+        return _convert_indices(np.concatenate([values + key * source_count for key, values in annotated.items()]))

@@ -8,7 +8,7 @@ import msgspec
 from pyroaring import BitMap
 
 # The count, SUM, MINIMUM, MAXIMUM, SQUARES, the sum of the sources' means, X_SUM, and for an angle only, Y_SUM.
-# `operators.moments` defines the capitalized ones.
+# `operators.table_format` defines the capitalized ones.
 Moments = tuple[float, ...]
 
 

@@ -94,7 +94,7 @@ class NodeRunner:
         run_gateway(msgspec.structs.replace(config, peer_listen=f"{self.config.listen_host}:{node.ports['frames']}"))
 
     def _run_placer(self, node: NodeSpec) -> None:
-        # Imported after the fork: Numba and aiohttp would enlarge the page tables that every worker copies.
+        # Imported after the fork: the solver and aiohttp would enlarge the page tables that every worker copies.
         from ridethrough.placer.launcher import run_placer
         from ridethrough.store.etcd.api import EtcdApi
         from ridethrough.testbed.faults.http import create_client_middleware, create_server_middleware

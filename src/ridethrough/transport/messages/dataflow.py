@@ -45,7 +45,6 @@ class Partial(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int
     stage: Stage
     summary: Summary
-    operator_count: int = 1  # above 1 for a fused group, which reports under the index of one of these operators
 
 
 class Partials(DataMessage, frozen=True):

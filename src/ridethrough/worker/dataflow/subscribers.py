@@ -1,7 +1,7 @@
 """The subscriptions that a worker serves. Performs no I/O."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ridethrough.transport.messages import Subscribe
@@ -21,6 +21,7 @@ class _Entry:
 class SubscriberTable:
     def __init__(self) -> None:
         self._entries: dict[int, _Entry] = {}  # by the subscriber's incarnation
+        self._subscribers: dict[tuple[str, str], list[int]] | None = None  # by pipeline and output; None if outdated
 
     def record_subscription(self, subscriber: int, message: Subscribe) -> frozenset[str]:
         """Return the outputs whose open windows must be sent to `subscriber`."""
@@ -28,10 +29,16 @@ class SubscriberTable:
         if previous is not None and message.sequence <= previous.sequence:
             return frozenset()
         entry = self._entries[subscriber] = _Entry(message.sequence, message.pipeline, frozenset(message.outputs))
+        self._subscribers = None
         return entry.outputs.difference(previous.outputs if previous else ()).union(message.renewed_outputs)
 
-    def list_subscriptions(self, pipeline: str) -> Iterator[tuple[int, frozenset[str]]]:
-        return ((key, entry.outputs) for key, entry in self._entries.items() if entry.pipeline == pipeline)
+    def list_subscribers(self, pipeline: str, output: str) -> list[int]:
+        if self._subscribers is None:
+            self._subscribers = {}
+            for subscriber, entry in self._entries.items():
+                for name in entry.outputs:
+                    self._subscribers.setdefault((entry.pipeline, name), []).append(subscriber)
+        return self._subscribers.get((pipeline, output), [])
 
     def remove_expired(self, has_direct_link: Callable[[int], object], now: float) -> None:
         for subscriber, entry in list(self._entries.items()):
@@ -39,3 +46,4 @@ class SubscriberTable:
             entry.expiry = math.inf if has_direct_link(subscriber) else min(entry.expiry, timeout)
             if now >= entry.expiry:
                 del self._entries[subscriber]
+                self._subscribers = None

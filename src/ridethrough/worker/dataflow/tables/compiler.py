@@ -44,6 +44,7 @@ class Table:
     schedule: WindowSchedule
     parts: list[PipelinePart]
     destinations: list[Destination]
+    output_records: dict[OutputDestination, int]
     nodes: IntArray  # inputs precede their consumers
     records: IntArray
     edges: IntArray
@@ -163,7 +164,7 @@ class _TableBuilder:
                 consumers[child].append(node)
 
         destinations: dict[Destination, int] = {}
-        routes, output_size = [], 0
+        routes, output_records, output_size = [], {}, 0
         for index, (operator, group) in enumerate(groups.items()):
             graph, offset = group.graph, first_record_offset + index * layout.RECORD_STATE_WIDTH
             has_means = graph.needs_source_means.item(group.index)
@@ -179,12 +180,15 @@ class _TableBuilder:
             state_size, output_size = state_size + size, output_size + size * len(group.destinations)
             for destination, uses_means in group.destinations.items():
                 routes.append((destinations.setdefault(destination, len(destinations)), index, uses_means))
+                if isinstance(destination, OutputDestination):
+                    output_records[destination] = index
         return Table(
             self._record,
             self._index,
             self._schedule,
             self._parts,
             list(destinations),
+            output_records,
             np.array(nodes, np.int64).reshape(-1, layout.NODE_WIDTH),
             np.array(records, np.int64),
             edges,

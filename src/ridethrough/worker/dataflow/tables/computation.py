@@ -9,8 +9,8 @@ from ridethrough.model.arrays import IntArray, compute_offsets, take_ranges
 from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.operators import table_format as wire
-from ridethrough.operators.moments import SourceWindows
-from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
+from ridethrough.operators.inputs import SourceWindows
+from ridethrough.transport.messages import RecordFrame, RowFrame
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.dataflow.tables import kernels, layout
 from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
@@ -120,14 +120,16 @@ class Computation:
             start = end
         return emitted
 
-    def mark_for_resend(self, destination: Destination) -> None:
-        """Emit again each record that has been sent to `destination`."""
+    def read_record(self, record: int) -> bytes:
+        """Return the latest data of the table's `record` without its source means, or nothing if it has none yet."""
         table = self.runner.table
-        if destination in table.destinations:
-            routes = table.routes[table.routes[:, layout.ROUTE_DESTINATION] == table.destinations.index(destination)]
-            offsets = table.records[routes[:, layout.ROUTE_RECORD], layout.STATE_OFFSET]
-            self.state[offsets + layout.IS_UNSENT] = self.state[offsets + layout.SEQUENCE] > 0
-            self.change = layout.READY
+        if not self.state[table.records[record, layout.STATE_OFFSET] + layout.SEQUENCE]:
+            return b""
+        data = self.state[table.records[record, layout.DATA_OFFSET] :]
+        fixed_width = wire.RECORD_HEADER_WIDTH + len(table.is_angle) * wire.MOMENT_WIDTH
+        data = data[: fixed_width + data[wire.RECORD_ENTRY_COUNT]].copy()
+        data[wire.RECORD_MEAN_COUNT] = 0
+        return data.tobytes()
 
     def list_raw_readings(self, operator: int, frames: Sequence[RowFrame]) -> list[SourceWindows]:
         """Return the readings that the leaf `operator` of the epoch covers. `frames` are its pipeline's, by number."""
@@ -147,6 +149,5 @@ class Computation:
             selected, lengths = firsts[is_counted], counts.sum(axis=1)
             readings = np.frombuffer(frames[number].raw).reshape(-1, 2)
             readings = take_ranges(readings, compute_offsets(lengths)[selected], lengths[selected])
-            is_below_rate = rows[selected, 0] & wire.ROW_BELOW_RATE != 0
-            parts.append(SourceWindows(sources[is_counted], counts[selected], is_below_rate, readings))
+            parts.append(SourceWindows(sources[is_counted], counts[selected], readings))
         return parts

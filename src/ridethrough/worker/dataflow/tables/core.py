@@ -22,11 +22,10 @@ from ridethrough.model.data.result import convert_sources
 from ridethrough.model.epoch import Deployment, EpochRecord
 from ridethrough.model.epoch.owners import Fence, Ownership
 from ridethrough.model.window_schedule import WindowSchedule
-from ridethrough.operators.moments import SourceWindows
+from ridethrough.operators.inputs import SourceWindows
 from ridethrough.operators.table_format import INDEX_MASK, WORD_BYTES, compute_row_width
 from ridethrough.transport.backlog import Backlog
-from ridethrough.transport.messages import Partial
-from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
+from ridethrough.transport.messages import Partial, RecordFrame, RowFrame
 from ridethrough.transport.node import Instant, ProtocolError
 from ridethrough.worker.dataflow.tables import layout
 from ridethrough.worker.dataflow.tables.compiler import HostDestination, OutputDestination, compile_tables
@@ -80,7 +79,7 @@ class TableDataflow:
         self._incarnation, self._max_state_bytes = incarnation, max_state_bytes
         self._epoch = 0
         self._placements: list[bytes] = []  # the digests of the current ones
-        self._round_trip = 0.0
+        self.round_trip = 0.0
         self._commits: list[list[TableRunner]] = []  # the last one is current
         self._runners: dict[tuple[bytes, int], TableRunner] = {}  # by placement digest and table index
         self._schemas: dict[bytes, _Schema] = {}
@@ -90,6 +89,10 @@ class TableDataflow:
         self._backlog: Backlog[RowFrame | RecordFrame] = Backlog()
         self._state_bytes = 0
         self._expiry_time = math.inf  # in Unix seconds
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._runners
 
     def activate_epochs(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
         """Run the epochs of one commit, the primary last. `slot` is None if this worker takes none of their operators.
@@ -104,7 +107,7 @@ class TableDataflow:
         self._accept_backlog(now)
 
     def set_round_trip(self, round_trip: float) -> None:
-        self._round_trip = round_trip
+        self.round_trip = round_trip
         for runner in self._runners.values():
             runner.schedule = replace(runner.schedule, round_trip=round_trip)
 
@@ -167,12 +170,23 @@ class TableDataflow:
                 sources = sources - counted
         return tuple(fences)
 
-    def resend_output(self, destination: OutputDestination) -> None:
-        """Emit the output's open windows again, for a new subscriber."""
-        for runner in self._runners.values():
-            for computation in runner.computations.values():
-                computation.mark_for_resend(destination)
-                self._pending[computation] = None
+    def list_output_frames(self, destination: OutputDestination, now: Instant) -> list[OutgoingFrame]:
+        """Return the output's latest record of each open window, for a new subscriber."""
+        return [
+            (destination, RecordFrame(self._incarnation, *runner.frame_header, window, data), runner.schedule)
+            for runner in self._runners.values()
+            if (record := runner.table.output_records.get(destination)) is not None
+            for window, computation in runner.computations.items()
+            if runner.schedule.is_window_open(window, now.wall) and (data := computation.read_record(record))
+        ]
+
+    def expire_windows(self, now: Instant) -> float:
+        """Free what has expired, and return the Unix time at which the next epoch has drained."""
+        if now.wall >= self._expiry_time:
+            self._expire_windows(now.wall)
+        self._backlog.remove_expired(now.monotonic)
+        runners = [runner for runner in self._runners.values() if runner.last_window < math.inf]
+        return min((runner.schedule.get_deadline(int(runner.last_window)) for runner in runners), default=math.inf)
 
     def collect_emission(self, now: Instant) -> tuple[list[OutgoingFrame], list[HostInput], float]:
         """Return what is ready, and the monotonic time of the next flush. Call this after each group of frames.
@@ -181,7 +195,6 @@ class TableDataflow:
         """
         if now.wall >= self._expiry_time:
             self._expire_windows(now.wall)
-            self._backlog.remove_expired(now.monotonic)
         frames: list[OutgoingFrame] = []
         host_inputs, next_time, pending = [], math.inf, self._pending
         for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
@@ -220,7 +233,7 @@ class TableDataflow:
                 runner.last_window = -math.inf
         self._commits = [*self._commits[-MAX_DRAINING_COMMITS:], runners]
         self._runners |= {runner.frame_header[1:]: runner for runner in runners}
-        self.set_round_trip(self._round_trip)
+        self.set_round_trip(self.round_trip)
         self._adopt_ownership(records[-1])
         for runner in runners:
             for part in runner.table.parts:

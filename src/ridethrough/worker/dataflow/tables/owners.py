@@ -7,7 +7,7 @@ from pyroaring import BitMap
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
-from ridethrough.model.epoch.owners import Ownership
+from ridethrough.model.epoch.owners import InputKind, OwnerGroup, Ownership
 from ridethrough.worker.dataflow.tables.layout import OWNER_BITS
 
 MAX_RANK = OWNER_BITS - 3  # further replicas share a bit, so a source may be final before the last of them reports
@@ -32,17 +32,23 @@ def find_fenced_sources(ownership: Ownership, start_ns: int) -> BitMap:
     return BitMap().union(*(fence.sources & group.sources for fence, group in pairs))
 
 
+def _count_replicas(group: OwnerGroup) -> int:
+    """A sender that asserts redundancy has a second owner, whose claim may be pending."""
+    is_asserted = group.input.is_redundant and group.input.kind in (InputKind.PRODUCER, InputKind.HTTP)
+    return max(len(group.owners), 1 + is_asserted)
+
+
 def compile_owner_masks(ownership: Ownership, edge_sources: IntArray) -> dict[int, IntArray]:
     """Return, for each owner of one of `edge_sources`, a mask for each edge."""
     local, masks = BitMap(convert_sources(edge_sources)), dict[int, IntArray]()
     forwarded = BitMap().union(*(group.sources & local for group in ownership.groups if not group.owners))
-    replica_sets = [(group.sources & local, group.owners) for group in ownership.groups]
+    replica_sets = [(group.sources & local, group.owners, _count_replicas(group)) for group in ownership.groups]
     # Only one of a shard's owners sends rows, so none waits for another.
-    replica_sets += [(shard.sources & forwarded, (owner,)) for shard in ownership.shards for owner in shard.owners]
-    for sources, owners in replica_sets:
+    replica_sets += [(shard.sources & forwarded, (owner,), 1) for shard in ownership.shards for owner in shard.owners]
+    for sources, owners, replica_count in replica_sets:
         if sources and owners:
             is_owned = np.isin(edge_sources, convert_bitmap(sources))
-            all_bits = (2 << min(len(owners) - 1, MAX_RANK)) - 1
+            all_bits = (2 << min(replica_count - 1, MAX_RANK)) - 1
             for rank, owner in enumerate(owners):
                 mask = masks.setdefault(owner, np.zeros(len(edge_sources), np.int64))
                 mask[is_owned] = 1 << min(rank, MAX_RANK) | all_bits << OWNER_BITS
