@@ -100,7 +100,7 @@ def test_compilation_uses_the_user_and_cache_of_each_unit_and_changes_no_service
     site.configure_hosts(renew_certificates=True)
     _, *commands = site.stage_host(HOST, "--compile")
     assert read_installed_files(site) == files
-    for kind, (_, _, user, _, _, cache, *command) in zip(("gateway", "worker", "placer"), commands, strict=True):
+    for kind, (_, _, user, _, _, cache, *command) in zip(("worker", "gateway", "placer"), commands, strict=True):
         unit = (site.output_directory / "hosts" / HOST / f"ridethrough-{kind}.service").read_text()
         assert f"User={user}\n" in unit and f"Environment={cache} " in unit
         assert command == [EXECUTABLE, "compile-kernels", kind]

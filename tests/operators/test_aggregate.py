@@ -1,19 +1,36 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from ridethrough.model.data.result import build_statistics
-from ridethrough.operators.aggregate import merge_summaries, summarize_leaves
-from ridethrough.operators.moments import SourceWindows, reduce_sources
-from tests.pipelines import make_graph
+from ridethrough.model.pipeline import Output
+from ridethrough.operators.aggregate import merge_summaries
+from tests.pipelines import make_pipeline
+from tests.table_plane import (
+    START_NS,
+    START_TIME,
+    TablePlane,
+    TableProducer,
+    compile_version,
+    make_ownership,
+    make_views,
+)
 
 
-def summarize_sources(graph, sources, counts, values):
-    windows = SourceWindows(
-        np.array(sources), np.array(counts), np.zeros(len(sources), bool), np.array(values)[:, None]
-    )
-    return merge_summaries(
-        [summary for _, summary in summarize_leaves(reduce_sources(windows, graph.is_angle), graph)], False
-    )
+def summarize_sources(pipeline, sources, counts, values):
+    """Merge the summaries that the tables compute for the leaves. `values` are ordered by source and metric."""
+    leaves, counts = pipeline.operators[:-2], np.array(counts)
+    version = compile_version(replace(pipeline, operators=leaves, outputs=tuple(Output(leaf.name) for leaf in leaves)))
+    views = make_views([version], [0] * len(leaves), [make_ownership("grid", {(1,): range(len(pipeline.sources))})])
+    plane, producer = TablePlane(views), TableProducer(views[0], 1)
+    producer.set_watermark(START_NS, producer.indices, START_TIME)
+    segments = np.split(np.array(values, float), counts.cumsum()[:-1])
+    for (row, metric), segment in zip(np.ndindex(counts.shape), segments, strict=True):
+        columns = np.full(len(segment), sources[row]), START_NS + np.arange(len(segment)), segment
+        producer.reducer.add_readings(*columns, metric, START_TIME)
+    plane.queue += producer.set_watermark(START_NS + 10**9, producer.indices, START_TIME + 1)
+    plane.run_until(1.0)
+    return merge_summaries([partials[-1][1].summary for partials in plane.partials.values()], False)
 
 
 @pytest.mark.parametrize("metrics", [("value",), ("power", "frequency", "voltage")])
@@ -23,7 +40,7 @@ def test_merged_statistics_equal_those_of_all_readings(metrics, seed):
     sources = rng.permutation(35)[:30]
     counts = rng.integers(1, 40, (len(sources), len(metrics)))
     values = rng.normal(1e6, 1e-3, counts.sum())  # a sum of squares would lose the whole variance
-    summary = summarize_sources(make_graph(5, 7, metrics=metrics), sources, counts, values)
+    summary = summarize_sources(make_pipeline(5, 7, metrics=metrics), sources, counts, values)
     assert set(summary.covered) == set(sources.tolist())
     segments = np.split(values, counts.cumsum()[:-1])
     for index, metric in enumerate(metrics):
@@ -36,16 +53,16 @@ def test_merged_statistics_equal_those_of_all_readings(metrics, seed):
 
 
 def test_an_overlapping_input_is_left_out_whole():
-    graph = make_graph(1, 4)
-    larger = summarize_sources(graph, [0, 1, 2], [[1], [1], [1]], [1.0, 2.0, 4.0])
-    smaller = summarize_sources(graph, [2, 3], [[1], [1]], [4.0, 8.0])
+    pipeline = make_pipeline(1, 4)
+    larger = summarize_sources(pipeline, [0, 1, 2], [[1], [1], [1]], [1.0, 2.0, 4.0])
+    smaller = summarize_sources(pipeline, [2, 3], [[1], [1]], [4.0, 8.0])
     merged = merge_summaries([smaller, larger], False)
     assert (list(merged.covered), merged.moments[0][:2]) == ([0, 1, 2], (3, 7.0))
 
 
 def compute_statistics(values, **fields):
     """Merge `values` as 2 leaves of 2 sources."""
-    summary = summarize_sources(make_graph(**fields), range(4), [[len(values) // 4]] * 4, values)
+    summary = summarize_sources(make_pipeline(**fields), range(4), [[len(values) // 4]] * 4, values)
     return build_statistics(("value",), summary.moments)["value"]
 
 

@@ -7,13 +7,17 @@ from collections import defaultdict
 import numpy as np
 from pyroaring import BitMap
 
+from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.config import Role
-from ridethrough.model.encoding import compute_digest, decompress
-from ridethrough.model.epoch import UNASSIGNED, decode_epoch
+from ridethrough.model.encoding import compute_digest, decode_blob, decompress
+from ridethrough.model.epoch import UNASSIGNED, EpochRecord, decode_epoch
+from ridethrough.model.fused_graph import NO_GROUP, fuse_operators
+from ridethrough.operators import table_format as wire
 from ridethrough.testbed.history import observation, records
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.transport.delivery.envelope import open_envelope
-from ridethrough.transport.messages import Envelope, EpochUpdate, Partials
+from ridethrough.transport.messages import Envelope, EpochUpdate, Partials, RecordFrame
 from ridethrough.transport.node import ProtocolError
 from tests.epochs import PlainKeychain
 from tests.simulation.scheduler import START_WALL_TIME
@@ -65,6 +69,8 @@ class Monitor(logging.Handler):
         self.on_time_coverages = defaultdict(dict)  # by the subscriber's host name, then window
         self._scheduler = scheduler
         self._sent_coverage = defaultdict(BitMap)  # by epoch number, pipeline, window and operator
+        self._graphs = {}  # by digest
+        self._decoders = {}  # by placement digest and pipeline
         self._refused_sources = defaultdict(set)  # by pipeline, window, and metric or None for all
 
     def trace_event(self, description):
@@ -102,6 +108,9 @@ class Monitor(logging.Handler):
             self.report_violation(Promise.EPOCH_DURABILITY, message)
         if not has_blobs(values, epoch):
             self.report_violation(Promise.EPOCH_DURABILITY, f"the store lacks a blob of epoch {epoch.number}")
+        for digest in {deployment.graph_digest for deployment in epoch.deployments} - self._graphs.keys():
+            if blob := values.get(f"blobs/{digest.hex()}/0"):
+                self._graphs[digest] = decode_blob(blob, CompiledGraph)
         # An ownership epoch's results may combine the partials of its predecessor.
         origin = epoch if epoch.placement.number == epoch.number else self.epochs[epoch.previous_digest]
         if _describe_placement(epoch) != _describe_placement(origin):
@@ -132,14 +141,30 @@ class Monitor(logging.Handler):
             for content in contents if sender == process.identity.incarnation else ():
                 self.observe_message(process, content)
         elif type(message) is Partials and (epoch := self.epochs.get(message.epoch_digest)):
-            slots = epoch.operator_slots[epoch.find_deployment(message.pipeline).operators]
             for partial in message.partials:
-                slot = slots[partial.operator]
-                if slot == UNASSIGNED or epoch.incarnations[slot] != process.identity.incarnation:
-                    description = f"{process.host.name} ran operator {partial.operator} of epoch {epoch.number}"
-                    self.report_violation(Promise.EXACTLY_ONCE, f"{description}, which assigns it to slot {slot}")
-                key = epoch.number, message.pipeline, message.window, partial.operator
-                self._sent_coverage[key] |= partial.summary.covered
+                self._observe_partial(process, epoch, epoch.find_deployment(message.pipeline), message.window, partial)
+        elif type(message) is RecordFrame and (epoch := self.epochs.get(message.epoch_digest)):
+            for deployment, partial in self._decode_records(epoch, message):
+                self._observe_partial(process, epoch, deployment, message.window, partial)
+
+    def _decode_records(self, epoch, frame):
+        """Yield each record's deployment and partial."""
+        words = np.frombuffer(frame.records, np.int64)
+        metric_count = len(self._graphs[epoch.deployments[frame.table].graph_digest].metrics)
+        while len(words):
+            size = wire.RECORD_HEADER_WIDTH + metric_count * wire.MOMENT_WIDTH + words[wire.RECORD_ENTRY_COUNT]
+            record, words = np.split(words, [size + words[wire.RECORD_MEAN_COUNT] * (1 + metric_count)])
+            *_, deployment = (item for item in epoch.deployments if item.operator_offset <= record[0])
+            decoder = RecordDecoder(EpochRecord(epoch, b"", frame.epoch_digest, self._graphs, {}), deployment)
+            decoder = self._decoders.setdefault((frame.epoch_digest, deployment.name), decoder)
+            yield deployment, *decoder.decode_records(record.tobytes())
+
+    def _observe_partial(self, process, epoch, deployment, window, partial):
+        slot = epoch.operator_slots[deployment.operators][partial.operator]
+        if slot == UNASSIGNED or epoch.incarnations[slot] != process.identity.incarnation:
+            description = f"{process.host.name} ran operator {partial.operator} of epoch {epoch.number}"
+            self.report_violation(Promise.EXACTLY_ONCE, f"{description}, which assigns it to slot {slot}")
+        self._sent_coverage[epoch.number, deployment.name, window, partial.operator] |= partial.summary.covered
 
     def observe_result(self, observer, result):
         window = result.window_start_ms // (result.window_end_ms - result.window_start_ms)
@@ -171,10 +196,8 @@ class Monitor(logging.Handler):
         for child in children.tolist():
             computed = self._find_computed_sources(view, window, child)
             if slots[child] != slots[operator]:
-                # Sibling leaves on one worker may report together, under the index of the first.
-                siblings = children[(slots[children] == slots[child]) & (graph.leaf_sizes[children] > 0)]
-                senders = (child, siblings.min()) if graph.leaf_sizes[child] else (child,)
-                keys = [(epoch.placement.number, view.deployment.name, window, sender) for sender in senders]
-                computed &= BitMap.union(*(self._sent_coverage[key] for key in keys))
+                group = fuse_operators(graph, slots).groups.item(child)  # siblings on one worker may share a record
+                sender = child if group == NO_GROUP else group
+                computed &= self._sent_coverage[epoch.placement.number, view.deployment.name, window, sender]
             sources |= computed
         return sources

@@ -1,10 +1,10 @@
 """Each test removes one safeguard from the production code and expects the simulation to report the violation."""
 
+import contextlib
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from pyroaring import BitMap
-from ridethrough.worker.dataflow.readings import WindowReadings
 
 from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.sealer import WindowSealer
@@ -12,7 +12,6 @@ from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
 from ridethrough.gateway.connectors.http.submission import HttpInput
 from ridethrough.gateway.membership import Membership
-from ridethrough.operators import aggregate
 from ridethrough.placer.detection.membership import MembershipPolicy
 from ridethrough.placer.detection.startup import StartupGuard
 from ridethrough.placer.epochs.log import HEAD_KEY, EpochLog
@@ -21,8 +20,10 @@ from ridethrough.solver.repair import context
 from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
 from ridethrough.transport.feed import EpochFeed
-from ridethrough.worker.dataflow.computation import Computation
-from ridethrough.worker.dataflow.core import Dataflow
+from ridethrough.transport.node import ProtocolError
+from ridethrough.worker.dataflow.tables import layout
+from ridethrough.worker.dataflow.tables.computation import Computation
+from ridethrough.worker.dataflow.tables.core import TableDataflow
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Fault, Schedule, draw_schedule
@@ -113,43 +114,40 @@ def test_restored_placers_that_do_not_wait_for_a_worker_reuse_an_epoch_number(mo
 
 
 def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_violation):
-    add_batch = WindowReadings.add_batch
+    merge_rows = Computation.merge_rows
 
-    def add_every_copy(readings, *arguments):
-        readings._complete.sources = BitMap()
-        return add_batch(readings, *arguments)
+    def merge_every_copy(computation, *arguments):
+        edge_words = computation.state[: len(computation.runner.table.edges)]
+        previous, edge_words[:] = edge_words.copy(), edge_words & ~(layout.EDGE_KIND_MASK << layout.EDGE_KIND_SHIFT)
+        merge_rows(computation, *arguments)
+        np.maximum(edge_words, previous, out=edge_words)
 
-    monkeypatch.setattr(WindowReadings, "add_batch", add_every_copy)
-    monkeypatch.setattr(aggregate, "select_disjoint", list)
+    monkeypatch.setattr(Computation, "merge_rows", merge_every_copy)
     expect_violation(Promise.EXACTLY_ONCE, "count of")
 
 
 def test_without_fencing_a_result_mixes_epochs(monkeypatch, expect_violation):
-    accept_partials = Dataflow.accept_partials
+    accept_records = TableDataflow.accept_records
 
-    def accept_in_every_epoch(dataflow, message, now):
-        for assignment in dataflow._assignments.values():
-            if assignment.pipeline == message.pipeline:
-                accept_partials(
-                    dataflow, replace(message, epoch=assignment.epoch, epoch_digest=assignment.epoch_digest), now
-                )
+    def accept_in_every_epoch(tables, frame, now):
+        for runner in list(tables._runners.values()):
+            epoch, digest, _ = runner.frame_header
+            for sender in set(runner.table.records[:, layout.SENDER].tolist()) - {0, -1}:
+                with contextlib.suppress(ProtocolError):
+                    accept_records(tables, replace(frame, incarnation=sender, epoch=epoch, epoch_digest=digest), now)
 
-    def accept_from_any_incarnation(computation, partial, incarnation):
-        for consumer in computation.assignment.consumers_by_input.get(partial.operator, ()):
-            computation._set_input(consumer, partial)
-
-    monkeypatch.setattr(Dataflow, "accept_partials", accept_in_every_epoch)
-    monkeypatch.setattr(Computation, "accept_partial", accept_from_any_incarnation)
+    monkeypatch.setattr(TableDataflow, "accept_records", accept_in_every_epoch)
     expect_violation(Promise.FAILOVER, "from another epoch")
 
 
 def test_without_the_schema_digest_an_update_relabels_sources(monkeypatch, expect_violation):
-    accept_batch = Dataflow.accept_batch
+    accept_rows = TableDataflow.accept_rows
 
-    def accept_under_any_schema(dataflow, batch, now):
-        accept_batch(dataflow, replace(batch, schema_digest=next(reversed(dataflow._graphs), b"")), now)
+    def accept_under_any_schema(tables, frame, now):
+        with contextlib.suppress(ProtocolError):
+            accept_rows(tables, replace(frame, schema_digest=next(reversed(tables._schemas), b"")), now)
 
-    monkeypatch.setattr(Dataflow, "accept_batch", accept_under_any_schema)
+    monkeypatch.setattr(TableDataflow, "accept_rows", accept_under_any_schema)
     expect_violation(Promise.EXACT_COVERAGE, "sum of", repeat_fault("update_pipeline"))
 
 

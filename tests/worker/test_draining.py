@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from ridethrough.transport.feed import encode_update
-from ridethrough.transport.messages import Partials
-from ridethrough.worker.dataflow.core import MAX_DRAINING_EPOCHS
+from ridethrough.transport.messages import RecordFrame
+from ridethrough.worker.dataflow.tables.core import MAX_DRAINING_COMMITS
 from tests.dataplane import WINDOW, DataPlane
 from tests.epochs import RecordingLink, replace_epoch_fields, reverse_sources
 from tests.pipelines import make_pipeline
@@ -43,8 +43,8 @@ def move_operators(slots, successor_slots, capacity=10**6, epoch_count=1, number
 
 def list_sent_partials(plane, epoch):
     """Return the window, counted from the first, and the operator of each partial of `epoch` from worker 0."""
-    messages = [item for item in plane.list_delivered(Partials) if (item.epoch, item.incarnation) == (epoch, 1)]
-    return {(message.window - WINDOW, partial.operator) for message in messages for partial in message.partials}
+    messages = [item for item in plane.list_delivered(RecordFrame) if (item.epoch, item.incarnation) == (epoch, 1)]
+    return {(item.window - WINDOW, partial.operator) for item in messages for partial in plane.decode_partials(item)}
 
 
 def run_until(plane, end_time):
@@ -57,17 +57,18 @@ def test_a_draining_epoch_emits_after_the_current_one_and_only_its_open_windows(
     successor = plane.record.epoch.number
     plane.send_readings(range(4), [1.0] * 4)
     run_until(plane, 1.15)
-    assert (list_sent_partials(plane, epoch), list_sent_partials(plane, successor)) == (set(), {(0, 0), (0, 1)})
+    assert [frame.epoch for frame in plane.list_delivered(RecordFrame)] == [successor, epoch]
+    assert list_sent_partials(plane, successor) == {(0, 0), (0, 1)}
     plane.set_watermark(2)
     run_until(plane, 3)
     assert list_sent_partials(plane, epoch) == {(0, 0), (0, 1)} and (1, 0) in list_sent_partials(plane, successor)
 
 
-@pytest.mark.parametrize("epoch_count", [MAX_DRAINING_EPOCHS, MAX_DRAINING_EPOCHS + 1])
+@pytest.mark.parametrize("epoch_count", [MAX_DRAINING_COMMITS, MAX_DRAINING_COMMITS + 1])
 def test_only_the_most_recent_epochs_drain(epoch_count):
     plane, epoch = move_operators([0, 0, 1, 1], [0, 0, 2, 2], epoch_count=epoch_count)
     run_until(plane, 2)
-    assert ((0, 0) in list_sent_partials(plane, epoch)) == (epoch_count == MAX_DRAINING_EPOCHS)
+    assert ((0, 0) in list_sent_partials(plane, epoch)) == (epoch_count == MAX_DRAINING_COMMITS)
 
 
 def test_a_gap_in_the_epoch_numbers_does_not_end_draining():
@@ -85,8 +86,8 @@ def test_a_worker_is_idle_once_the_deadline_of_its_last_draining_window_has_pass
 
 
 @pytest.mark.parametrize("has_capacity", [True, False])
-def test_a_draining_operator_runs_only_within_its_workers_capacity(has_capacity):
+def test_a_draining_classifier_runs_only_within_its_workers_capacity(has_capacity):
     leaf_demand = make_pipeline().operators[0].demand
-    plane, epoch = move_operators([1, 0, 0, 1], [1, 2, 2, 2], 10**6 if has_capacity else leaf_demand - 1)
-    run_until(plane, 2)
-    assert any(message.epoch == epoch for message in plane._subscriber.messages) == has_capacity
+    plane, epoch = move_operators([0, 1, 1, 0], [0, 2, 2, 2], 10**6 if has_capacity else leaf_demand)
+    assignments = plane.workers["localhost:0"]._dataflow.hosted.assignments.values()
+    assert [(item.epoch, list(item.operators)) for item in assignments] == [(epoch, [3])] * has_capacity

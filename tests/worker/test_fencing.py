@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.transport.delivery.envelope import create_envelope
-from ridethrough.transport.messages import Partials
+from ridethrough.transport.messages import Partials, RecordFrame
 from tests.dataplane import DataPlane
 from tests.epochs import PlainKeychain, RecordingLink
 from tests.pipelines import make_pipeline
@@ -16,7 +16,7 @@ def withhold_partials(incarnation):
     """Seal one source and then all four. Return the plane, a subscriber, and the partials of `incarnation`."""
 
     def filter_message(message):
-        is_withheld = isinstance(message, Partials) and message.incarnation == incarnation
+        is_withheld = isinstance(message, RecordFrame | Partials) and message.incarnation == incarnation
         return withheld.append(message) if is_withheld else message
 
     withheld, plane = [], DataPlane(make_pipeline(), 3, filter_message=filter_message)

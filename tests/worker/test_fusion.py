@@ -1,14 +1,14 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from ridethrough.worker.dataflow.fusion import LeafGroups
 
 from ridethrough.client.subscriber.delivery import ResultSelector
+from ridethrough.client.subscriber.record_decoding import RecordDecoder
+from ridethrough.model.fused_graph import fuse_operators
 from ridethrough.model.pipeline import Operator, Output
-from ridethrough.transport.messages import Acknowledgement, Attach, Partials, Stage, Subscribe
+from ridethrough.transport.messages import Attach, RecordFrame, Stage, Subscribe
 from ridethrough.transport.node import Instant
-from ridethrough.worker.dataflow.assignment import build_assignment, limit_draining
-from tests.dataplane import DataPlane, make_batch
+from tests.dataplane import DataPlane, make_row_frame
 from tests.epochs import RecordingLink, RecordingNetwork, make_state, make_view
 from tests.launchers import create_dataflow
 from tests.pipelines import make_inventory, make_pipeline
@@ -25,27 +25,26 @@ def view():
     return make_view(make_state(pipeline, make_inventory(1, 1)))
 
 
-def compute_root_partial(view, batches, after_step=lambda dataflow: None):
-    """Send one reading of 2 ** source for each source of each batch, and return the root's last partial."""
+def compute_root_partial(view, frames):
+    """Send one reading of 2 ** source for each source of each frame, and return the root's last partial."""
     dataflow, subscriber = create_dataflow(1, RecordingNetwork()), RecordingLink()
     dataflow.activate_epoch(view.record, 0, Instant(0, WINDOW))
     for message in (Attach(2), Subscribe(1, "grid", ("root",))):
         dataflow.handle_message(subscriber, message, Instant(0, WINDOW))
     for step in range(8):
         now = Instant(1 + step / 10, WINDOW + 1 + step / 10)
-        if step < len(batches):
-            sources = np.array(batches[step], "<i4")
-            dataflow.accept_batch(make_batch(view.graph, WINDOW, sources, 2.0**sources), now)
+        if step < len(frames):
+            sources = np.array(frames[step], "<i4")
+            dataflow.tables.accept_rows(make_row_frame(view.graph, WINDOW, sources, 2.0**sources), now)
         dataflow.expire_windows(now)
         dataflow.advance(now)
-        if subscriber.messages:
-            dataflow.handle_message(subscriber, Acknowledgement(subscriber.messages[-1].sequence), now)
-        after_step(dataflow)
-    return subscriber.messages[-2].partials[0]
+    *_, frame = (message for message in subscriber.messages if isinstance(message, RecordFrame))
+    return RecordDecoder(view.record, view.deployment).decode_records(frame.records)[0]
 
 
 def test_only_leaves_that_nobody_observes_separately_are_fused(view):
-    assert build_assignment(view.record, view.deployment, 0).leaf_groups.members == {0: [0, 2, 4], 1: [1], 3: [3]}
+    groups = fuse_operators(view.graph, view.record.epoch.operator_slots).groups
+    assert groups[:6].tolist() == [5, 1, 5, 3, 5, 5]
 
 
 def test_a_group_counts_each_source_once_and_completes_its_consumer(view):
@@ -59,13 +58,6 @@ def test_a_silent_leaf_of_a_group_is_reported_as_silent_and_not_as_cut_off(view)
     selector.add_candidate(view, WINDOW, compute_root_partial(view, [[0, 1, 2, 3, 6, 7, 8, 9]]))
     (result,), _ = selector.collect_results(WINDOW + 2)
     assert result.missing_reasons == {"sub-4": "silent", "sub-5": "silent"}
-
-
-@pytest.mark.parametrize(("capacity", "kept"), [(20, [0, 2, 4]), (19, [0, 2]), (9, [0])])
-def test_a_draining_group_exceeds_the_capacity_by_at_most_one_leaf(view, capacity, kept):
-    draining = build_assignment(view.record, view.deployment, 0)
-    limit_draining([], [draining], capacity)
-    assert draining.leaf_groups.members == {0: kept} and list(draining.operators) == [0]
 
 
 def make_tree(parents, classifier_input=0):
@@ -95,8 +87,8 @@ def run_window(pipeline, slots, failed_slot=None):
 def test_operators_that_feed_one_group_send_one_partial():
     # Each of the leaves 0 to 2 has its own chain of two aggregates, and each level has its own worker.
     plane = run_window(make_tree([3, 4, 5, 6, 7, 8, 9, 9, 9], 9), [0, 0, 0, 1, 1, 1, 2, 2, 2, 2, 2])
-    partials = [partial for message in plane.list_delivered(Partials) for partial in message.partials]
-    assert [(partial.operator, partial.operator_count) for partial in partials] == [(0, 3), (3, 3)]
+    frames = plane.list_delivered(RecordFrame)
+    assert [[partial.operator for partial in plane.decode_partials(frame)] for frame in frames] == [[0], [3]]
     assert plane.get_root_partial().stage == Stage.COMPLETE
 
 
@@ -118,13 +110,3 @@ def test_a_failed_worker_cuts_exactly_the_sources_whose_path_crosses_it(seed):
     assert (partial.stage, partial.summary.moments[0][1]) == (Stage.COMPLETE, 2**leaf_count - 1)
     partial = run_window(pipeline, slots, failed_slot=2).get_root_partial()
     assert (list(partial.summary.covered) if partial else []) == list(filter(is_connected, range(leaf_count)))
-
-
-def test_a_group_that_loses_leaves_does_not_replace_its_partial_with_a_smaller_one(view):
-    def remove_leaves(dataflow):
-        """As `limit_draining` does."""
-        (assignment,) = dataflow._assignments.values()
-        assignment.leaf_groups = LeafGroups(view.graph, {0: [0], 1: [1], 3: [3]})
-
-    partial = compute_root_partial(view, [[0, 4, 5, 8, 9], [2]], remove_leaves)
-    assert list(partial.summary.covered) == [0, 2, 4, 5, 8, 9]

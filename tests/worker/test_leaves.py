@@ -4,66 +4,23 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
-from ridethrough.worker.dataflow.owners import SourceOwners
-from ridethrough.worker.dataflow.readings import WindowReadings
 
 from ridethrough.model.epoch.owners import Fence, InputKey, InputKind, OwnerGroup, Ownership
-from ridethrough.operators.moments import HAS_RAW, SourceWindows, reduce_sources
-from ridethrough.transport.batches import encode_raw_readings, pack_rows
-from ridethrough.transport.messages import Attach, Batch, LeafFenceReply, LeafFenceRequest
-from ridethrough.transport.node import ProtocolError
+from ridethrough.transport.messages import Attach, LeafFenceReply, LeafFenceRequest
 from tests.client.producer.harness import ProducerPair
-from tests.dataplane import WINDOW, DataPlane, make_batch
+from tests.dataplane import WINDOW, DataPlane, make_row_frame
 from tests.epochs import RecordingLink
-from tests.pipelines import make_graph, make_pipeline
+from tests.pipelines import make_pipeline
 
 OWNER, OTHER = 71, 72
 
 
-def make_raw_batch(sources=(0, 1), **columns):
-    readings = np.array([[1.0, 0], [2.0, 5]])
-    rows = reduce_sources(SourceWindows(np.array(sources), np.ones((2, 1), int), np.zeros(2, bool), readings))
-    for name, value in ({"flags": HAS_RAW} | columns).items():
-        rows[name] = value
-    return Batch(1, b"", 0, rows.tobytes(), encode_raw_readings(readings), epoch=1)
-
-
-@pytest.mark.parametrize(
-    "batch",
-    [
-        *(make_raw_batch(sources) for sources in ((0, 0), (0, 4), (0, -1))),
-        *(make_raw_batch(counts=count) for count in (-1, 2)),
-        make_raw_batch(moments=np.nan),
-        replace(make_raw_batch(), rows=make_raw_batch().rows[:-1]),
-        replace(make_raw_batch(), is_packed=True),
-        replace(make_raw_batch(), rows=pack_rows(make_raw_batch().rows[:-1], 1), is_packed=True),
-        replace(make_raw_batch(), rows=pack_rows(bytes(50 << 22), 1), is_packed=True),
-        replace(make_raw_batch(), raw=None),
-        *(replace(make_raw_batch(), **{name: BitMap([4])}) for name in ("empty_sources", "incomplete_sources")),
-        *(
-            replace(make_raw_batch(), raw=replace(make_raw_batch().raw, **{name: bytes(8)}))
-            for name in ("values", "offsets")
-        ),
-    ],
-)
-def test_an_inconsistent_batch_is_refused(batch):
-    graph = make_graph()
-    readings = WindowReadings(graph, SourceOwners())
-    with pytest.raises(ProtocolError):
-        readings.add_batch(batch, graph)
-    assert (readings.change_count, list(readings.counted_sources)) == (0, [])
-    readings.add_batch(make_raw_batch(), graph)
-    assert list(readings.counted_sources) == [0, 1]
-
-
-def test_a_large_batch_is_packed_without_changing_its_result():
+def test_a_large_frame_gives_an_exact_result():
     pair, values = ProducerPair(make_pipeline(1, 200)), np.random.default_rng(0).normal(size=200)
     pair.send_readings(range(200), values)
     pair.set_watermark(1)
     statistics = pair.wait_for_result(0).metrics["value"]
     assert (statistics.count, statistics.min, statistics.sum) == (200, values.min(), pytest.approx(values.sum()))
-    [batch] = [batch for batch in pair.list_delivered(Batch) if batch.rows]
-    assert batch.is_packed and len(batch.rows) < 200 * 40
 
 
 class Leaf(DataPlane):
@@ -80,9 +37,9 @@ class Leaf(DataPlane):
         self.assign_operators([0] * 3, ownerships=(Ownership("grid", groups, fences=fences),))
 
     def send_rows(self, owner, sources, value=1.0, epoch_offset=0, window=0):
-        batch = make_batch(self.graph, WINDOW + window, sources, [value] * len(sources))
-        batch = replace(batch, owner=owner, epoch=self.record.epoch.number + epoch_offset)
-        self.worker.handle_message(self.link, batch, self.now)
+        frame = make_row_frame(self.graph, WINDOW + window, sources, [value] * len(sources))
+        frame = replace(frame, owner=owner, epoch=self.record.epoch.number + epoch_offset)
+        self.worker.handle_message(self.link, frame, self.now)
 
     def get_covered(self):
         self.run_at(self.now.monotonic + 0.1)
@@ -109,7 +66,7 @@ def test_a_counted_row_stays_when_its_owner_changes_and_no_later_copy_replaces_i
     assert leaf.get_covered() == [0, 1] and leaf.get_root_partial().summary.moments[0][:2] == (2, 5)
 
 
-def test_a_batch_from_before_a_fence_does_not_cover_the_fenced_window():
+def test_a_frame_from_before_a_fence_does_not_cover_the_fenced_window():
     leaf = Leaf((Fence(BitMap([0]), 0, WINDOW * 10**9 + 1),))
     leaf.send_rows(OWNER, [0, 1], epoch_offset=-1)
     assert leaf.get_covered() == [1]

@@ -1,41 +1,31 @@
-"""A classifier's worker holds each window's source means once."""
+"""What a classifier's worker holds for the source means of the open windows."""
 
-import contextlib
 import tracemalloc
 
 import numpy as np
-from pyroaring import BitMap
 
-from ridethrough.model.data.summary import Summary
-from ridethrough.transport.messages import Partial, Partials, Stage
 from ridethrough.transport.node import Instant
+from tests.dataplane import make_row_frame
 from tests.epochs import RecordingNetwork, make_state, replace_epoch_fields
 from tests.launchers import create_dataflow
+from tests.pipelines import make_inventory, make_pipeline
 
 SOURCE_COUNT = 20_000
 MEANS_BYTES = 16 * SOURCE_COUNT
 
 
-def make_summary(mean):
-    rows = np.column_stack([np.arange(SOURCE_COUNT), np.full(SOURCE_COUNT, float(mean))])
-    return Summary(BitMap(range(SOURCE_COUNT)), BitMap(), (), rows.tobytes())
-
-
-@contextlib.contextmanager
-def assert_retained_bytes_below(limit):
+def test_epochs_and_windows_leave_no_source_means_behind():
+    record = make_state(make_pipeline(2, SOURCE_COUNT // 2), make_inventory(1, 1)).record
+    [graph], dataflow, sizes = record.graphs.values(), create_dataflow(1, RecordingNetwork()), []
     tracemalloc.start()
     try:
-        yield
-        assert tracemalloc.get_traced_memory()[0] < limit
+        for window in range(24):
+            now = Instant(window, window + 1.1)
+            dataflow.activate_epoch(record := replace_epoch_fields(record, number=window + 3), 0, now)
+            dataflow.tables.accept_rows(make_row_frame(graph, window, range(SOURCE_COUNT), np.ones(SOURCE_COUNT)), now)
+            dataflow.advance(now)
+            dataflow.expire_windows(now)
+            sizes.append(tracemalloc.get_traced_memory()[0])
     finally:
         tracemalloc.stop()
-
-
-def test_concurrent_epochs_share_equal_source_means():
-    record, dataflow, now = make_state().record, create_dataflow(1, RecordingNetwork()), Instant(0, 1.1)
-    with assert_retained_bytes_below(1.5 * MEANS_BYTES):
-        for number in (3, 4, 5):
-            record = replace_epoch_fields(record, number=number, operator_slots=np.array([1, 1, 0, 0], np.int32))
-            dataflow.activate_epoch(record, 0, now)
-            header = (2, number, record.digest, "grid", 0)
-            dataflow.accept_partials(Partials(*header, [Partial(0, 1, Stage.COMPLETE, make_summary(1))]), now)
+    assert sizes[-1] - sizes[5] < MEANS_BYTES < sizes[5]

@@ -4,8 +4,8 @@ from unittest import mock
 
 import pytest
 
-from ridethrough.transport.messages import Batch, Partials
-from ridethrough.worker.dataflow import core
+from ridethrough.transport.messages import RecordFrame, RowFrame
+from ridethrough.worker.dataflow.tables import core
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
 from tests.pipelines import make_pipeline
@@ -29,12 +29,12 @@ def test_ownership_epochs_cause_no_activation_replay_or_recomputation():
     pair = ProducerPair(make_pipeline(1, SOURCE_COUNT))
     pair.assign_operators([1, 0, 0])
     placement = pair.record.epoch.number
-    with mock.patch.object(core, "build_assignment", side_effect=AssertionError):
+    with mock.patch.object(core, "compile_tables", side_effect=AssertionError):
         run_claims(pair)
     assert pair.record.epoch.number > placement + 10
-    assert {message.epoch for message in pair.list_delivered(Partials) if message.window > WINDOW} == {placement}
+    assert {message.epoch for message in pair.list_delivered(RecordFrame) if message.window > WINDOW} == {placement}
     windows = [
-        batch.window for batch in pair.list_delivered(Batch) if batch.rows and batch.owner == pair.producers[0].owner
+        frame.window for frame in pair.list_delivered(RowFrame) if frame.rows and frame.owner == pair.producers[0].owner
     ]
     assert len(windows) == len(set(windows)) == 3
     assert [(result.metrics["value"].sum, result.on_time) for result in pair.results] == [(10, True)] * 3
@@ -44,12 +44,12 @@ def test_ownership_epochs_cause_no_activation_replay_or_recomputation():
 
 def test_ownership_epochs_do_not_end_the_draining_of_a_previous_placement():
     def drop_new_partials(message):
-        return None if isinstance(message, Partials) and message.epoch > placement else message
+        return None if isinstance(message, RecordFrame) and message.epoch > placement else message
 
     pair = ProducerPair(make_pipeline(1, SOURCE_COUNT), filter_message=drop_new_partials)
     placement = pair.record.epoch.number
     run_claims(pair, lambda tick: tick == 10 and pair.assign_operators([0, 1, 1]))
-    assert pair.record.epoch.number > pair.record.epoch.placement.number + core.MAX_DRAINING_EPOCHS
+    assert pair.record.epoch.number > pair.record.epoch.placement.number + core.MAX_DRAINING_COMMITS
     assert [result.metrics["value"].sum for result in pair.results] == [10, 10]
 
 

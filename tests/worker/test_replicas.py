@@ -8,7 +8,7 @@ import pytest
 
 from ridethrough.model.pipeline import Operator, Source
 from ridethrough.operators import execution
-from ridethrough.transport.messages import Batch
+from ridethrough.transport.messages import RowFrame
 from tests.dataplane import WINDOW
 from tests.worker.senders import WHOLE_SUM, Schedule, Senders, compute_value
 
@@ -109,7 +109,7 @@ def test_a_window_is_whole_if_any_replica_has_all_of_it(name):
     schedule = SCHEDULES[name]
     senders = Senders(schedule, is_redundant=True).run_schedule()
     assert senders.get_sums() == {window: WHOLE_SUM for window in range(1, 7) if window not in schedule.missing}
-    assert not any(batch.raw for batch in senders.list_delivered(Batch))
+    assert not any(frame.raw for frame in senders.list_delivered(RowFrame))
 
 
 @pytest.mark.parametrize("name", ["equal", "equal_with_rate", "single", "lag_5", "lag_11", "crash_35", "feed_stops"])
@@ -158,9 +158,9 @@ def test_a_replay_to_a_failed_leaf_s_successor_is_delivered_at_once():
 def test_a_lagging_replica_sends_each_window_once():
     senders = Senders(SCHEDULES["lag_5"], is_redundant=True).run_schedule()
     windows = [
-        batch.window - WINDOW
-        for batch in senders.list_delivered(Batch)
-        if batch.rows and batch.owner == senders.cores[1].owner
+        frame.window - WINDOW
+        for frame in senders.list_delivered(RowFrame)
+        if frame.rows and frame.owner == senders.cores[1].owner
     ]
     assert windows == list(range(7))
 

@@ -12,6 +12,8 @@ from ridethrough.model.compiled_graph import DELIVERY_MARGIN_SHARE, MAX_DELIVERY
 
 TIMER_RESOLUTION = 0.001  # of the event loop
 MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable work
+RECENT_SECONDS = 1.0  # a window that ended within this time is recomputed at once
+REPLAY_INTERVAL = 0.003  # between older windows
 
 
 @dataclass(frozen=True)
@@ -85,6 +87,15 @@ class WindowSchedule:
         if elapsed < self.release_delay:
             delay = min(delay, max(self.slack - elapsed, self.slack / 8) / self.hop_count)
         return max(delay, TIMER_RESOLUTION)
+
+    def compute_replay_delay(self, window: int, wall_time: float) -> float:
+        """Return how long a new epoch waits before it recomputes `window`.
+
+        A long deadline keeps thousands of windows open, and a consumer receives the sum of its inputs' rates. So the
+        old windows follow at a limited rate, each within half of the time until its release.
+        """
+        index = (wall_time - self.get_end_time(window) - RECENT_SECONDS) * 1000 // self.window_ms
+        return max(min(index * REPLAY_INTERVAL, (self.get_release_time(window) - wall_time) / 2), 0.0)
 
     def find_first_open_window(self, wall_time: float) -> int:
         """Return the first window whose deadline is after `wall_time`."""

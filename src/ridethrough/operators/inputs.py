@@ -102,8 +102,11 @@ def _convert_summary(summary: Summary, context: OperatorContext) -> InputResult:
     source_means = None
     if summary.source_means:
         rows = np.frombuffer(summary.source_means).reshape(-1, 1 + len(context.metrics))
-        rows = rows[rows[:, 0].argsort(kind="stable")]
-        source_means = SourceMeans(rows[:, 0].astype(np.int32), rows[:, 1:])
+        sources = rows[:, 0].astype(np.int32)
+        if (sources[1:] < sources[:-1]).any():
+            order = sources.argsort(kind="stable")
+            sources, rows = sources[order], rows.take(order, axis=0)
+        source_means = SourceMeans(sources, rows[:, 1:].copy())
     return InputResult(
         FrozenBitMap(summary.covered),
         build_statistics(context.metrics, summary.moments),

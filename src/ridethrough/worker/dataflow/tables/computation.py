@@ -1,6 +1,7 @@
 """One table's state for one window. It shares nothing with another epoch's, so a record never mixes epochs."""
 
 import math
+import mmap
 from collections.abc import Sequence
 
 import numpy as np
@@ -36,9 +37,11 @@ class TableRunner:
         self.schedule = table.schedule  # with the measured round trip
         self.last_window = math.inf  # once superseded: the last window that drains in this epoch
         self.computations: dict[int, Computation] = {}  # by window
+        self.targets: list[RowTarget] = []
+        self.unreplayed_windows: set[int] = set()  # whose retained rows arrived before this epoch
         self.spare_states: list[IntArray] = []
         self.output = np.empty(table.output_size, np.int64)
-        self.frames = np.empty((len(table.destinations), 2), np.int64)
+        self.frames = np.empty((len(table.routes), 2), np.int64)
 
 
 class RowTarget:
@@ -64,12 +67,14 @@ class RowTarget:
 
 
 class Computation:
-    __slots__ = ("change", "flush_count", "flush_time", "runner", "state", "window")
+    __slots__ = ("byte_count", "change", "flush_count", "flush_time", "runner", "state", "window")
 
     def __init__(self, runner: TableRunner, window: int) -> None:
         self.runner, self.window, table = runner, window, runner.table
         self.state = runner.spare_states.pop() if runner.spare_states else np.empty(table.state_size, np.int64)
         self.state[: len(table.initial_state)] = table.initial_state
+        # The memory in use, by estimate: each record's data may start in another page.
+        self.byte_count = min(table.initial_state.nbytes + mmap.PAGESIZE * len(table.records), self.state.nbytes)
         self.change = layout.UNCHANGED  # the highest among its nodes
         self.flush_time = math.inf  # monotonic
         self.flush_count = 0

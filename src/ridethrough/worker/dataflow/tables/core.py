@@ -1,13 +1,15 @@
 """Routes a worker's frames into its tables, and returns what they emit. Performs no I/O and reads no clock.
 
 - The first complete row of a source-window from one of its owners counts. Rows belong to no epoch: they are retained
-  until their deadline, and each new epoch merges them again.
+  until their deadline, and each new epoch merges them again, old windows at a limited rate.
 - A superseded epoch finishes the windows that had started.
 - A node emits at once when all of its inputs have reported, and when they are final. Other changes wait for a flush.
 - Under overload, a frame whose window is due costs no kernel call, and current epochs and early deadlines emit first.
-  Above the memory limit, draining epochs are dropped first, and then the windows with the latest deadline.
+  Above the memory limit, draining epochs are dropped first, and then the windows that are furthest from the present.
 """
 
+import heapq
+import itertools
 import logging
 import math
 from collections.abc import Sequence
@@ -35,9 +37,10 @@ from ridethrough.worker.dataflow.tables.owners import Permission, find_fenced_so
 logger = logging.getLogger(__name__)
 
 MAX_DRAINING_COMMITS = 2
-MAX_STATE_BYTES = 2 << 30  # counts each state at its largest size, of which a complete window touches little
+MAX_STATE_BYTES = 2 << 30  # of the retained rows, and of the parts of the states that have been written
 EVICTION_TARGET_SHARE = 0.9  # of that limit, so that not every frame causes an eviction
 FRAME_OVERHEAD_BYTES = 512
+RECORD_COPY_COUNT = 3  # of an input in a state: itself, and the records of its consumers
 _UNCHECKED = Permission(None)
 
 
@@ -86,6 +89,8 @@ class TableDataflow:
         self._current_schemas: set[bytes] = set()
         self._decoders: dict[tuple[TableRunner, str], RecordDecoder] = {}  # by pipeline
         self._pending: dict[Computation, None] = {}
+        self._replays: list[tuple[float, int, TableRunner, int]] = []  # a heap by monotonic time; ends with the window
+        self._replay_numbers = itertools.count()
         self._backlog: Backlog[RowFrame | RecordFrame] = Backlog()
         self._state_bytes = 0
         self._expiry_time = math.inf  # in Unix seconds
@@ -129,7 +134,7 @@ class TableDataflow:
             permission = Permission(schema.ownership, find_fenced_sources(schema.ownership, start_ns))
         retained = schema.windows.get(frame.window)
         for target in schema.targets:
-            self._merge_rows(target, frame, permission, len(retained.frames) if retained else 0, now)
+            self._merge_rows(target, frame, permission, len(retained.frames) if retained else 0, now.wall)
         if retained is None:
             retained = schema.windows[frame.window] = _RetainedRows()
             self._expiry_time = min(self._expiry_time, schema.schedule.get_deadline(frame.window))
@@ -150,6 +155,7 @@ class TableDataflow:
             self.due_frame_count += 1
         else:
             computation.merge_records(frame)
+            self._record_growth(computation, len(frame.records))
             self._pending[computation] = None
             if self._state_bytes > self._max_state_bytes:
                 self._evict_windows(now.wall)
@@ -196,7 +202,7 @@ class TableDataflow:
         if now.wall >= self._expiry_time:
             self._expire_windows(now.wall)
         frames: list[OutgoingFrame] = []
-        host_inputs, next_time, pending = [], math.inf, self._pending
+        host_inputs, next_time, pending = [], self._run_replays(now) if self._replays else math.inf, self._pending
         for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
             runner, window = computation.runner, computation.window
             is_flush = now.monotonic >= computation.flush_time
@@ -226,6 +232,8 @@ class TableDataflow:
     def _replace_tables(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
         for runner in self._runners.values():
             runner.last_window = min(runner.last_window, now.wall * 1000 // runner.schedule.window_ms)
+        self._replays = [item for item in self._replays if item[0] <= now.monotonic]  # the new epoch has the others
+        heapq.heapify(self._replays)
         tables = [] if slot is None else [table for record in records for table in compile_tables(record, slot)]
         runners = list(map(TableRunner, tables))
         for dropped in self._commits[:-MAX_DRAINING_COMMITS]:
@@ -238,8 +246,13 @@ class TableDataflow:
         for runner in runners:
             for part in runner.table.parts:
                 schema = self._schemas[part.graph.schema_digest]
-                schema.targets.insert(0, target := RowTarget(runner, part))
-                self._replay_rows(schema, target, now)
+                runner.targets.append(RowTarget(runner, part))
+                schema.targets.insert(0, runner.targets[-1])
+                runner.unreplayed_windows.update(schema.windows)
+            for window in runner.unreplayed_windows:
+                if now.wall < runner.schedule.get_release_time(window):
+                    replay_time = now.monotonic + runner.schedule.compute_replay_delay(window, now.wall)
+                    heapq.heappush(self._replays, (replay_time, next(self._replay_numbers), runner, window))
         self._expire_windows(now.wall)
 
     def _adopt_ownership(self, record: EpochRecord) -> None:
@@ -266,21 +279,30 @@ class TableDataflow:
             except ProtocolError as error:
                 logger.warning("dropped a frame", extra={"reason": str(error)})
 
-    def _replay_rows(self, schema: _Schema, target: RowTarget, now: Instant) -> None:
-        for window, retained in schema.windows.items():
-            if now.wall < target.runner.schedule.get_release_time(window):
-                for number, (frame, permission) in enumerate(zip(retained.frames, retained.permissions, strict=True)):
-                    try:
-                        self._merge_rows(target, frame, permission, number, now)
-                    except ProtocolError as error:  # it arrived before any local leaf could validate it
-                        logger.warning("dropped a frame", extra={"reason": str(error)})
+    def _run_replays(self, now: Instant) -> float:
+        """Open the windows whose replay is due, and return the monotonic time of the next."""
+        while self._replays and self._replays[0][0] <= now.monotonic:
+            _, _, runner, window = heapq.heappop(self._replays)
+            if window in runner.unreplayed_windows:
+                self._open_computation(runner, window, now.wall)
+        return self._replays[0][0] if self._replays else math.inf
+
+    def _replay_rows(self, runner: TableRunner, window: int, wall_time: float) -> None:
+        for target in runner.targets:
+            retained = self._schemas[target.part.graph.schema_digest].windows.get(window) or _RetainedRows()
+            for number, (frame, permission) in enumerate(zip(retained.frames, retained.permissions, strict=True)):
+                try:
+                    self._merge_rows(target, frame, permission, number, wall_time)
+                except ProtocolError as error:  # it arrived before any local leaf could validate it
+                    logger.warning("dropped a frame", extra={"reason": str(error)})
 
     def _merge_rows(
-        self, target: RowTarget, frame: RowFrame, permission: Permission, frame_number: int, now: Instant
+        self, target: RowTarget, frame: RowFrame, permission: Permission, frame_number: int, wall_time: float
     ) -> None:
         masks = target.find_masks(permission, frame.owner)
-        if masks is not None and (computation := self._open_computation(target.runner, frame.window, now.wall)):
+        if masks is not None and (computation := self._open_computation(target.runner, frame.window, wall_time)):
             computation.merge_rows(target.part, masks, frame, frame_number)
+            self._record_growth(computation, len(frame.rows) // 2 + len(frame.entries))
             self._pending[computation] = None
 
     def _open_computation(self, runner: TableRunner, window: int, wall_time: float) -> Computation | None:
@@ -288,9 +310,18 @@ class TableDataflow:
             if window > runner.last_window or not runner.schedule.is_window_open(window, wall_time):
                 return None
             computation = runner.computations[window] = Computation(runner, window)
-            self._state_bytes += computation.state.nbytes
+            self._state_bytes += computation.byte_count
             self._expiry_time = min(self._expiry_time, runner.schedule.get_deadline(window))
+            if window in runner.unreplayed_windows:
+                runner.unreplayed_windows.remove(window)
+                self._replay_rows(runner, window, wall_time)
         return computation
+
+    def _record_growth(self, computation: Computation, byte_count: int) -> None:
+        """A state has room for its largest records, but only the pages that are written use memory."""
+        growth = min(RECORD_COPY_COUNT * byte_count, computation.state.nbytes - computation.byte_count)
+        computation.byte_count += growth
+        self._state_bytes += growth
 
     def _decode_host_inputs(self, computation: Computation, deployment: Deployment, data: bytes) -> list[HostInput]:
         record, key = computation.runner.table.record, (computation.runner, deployment.name)
@@ -309,7 +340,7 @@ class TableDataflow:
     def _close_computation(self, runner: TableRunner, window: int) -> None:
         if (computation := runner.computations.pop(window, None)) is not None:
             self._pending.pop(computation, None)
-            self._state_bytes -= computation.state.nbytes
+            self._state_bytes -= computation.byte_count
             computation.release_state()
 
     def _drop_rows(self, schema: _Schema, window: int) -> None:
@@ -326,6 +357,7 @@ class TableDataflow:
                 self._close_computation(runner, window)
             if first_window > runner.last_window:
                 del self._runners[key]
+                runner.targets.clear()  # a reference cycle would keep its buffers until the next full collection
                 has_drained = True
             elif (window := min([runner.last_window, *runner.computations])) < math.inf:  # type: ignore[assignment]
                 expiry_time = min(expiry_time, runner.schedule.get_deadline(window))
@@ -348,14 +380,13 @@ class TableDataflow:
 
     def _evict_windows(self, wall_time: float) -> None:
         self._expire_windows(wall_time)
-        candidates: list[tuple[tuple[bool, float], TableRunner | _Schema, int]] = [
-            (_rank_computation(computation), runner, window)
+        candidates: list[tuple[bool, TableRunner | _Schema, int]] = [
+            (runner.last_window < math.inf, runner, window)
             for runner in self._runners.values()
-            for window, computation in runner.computations.items()
+            for window in runner.computations
         ]
-        for schema in self._schemas.values():
-            candidates += [((False, schema.schedule.get_deadline(window)), schema, window) for window in schema.windows]
-        candidates.sort(key=lambda candidate: candidate[0])
+        candidates += [(False, schema, window) for schema in self._schemas.values() for window in schema.windows]
+        candidates.sort(key=lambda item: (item[0], abs(item[1].schedule.get_end_time(item[2]) - wall_time)))
         while self._state_bytes > EVICTION_TARGET_SHARE * self._max_state_bytes:
             _, holder, window = candidates.pop()
             self.evicted_window_count += 1

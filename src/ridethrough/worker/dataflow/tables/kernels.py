@@ -11,6 +11,7 @@ from ridethrough.transport.messages import Stage
 from ridethrough.worker.dataflow.tables import layout
 
 PARTIAL, SETTLED, COMPLETE = int(Stage.PARTIAL), int(Stage.SETTLED), int(Stage.COMPLETE)
+TARGET_FRAME_WORDS = 1 << 17  # only a frame of one record is longer
 BAD_LENGTH, BAD_INDEX, BAD_MOMENTS, BAD_HEADER = range(-4, 0)
 ERROR_MESSAGES = {
     BAD_LENGTH: "a section's length does not match its contents",
@@ -411,15 +412,17 @@ def emit_records(
             _write_record(nodes, records, edges, links, is_angle, state, node)
             _publish_record(nodes, records, links, state, nodes[node, layout.NODE_RECORD])
         has_waiting_node |= state[offset + layout.CHANGE] != layout.UNCHANGED
-    frame_count = end = 0
+    frame_count = frame_start = end = 0
     for route in range(len(routes)):
         record, has_means = routes[route, layout.ROUTE_RECORD], routes[route, layout.ROUTE_HAS_MEANS] != 0
         if state[records[record, layout.STATE_OFFSET] + layout.IS_UNSENT]:
             size = _measure_record(state, records[record, layout.DATA_OFFSET], len(is_angle), has_means)
             _copy_words(output, end, state, records[record, layout.DATA_OFFSET], size)
             output[end + wire.RECORD_MEAN_COUNT] *= has_means
+            is_full = end + size - frame_start > TARGET_FRAME_WORDS
+            if not frame_count or is_full or frames[frame_count - 1, 0] != routes[route, layout.ROUTE_DESTINATION]:
+                frame_count, frame_start = frame_count + 1, end
             end += size
-            frame_count += not frame_count or frames[frame_count - 1, 0] != routes[route, layout.ROUTE_DESTINATION]
             frames[frame_count - 1, 0], frames[frame_count - 1, 1] = routes[route, layout.ROUTE_DESTINATION], end
     for record in range(len(records)):
         state[records[record, layout.STATE_OFFSET] + layout.IS_UNSENT] = 0
