@@ -5,8 +5,8 @@ import math
 import numpy as np
 from pyroaring import BitMap
 
-from ridethrough.client.producer.tables.reducer import StreamReducer
-from ridethrough.client.producer.tables.routing import TableRouter
+from ridethrough.client.producer.reducer import StreamReducer
+from ridethrough.client.producer.router import TableRouter
 from ridethrough.client.subscriber.delivery import ResultSelector
 from ridethrough.client.subscriber.record_decoding import RecordDecoder
 from ridethrough.model.compiled_graph import build_catalog, compile_graph
@@ -77,8 +77,13 @@ class TableProducer:
         self.reducer, self.router = make_reducer(view, wall_time), TableRouter([view], self.indices, owner)
 
     def set_watermark(self, timestamp_ns, sources, wall_time):
-        sealed = self.reducer.advance_watermark(timestamp_ns, sources, wall_time)
+        self.reducer.advance_watermark(timestamp_ns, sources, wall_time)
+        sealed = self.reducer.collect_sealed(wall_time)
         return [frame for item in sealed for frame in self.router.route_rows(item, wall_time)]
+
+    def activate_epochs(self, views, wall_time):
+        self.router.activate_epochs(views, self.indices)
+        return self.router.replay_rows(wall_time)
 
 
 class TablePlane:

@@ -1,8 +1,7 @@
 import numpy as np
 import pytest
 
-from ridethrough.client.producer.gate import OutputGate
-from ridethrough.client.producer.router import Router
+from ridethrough.client.producer.receivers import find_link_addresses
 from ridethrough.placer.detection.membership import MembershipChange, MembershipPolicy
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport.delivery.endpoint import Endpoint
@@ -32,14 +31,12 @@ def count_failover_connections(state, successor):
         counts.append(len(network.links.keys() - standby_addresses))  # a new standby delays no result
     view, network = make_view(state), RecordingNetwork()
     endpoint = Endpoint(network, deliver=None)
-    router, sources = Router(endpoint, OutputGate(), incarnation=1, owner=1), np.arange(view.graph.source_count)
-    router.set_view(view, sources, Instant(0, 0))
-    router.update_links(sources, Instant(0, 0))
+    sources = np.arange(view.graph.source_count)
+    endpoint.set_destinations(*find_link_addresses(view, sources), 0)
     for time in range(100):
         endpoint.advance(time)
     network.links.clear()
-    router.set_view(make_view(successor), sources, Instant(100, 100))
-    router.update_links(sources, Instant(100, 100))
+    endpoint.set_destinations(*find_link_addresses(make_view(successor), sources), 100)
     return sum(counts), len(network.links)
 
 

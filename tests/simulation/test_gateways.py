@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.gateway.connectors.http import shard_producer
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.streams import StreamTable
@@ -39,7 +39,7 @@ def test_a_replay_in_steps_keeps_results_exact_under_faults(monkeypatch, produce
 def test_a_window_from_before_a_restart_is_reported_as_truncated(monkeypatch, safeguard):
     monkeypatch.setattr(*safeguard, lambda *_: None)
     # The successor of a crashed owner would otherwise require a reading near the window's start.
-    monkeypatch.setattr(WindowSealer, "require_replay", lambda *_: None)
+    monkeypatch.setattr(StreamReducer, "require_replay", lambda *_: None)
     outcomes = run_restarts("standalone_gateway")
     promises = (violation.promise for outcome in outcomes for violation in outcome.violations)
     assert Promise.EXACT_COVERAGE in promises

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.client.producer import layout
 from ridethrough.client.producer.claims import ClaimTable
-from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
 from ridethrough.gateway.connectors.http.submission import HttpInput
@@ -152,13 +153,14 @@ def test_without_the_schema_digest_an_update_relabels_sources(monkeypatch, expec
 
 
 def test_sealing_a_partly_observed_window_overstates_coverage(monkeypatch, expect_violation):
-    collect_sealed = WindowSealer.collect_sealed
+    collect_sealed = StreamReducer.collect_sealed
 
     def collect_unobserved(sealer, wall_time):
-        sealer._log.arrays.first_observed[sealer.list_observed_sources()] = 0
+        first_times = sealer.tables.series[:, layout.FIRST_TIME]
+        first_times[first_times != layout.NEVER] = 1
         return collect_sealed(sealer, wall_time)
 
-    monkeypatch.setattr(WindowSealer, "collect_sealed", collect_unobserved)
+    monkeypatch.setattr(StreamReducer, "collect_sealed", collect_unobserved)
     expect_violation(Promise.EXACT_COVERAGE, "lacks readings")
 
 

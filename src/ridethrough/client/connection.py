@@ -11,7 +11,7 @@ from ridethrough.client.admin import AdminClient, load_client_config
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
 from ridethrough.client.producer.api import Producer, load_kernels
-from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
+from ridethrough.client.producer.defaults import DEFAULT_MAX_LEAD_MS
 from ridethrough.client.reachability import ReachabilityProbe
 from ridethrough.client.subscriber.api import Subscriber
 from ridethrough.client.subscriber.core import SubscriberCore
@@ -48,7 +48,7 @@ class Client:
     async def producer(
         self,
         pipeline: str,
-        allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
+        allowed_lateness_ms: int | None = None,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
         redundant: bool = False,
         id: str | None = None,
@@ -62,7 +62,7 @@ class Client:
 
         If the block has raised or was cancelled, a failed delivery is logged instead of raised.
         """
-        if allowed_lateness_ms < 0 or not 0 <= max_lead_ms <= MAX_LEAD_MS // 2:
+        if (allowed_lateness_ms or 0) < 0 or not 0 <= max_lead_ms <= MAX_LEAD_MS // 2:
             raise InvalidInputError(
                 f"allowed_lateness_ms ({allowed_lateness_ms}) must not be negative, and max_lead_ms ({max_lead_ms}) "
                 f"must be between 0 and {MAX_LEAD_MS // 2}"

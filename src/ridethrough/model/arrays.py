@@ -22,6 +22,11 @@ def compute_offsets(lengths: ArrayLike) -> IntArray:
     return offsets
 
 
+def extend_array(array: NDArray[Any], length: int, fill_value: int = 0) -> NDArray[Any]:
+    """Return the one-dimensional `array` with `length` elements."""
+    return array if len(array) == length else np.append(array, np.full(length - len(array), fill_value, array.dtype))
+
+
 def sum_by_index(indices: IntArray, rows: IntArray, count: int) -> IntArray:
     """Return the sum of the `rows` with each index below `count`. Rows with the index -1 are omitted."""
     sums = np.zeros((count + 1, *rows.shape[1:]), np.int64)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.client.producer.test_sealer import START, Sealer, list_covered_counts, to_nanoseconds
+from tests.client.producer.test_sealing import START, Sealer, list_covered_counts, to_nanoseconds
 
 
 def run_sender(arrivals, deadline_ms=1000, watermarks=()):

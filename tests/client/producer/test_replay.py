@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.operators import execution
-from ridethrough.transport.messages import Acknowledgement, Batch
+from ridethrough.transport.messages import Acknowledgement, RowFrame
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
@@ -20,7 +20,7 @@ def test_a_replay_waits_for_acknowledgements_unless_the_previous_worker_has_fail
         return None if type(message) in dropped_types else message
 
     def list_sent_windows():
-        return sorted({batch.window - WINDOW for batch in plane.list_delivered(Batch) if batch.raw})
+        return sorted({frame.window - WINDOW for frame in plane.list_delivered(RowFrame) if frame.raw})
 
     monkeypatch.setattr(execution, "load_kind", lambda _: lambda window: 1)
     pipeline, dropped_types = make_pipeline(deadline_ms=10_000), set()

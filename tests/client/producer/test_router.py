@@ -1,12 +1,11 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from ridethrough.worker.dataflow.rows import decode_batch
 
-from ridethrough.client.producer import router
+from ridethrough.client.producer import outbox, router
 from ridethrough.model.pipeline import Operator, Output
-from ridethrough.operators.moments import HAS_RAW
-from ridethrough.transport.messages import Batch
+from ridethrough.operators import table_format as wire
+from ridethrough.transport.messages import Acknowledgement, RowFrame
 from ridethrough.transport.node import Instant
 from tests.client.producer.harness import ProducerPair
 from tests.dataplane import WINDOW
@@ -17,6 +16,10 @@ def add_leaf(pipeline, kind):
     """Add a last operator that reads sources 1 to 3 again."""
     leaf = Operator("extra", kind, 10, sources=("sub-1", "sub-2", "sub-3"))
     return replace(pipeline, operators=(*pipeline.operators, leaf), outputs=(*pipeline.outputs, Output("extra")))
+
+
+def list_sources(frame):
+    return (np.frombuffer(frame.rows, int)[::7] & wire.INDEX_MASK).tolist()
 
 
 def send_window(pair, window, sources=range(4), producer_index=0):
@@ -32,38 +35,37 @@ def test_a_source_feeds_each_of_its_leaves_and_reaches_each_worker_once(output, 
     pair.assign_operators([0, 0, 0, 0, slot])
     send_window(pair, 0)
     pair.seal_window(0)
-    result, graph = pair.wait_for_result(0), pair.producers[0].view.graph
+    result = pair.wait_for_result(0)
     assert (result.coverage, result.metrics["value"].count, result.metrics["value"].sum) == (1, *expected)
-    assert sum(len(decode_batch(batch, graph).rows) for batch in pair.list_delivered(Batch)) == 4 + 3 * slot
+    assert sum(len(list_sources(frame)) for frame in pair.list_delivered(RowFrame)) == 4 + 3 * slot
 
 
-def list_batches_for_raw_leaf():
-    batches = []
-    pair = ProducerPair(
-        add_leaf(make_pipeline(), "custom"),
-        filter_message=lambda message: batches.append(message) if isinstance(message, Batch) else message,
-    )
+def list_frames_for_raw_leaf(is_acknowledged=True):
+    def filter_message(message):
+        if isinstance(message, RowFrame):
+            frames.append(message)
+        elif is_acknowledged or not isinstance(message, Acknowledgement):
+            return message
+
+    frames = []
+    pair = ProducerPair(add_leaf(make_pipeline(), "custom"), filter_message=filter_message)
     pair.assign_operators([0, 0, 0, 0, 1])
     send_window(pair, 0)
     pair.seal_window(0)
-    return [decode_batch(batch, pair.producers[0].view.graph) for batch in batches if batch.rows]
+    return [frame for frame in frames if frame.rows]
 
 
 def test_only_a_user_defined_leaf_gets_raw_readings_in_time_order():
-    reduced, raw = list_batches_for_raw_leaf()
-    assert (reduced.rows["source"].tolist(), len(reduced.readings), reduced.rows.itemsize) == ([0, 1, 2, 3], 0, 50)
-    assert raw.readings.tolist() == [reading for value in (2, 4, 8) for reading in ([value, 20e6], [0, 700e6])]
+    reduced, raw = list_frames_for_raw_leaf()
+    assert (list_sources(reduced), reduced.raw) == ([0, 1, 2, 3], b"")
+    assert np.frombuffer(raw.raw).tolist() == [word for value in (2, 4, 8) for word in (value, 20e6, 0, 700e6)]
 
 
-def test_raw_readings_above_the_unacknowledged_limit_follow_in_order_of_value(monkeypatch):
-    monkeypatch.setattr(router, "MAX_UNACKNOWLEDGED_BYTES", 1)
-    batches = list_batches_for_raw_leaf()
-    assert [batch.rows["source"][batch.rows["flags"] & HAS_RAW > 0].tolist() for batch in batches] == [
-        [],
-        [3],
-        [2],
-        [1],
-    ]
+@pytest.mark.parametrize(("is_acknowledged", "expected"), [(True, [[3], [2], [1]]), (False, [[3]])])
+def test_raw_readings_above_the_unacknowledged_limit_follow_in_order_of_value(monkeypatch, is_acknowledged, expected):
+    monkeypatch.setattr(outbox, "MAX_UNACKNOWLEDGED_BYTES", 1)
+    monkeypatch.setattr(router, "TARGET_FRAME_BYTES", 1)
+    assert [list_sources(frame) for frame in list_frames_for_raw_leaf(is_acknowledged) if frame.raw] == expected
 
 
 def test_the_sources_of_an_unreachable_producer_are_cut_off_and_not_silent():
@@ -117,7 +119,7 @@ def test_a_row_waits_for_the_grant_and_flush_waits_for_it():
     pair.seal_window(0)
     pair.run_until(1.5)
     check = pair.producers[0].check_delivery(pair.now)
-    assert check.list_undelivered() == [(WINDOW, 1)] and not any(batch.rows for batch in pair.list_delivered(Batch))
+    assert check.list_undelivered() == [(WINDOW, 1)] and not any(frame.rows for frame in pair.list_delivered(RowFrame))
     pair.placer.is_running = True
     assert pair.wait_for_result(0).coverage == 1 and check.list_undelivered() == []
 
@@ -126,7 +128,7 @@ def test_a_row_waits_until_its_source_s_release_limit_has_reached_the_window_s_e
     pair = ProducerPair(make_pipeline(1, 2))
     send_window(pair, 0, [0, 1])
     for seconds, limit_ms, expected in ((1.1, 0, [0]), (1.2, 999, [0]), (1.3, 1000, [0, 1])):
-        pair.producers[0].gate.set_release_limits(np.array([1]), WINDOW * 10**9 + limit_ms * 10**6)
+        pair.producers[0].set_release_limits(np.array([1]), WINDOW * 10**9 + limit_ms * 10**6)
         pair.set_watermark(1)
         pair.run_until(seconds)
         assert list(pair.get_root_partial().summary.covered) == expected

@@ -173,7 +173,7 @@ def send_window(generator, naive, producer):
     order = np.concatenate([order, order[::3]])
     sources, metric_indices, times, values = (np.array(column)[order] for column in zip(*rows, strict=True))
     frames = producer.set_watermark(START_NS, producer.indices, START_TIME)
-    outcomes = producer.reducer.add_readings(sources, times, values, metric_indices, START_TIME + 1)
+    outcomes = producer.reducer.add_readings(sources, times, values, metric_indices, START_TIME + 1).outcomes
     assert (outcomes == 0).sum() == len(rows)
     for part in np.array_split(generator.permutation(producer.indices), 3):
         frames += producer.set_watermark(START_NS + 10**9, part, START_TIME + 1)
@@ -209,7 +209,7 @@ def test_every_output_and_host_input_equals_the_naive_computation(seed):
             plane.queue += send_window(generator, naive, producer)
     plane.run_until(1.0, generator)
     for producer, view in producers:  # the replays and some records arrive before the epoch
-        plane.queue += producer.router.activate_epochs([view], producer.indices, plane.now.wall)
+        plane.queue += producer.activate_epochs([view], plane.now.wall)
     plane.activate_epochs(views, addresses=["0", "2"])
     plane.run_until(1.0, generator)
     plane.activate_epochs(views, addresses=["1", "3", "4"])

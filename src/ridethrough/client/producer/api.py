@@ -42,7 +42,7 @@ def load_kernels() -> None:
     with _loading_lock:
         is_numba_shared = "numba" in sys.modules  # `load_from_cache` would then disturb another thread's compilation
         # Deferred, so that subscribers do not import Numba.
-        from ridethrough.client.producer.reading_log import warm_up
+        from ridethrough.client.producer.warm_up import warm_up
         from ridethrough.solver.kernel_cache import load_from_cache
 
         if is_numba_shared or not load_from_cache(warm_up):
@@ -101,6 +101,11 @@ class Producer:
     @property
     def window_ms(self) -> int:
         return self.core.sealer.graph.window_ms
+
+    @property
+    def allowed_lateness_ms(self) -> float:
+        """The value in effect. The default follows the pipeline's deadline."""
+        return self.core.sealer.allowed_lateness_ms
 
     @property
     def counters(self) -> ProducerCounters:
@@ -271,6 +276,8 @@ class Producer:
             if now.monotonic >= start.monotonic + timeout or now.wall >= deadline:
                 break
             now = self.read_clock()  # before the sleep, so that input is read after the timeout too
+            self.core.request_acknowledgements(now)  # a new epoch may have replayed frames
+            self.schedule_advance()
             await asyncio.sleep(FLUSH_POLL_INTERVAL)
         return undelivered
 

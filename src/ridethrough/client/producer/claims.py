@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from ridethrough.client.producer.leaf_fences import LeafFencer
-from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.client.producer.source_state import SourceState
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
@@ -63,7 +63,7 @@ _NEW_SOURCE = np.array(
 class SourceHolder(Protocol):
     """The part of `ProducerCore` that claims act on."""
 
-    sealer: WindowSealer
+    sealer: StreamReducer
 
     def convert_to_own(self, sources: BitMap) -> IntArray: ...
 
@@ -114,12 +114,15 @@ class ClaimTable:
             self._sources = np.append(self._sources, _NEW_SOURCE.repeat(added_count))
             self._accepted = np.append(self._accepted, np.full(added_count, NO_INPUT, np.int32))
             self._read_groups(previous is None, now)
-            requests, self._requests = self._requests, []
-            for link, request in requests:
-                if request.generation >= self._ownership.generation:
-                    self._answer_request(link, request, now)
             self._schedule_claims()
         self._update_optimism(now)
+
+    def answer_requests(self, now: Instant) -> None:
+        """Answer the fence requests that arrived before their view. Call this after `set_view`."""
+        requests, self._requests = self._requests, []
+        for link, request in requests:
+            if request.generation >= self._ownership.generation:
+                self._answer_request(link, request, now)
 
     def reset_sources(self) -> None:
         """Call this before the first reading, and `set_view` afterwards."""
@@ -140,6 +143,10 @@ class ClaimTable:
             SourceState.FOREIGN: is_foreign,
         }
         return np.select(list(conditions.values()), list(conditions), SourceState.UNCLAIMED).astype(np.int8)
+
+    def mark_claimed(self) -> BoolArray:
+        is_claimed: BoolArray = self._sources["claimed"] != NO_INPUT
+        return is_claimed
 
     def list_superseded(self, sources: IntArray) -> IntArray:
         is_superseded = self._sources["is_superseded"]

@@ -1,7 +1,7 @@
 """The producer's state machine: seals readings into source-windows and routes them by epoch. Performs no I/O."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,17 +9,19 @@ from pyroaring import BitMap
 
 from ridethrough.client.follower import EpochFollower
 from ridethrough.client.producer.claims import ClaimTable
-from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS, DEFAULT_MAX_LEAD_MS
-from ridethrough.client.producer.gate import OutputGate
+from ridethrough.client.producer.defaults import DEFAULT_MAX_LEAD_MS
 from ridethrough.client.producer.leaf_fences import LeafFencer
+from ridethrough.client.producer.outbox import Outbox
+from ridethrough.client.producer.receivers import find_link_addresses
+from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.client.producer.reports import ProducerCounters, SendReport
-from ridethrough.client.producer.retention import DeliveryCheck, SentBatch
-from ridethrough.client.producer.router import Router
-from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.client.producer.retention import DeliveryCheck
+from ridethrough.client.producer.router import Frames, TableRouter
 from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
 from ridethrough.model.epoch.owners import Fence, InputKey, InputKind
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.peer import Frame
@@ -31,36 +33,30 @@ from ridethrough.transport.messages import (
     FenceRequest,
     LeafFenceReply,
     Message,
+    RowFrame,
 )
 from ridethrough.transport.node import Instant, Link, Network
 
-SEAL_INTERVAL = 0.005  # sources that are sealed within this time share their batches
-MAINTENANCE_INTERVAL = 0.2
-FUTURE_CHECK_INTERVAL = 0.02  # while a timestamp is ahead of the clock
+MAINTENANCE_INTERVAL = 0.2  # at most; a clock step and a late link are noticed within it
 MAX_CLOCK_STEP = 5.0  # after a longer step back, nothing that was sealed under the earlier clock stays sealed
-SILENCE_SHARE = 0.4  # when a worker that has nothing is told so; leaves judge at 0.5
 
 
 def _get_row_format(graph: CompiledGraph) -> object:
     return set(graph.metrics), set(graph.angle_metrics), graph.window_ms
 
 
-def _record_acknowledgement(frame: Frame, now: float) -> None:
-    if isinstance(frame.key, SentBatch):
-        frame.key.record_acknowledgement()
-
-
 class ProducerCore:
     """Source indices are positions in `source_indices`, which a pipeline update only extends."""
 
-    sealer: WindowSealer  # exists once `view` is set
+    sealer: StreamReducer  # this and the next exist once `view` is set
+    _router: TableRouter
 
     def __init__(
         self,
         placer_addresses: Sequence[str],
         pipeline: str,
         network: Network,
-        allowed_lateness_ms: int = DEFAULT_ALLOWED_LATENESS_MS,
+        allowed_lateness_ms: float | None = None,
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
         owner: int | None = None,
         is_redundant: bool = False,
@@ -70,11 +66,10 @@ class ProducerCore:
         self.counters = ProducerCounters()
         self.source_indices: dict[str, int] = {}
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
-        self._endpoint = Endpoint(network, self.handle_message, _record_acknowledgement)
-        self._incarnation = network.keychain.incarnation
-        self.owner = owner or self._incarnation
-        self.gate = OutputGate()
-        self._router = Router(self._endpoint, self.gate, self._incarnation, self.owner)
+        self._endpoint = Endpoint(network, self.handle_message, self._record_acknowledgement)
+        self._outbox = Outbox(self._endpoint)
+        self.owner = owner or network.keychain.incarnation
+        self.format_version = 0  # grows when the open windows are given up, and `sealer`'s times may have fallen
         self.input = InputKey(InputKind.PRODUCER, is_redundant)  # of the calls that name none
         registration = Claim(self.owner, pipeline, b"", 0, self.input, BitMap(), int(max_lead_ms))
         self.claims = ClaimTable(self, self.follower.placer_links, LeafFencer(self._endpoint), registration)
@@ -82,20 +77,25 @@ class ProducerCore:
         self.on_view: Callable[[], None] = lambda: None
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
         self._linked = b"", b""  # the placement and the mask of the sources that the links serve
+        self._is_reported = np.zeros(0, np.bool_)  # by source: whether it is reported even before it is observed
+        self._release_requests: list[tuple[IndexArray, IntArray | int]] = []
         self._max_wall_time = self._sealer_start_time = -math.inf
         self._clock_offset = math.nan  # fleet time minus the monotonic clock
         self._input_lead = 0.0  # the most by which a sender was ahead of fleet time when that stepped
-        self._next_seal_time = self._next_maintenance_time = self._next_future_time = -math.inf
-        self._next_silence_time = -math.inf
+        self._next_seal_time = self._next_maintenance_time = self._next_clock_time = -math.inf
+        self._reported_window = -1  # the latest whose unsealed sources have been reported
 
     def reset_source_indices(self, now: Instant) -> None:
         """Number the sources as the current version does. Call this before the first reading."""
         if (view := self.view) is not None and tuple(self.source_indices) != view.catalog.source_names:
             self.view, self.source_indices = None, {}
             self.claims.reset_sources()
-            self.gate = OutputGate()
-            self._router = Router(self._endpoint, self.gate, self._incarnation, self.owner)
             self._adopt_view(view, now)
+
+    @property
+    def schedule(self) -> WindowSchedule:
+        """With the measured round trip."""
+        return self._endpoint.get_schedule(self.sealer.graph)
 
     @property
     def catalog_indices(self) -> IntArray:
@@ -141,16 +141,34 @@ class ProducerCore:
         """With an `input`, ignore the `sources` that this producer has claimed for another one."""
         self.sealer.declare_gap(*self._exclude_other_inputs(until_ns, sources, input), now.wall)
 
+    def set_release_limits(self, sources: IndexArray, limits_ns: IntArray | int) -> None:
+        """Hold back the windows of `sources` that end after `limits_ns`. Call `advance` afterwards.
+
+        This serves output commit: a backup must know that a window is closed before a leaf has it.
+        """
+        self._release_requests.append((np.array(sources), np.array(limits_ns)))
+
     def flush_windows(self, now: Instant) -> DeliveryCheck:
         """Send the sealed windows at once, and return a check of their delivery. Call `advance` afterwards."""
-        self._route_sealed(now)
-        self._router.send_windows(now)
-        return self.check_delivery(now)
+        check = self.check_delivery(now)
+        self._endpoint.request_acknowledgements(now.monotonic)
+        return check
 
     def check_delivery(self, now: Instant) -> DeliveryCheck:
-        """Like `flush_windows`, but sends nothing."""
-        self._route_sealed(now)
-        return self._router.create_delivery_check(now)
+        """Like `flush_windows`, but asks no worker for an acknowledgement."""
+        self.send_sealed(now)
+        self._outbox.advance(now.monotonic)
+        return self._router.create_delivery_check(now.wall)
+
+    def request_acknowledgements(self, now: Instant) -> None:
+        self._endpoint.request_acknowledgements(now.monotonic)
+
+    def send_sealed(self, now: Instant) -> None:
+        """Send the sealed windows without waiting for others to share their frames. Call `advance` afterwards."""
+        while self._release_requests:
+            self._send_frames(self._router.set_release_limits(*self._release_requests.pop(0), now.wall), now)
+        for sealed in self.sealer.collect_sealed(now.wall):
+            self._send_frames(self._router.route_rows(sealed, now.wall), now)
 
     def convert_to_own(self, sources: BitMap) -> IntArray:
         """`sources` are indices into the catalog of `view`."""
@@ -178,13 +196,13 @@ class ProducerCore:
     def apply_fence(self, fence: Fence, now: Instant) -> None:
         """Obey what a former owner has done."""
         sources = self.convert_to_own(fence.sources)
-        self._route_sealed(now)
+        self.send_sealed(now)
         self.sealer.apply_fence(sources, fence.closed_ns, fence.start_ns)
-        self._router.invalidate_rows(sources, max(fence.closed_ns, fence.start_ns))
+        self._router.discard_rows(sources, max(fence.closed_ns, fence.start_ns))
 
     def drop_sources(self, sources: IntArray, now: Instant) -> None:
         """Give up the readings and rows of `sources`, which another owner has. `flush` no longer waits for them."""
-        self._route_sealed(now)
+        self.send_sealed(now)
         self.sealer.restart_observation(sources)
         self.counters.undelivered_source_windows += self._router.drop_sources(sources)
 
@@ -217,14 +235,15 @@ class ProducerCore:
         if abs(step := self._clock_offset - previous_offset) > CLOCK_TOLERANCE:
             self._handle_clock_step(self.view, step, now)
         self._max_wall_time = max(self._max_wall_time, now.wall)
+        schedule = self.schedule
+        next_time = min(next_time, self._seal_windows(schedule, now), self._report_unsealed(schedule, now))
+        if self.claims.needs_advance:
+            self._update_links(self.view, now)
         if now.monotonic >= self._next_maintenance_time:
             self._next_maintenance_time = now.find_next_multiple(MAINTENANCE_INTERVAL, MAINTENANCE_INTERVAL / 2)
-            self._run_maintenance(self.view, now)
-        next_time = min(next_time, self._next_maintenance_time, self._seal_windows(self.view.graph, now))
-        if now.monotonic >= self._next_silence_time:
-            self._report_overdue_sources(self.view.graph, now)
-        next_time = min(next_time, self.claims.advance(now), self._router.send_windows(now))
-        return min(next_time, self._next_silence_time, self._endpoint.advance(now.monotonic))
+            self._run_maintenance(schedule, now)
+        next_time = min(next_time, self._next_maintenance_time, self.claims.advance(now))
+        return min(next_time, self._outbox.advance(now.monotonic), self._endpoint.advance(now.monotonic))
 
     def _exclude_other_inputs(
         self, times: IntArray | int, sources: IndexArray, input: InputKey | None
@@ -233,36 +252,53 @@ class ProducerCore:
             return times, sources
         return times[~is_other] if isinstance(times, np.ndarray) and times.ndim else times, sources[~is_other]
 
-    def _report_overdue_sources(self, graph: CompiledGraph, now: Instant) -> None:
-        window_seconds, delay = graph.window_ms / 1000, SILENCE_SHARE * graph.deadline_ms / 1000
-        self._next_silence_time = now.find_next_multiple(window_seconds, delay)
-        window = int((now.wall + SEAL_INTERVAL - delay) / window_seconds) - 1
-        self._route_sealed(now)
-        self._router.send_windows(now)
-        self._router.report_sources(window, NO_INDICES, self.sealer.list_incomplete_sources(window), now)
-        self._router.report_silence(window, now)
+    def _record_acknowledgement(self, frame: Frame, now: float) -> None:
+        if isinstance(frame.message, RowFrame):
+            self._router.record_acknowledgement(frame.message)
 
-    def _seal_windows(self, graph: CompiledGraph, now: Instant) -> float:
-        """Pass the sealed windows to the router, and return the time of the next call."""
-        if now.wall >= self.sealer.clock_seal_time and now.monotonic >= self._next_future_time:
-            self._next_future_time = now.monotonic + FUTURE_CHECK_INTERVAL
-            self.sealer.advance_clock(now.wall)
-        if self.sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
-            self._next_seal_time = now.monotonic + SEAL_INTERVAL
-            self._route_sealed(now)
+    def _send_frames(self, frames: Frames, now: Instant) -> None:
+        get_deadline, offset = self.sealer.schedule.get_deadline, now.monotonic - now.wall
+        for address, frame in frames:
+            self._outbox.send_frame(address, frame, now.monotonic, get_deadline(frame.window) + offset)
+
+    def _replay_rows(self, received_windows: Container[int], now: Instant) -> None:
+        """Running workers have the rows of `received_windows`."""
+        schedule = self.schedule
+        for address, frame in self._router.replay_rows(now.wall):
+            send_time = now.monotonic + schedule.compute_replay_delay(frame.window, now.wall)
+            expiry = now.monotonic + schedule.get_deadline(frame.window) - now.wall
+            is_optional = bool(frame.raw) and frame.window in received_windows
+            self._outbox.schedule_frame(address, frame, send_time, expiry, is_optional)
+
+    def _seal_windows(self, schedule: WindowSchedule, now: Instant) -> float:
+        """Send the sealed windows, at most once per `batching_delay`, and return the time of the next call."""
+        sealer = self.sealer
+        if now.wall >= sealer.clock_seal_time and now.monotonic >= self._next_clock_time:
+            self._next_clock_time = now.monotonic + schedule.batching_delay
+            sealer.advance_clock(now.wall)
+        if sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
+            self._next_seal_time = now.monotonic + schedule.batching_delay
+            self.send_sealed(now)
+        elif self._release_requests:
+            self.send_sealed(now)
         return min(
-            self._next_seal_time if self.sealer.has_sealed_windows else math.inf,
-            max(self._next_future_time, now.monotonic + self.sealer.clock_seal_time - now.wall),
+            self._next_seal_time if sealer.has_sealed_windows else math.inf,
+            max(self._next_clock_time, now.monotonic + sealer.clock_seal_time - now.wall),
         )
 
-    def _route_sealed(self, now: Instant) -> None:
-        for sealed in self.sealer.collect_sealed(now.wall) if self.sealer.has_sealed_windows else ():
-            self._router.add_window(sealed, now)
-        for window, empty, incomplete in self.sealer.take_empty_sources():
-            self._router.report_sources(window, empty, incomplete, now)
+    def _report_unsealed(self, schedule: WindowSchedule, now: Instant) -> float:
+        """Report the latest window whose report time has passed, and return the next such time.
 
-    def _discard_windows(self, first_open_window: float, now: Instant) -> None:
-        self.counters.undelivered_source_windows += self._router.discard_windows(first_open_window, now)
+        A late producer skips the earlier ones, and a window whose result has been released.
+        """
+        window = math.floor((now.wall - schedule.slack / 2) * 1000 / schedule.window_ms + 1e-3) - 1
+        if not window <= self._reported_window <= window + 1:  # the slack varies, and the clock may step back
+            self._reported_window = window
+            self.send_sealed(now)
+            if now.wall < schedule.get_release_time(window):
+                unsealed = self.sealer.report_unsealed(window, self._is_reported)
+                self._send_frames(self._router.route_rows(unsealed, now.wall), now)
+        return now.monotonic + schedule.get_report_time(self._reported_window + 1) - now.wall
 
     def _handle_clock_step(self, view: PipelineView, step: float, now: Instant) -> None:
         """Give up the windows that had expired, that began before the sealer, or that span a long `step`."""
@@ -273,61 +309,84 @@ class ProducerCore:
         is_far_behind = now.wall < self._max_wall_time - MAX_CLOCK_STEP
         if is_far_behind:
             self._max_wall_time = now.wall
-            self.counters.unsealed += self.sealer.count_buffered_readings()
+            self.sealer.discard_readings()
             self._replace_sealer(view, now)
+            self._replace_router(view, self._router)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
         expiry_ns = graph.find_first_open_window(self._max_wall_time) * graph.window_ms * 10**6
         self.sealer.invalidate_windows(np.full(len(self.source_indices), max(expiry_ns, int(gap_end * 1e9))))
 
-    def _run_maintenance(self, view: PipelineView, now: Instant) -> None:
+    def _run_maintenance(self, schedule: WindowSchedule, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
-        self._discard_windows(view.graph.find_first_open_window(now.wall), now)
-        is_linked = self.gate.is_owned.copy()
-        is_linked[self.sealer.list_observed_sources()] = True
-        if self._linked != (linked := (view.record.placement_digest, is_linked.tobytes())):
-            self._linked = linked
-            self._router.update_links(is_linked.nonzero()[0], now)
+        # An acknowledgement is requested only once per interval, so it may follow the deadline.
+        answer_time = now.wall - schedule.acknowledgement_interval - schedule.acknowledgement_timeout
+        first_window = schedule.find_first_open_window(
+            answer_time if self._router.has_unacknowledged_rows else now.wall
+        )
+        self.counters.undelivered_source_windows += self._router.discard_windows(first_window)
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 
-    def _replace_sealer(self, view: PipelineView, now: Instant, predecessor: WindowSealer | None = None) -> None:
-        self.sealer = WindowSealer(view.graph, *self._time_limits, self.counters)
-        if predecessor is not None and predecessor.graph.window_ms == view.graph.window_ms:
-            self.sealer.inherit_readings(predecessor)
-        self._sealer_start_time = now.monotonic
-        self.sealer.set_sources(view.graph, view.catalog, self._pipeline_indices, now.wall)
-        self._discard_windows(math.inf, now)
+    def _update_links(self, view: PipelineView, now: Instant) -> None:
+        """Keep links to exactly the workers of the claimed and owned sources, so that no window waits for one."""
+        is_linked = self._router.is_owned | self.claims.mark_claimed()
+        if self._linked != (linked := (view.record.placement_digest, is_linked.tobytes())):
+            self._linked = linked
+            addresses = find_link_addresses(view, self._pipeline_indices[is_linked])
+            self._endpoint.set_destinations(*addresses, now.monotonic)
 
-    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
-        if self.view is not None and self.view.graph.schema_digest != view.graph.schema_digest:
-            self.flush_windows(now)  # the previous epoch may be the only one that can use them
-        previous, self.view, graph = self.view, view, view.graph
+    def _replace_sealer(self, view: PipelineView, now: Instant) -> None:
+        self.sealer = StreamReducer(view.graph, *self._time_limits, self.counters)
+        self.sealer.set_sources(view.graph, view.catalog, self._pipeline_indices, now.wall)
+        self._sealer_start_time = now.monotonic
+
+    def _replace_router(self, view: PipelineView, previous: TableRouter | None) -> None:
+        self._router = TableRouter([view], self._pipeline_indices, self.owner)
+        self.format_version += 1
+        if previous is not None:
+            self._router.inherit_limits(previous)
+            self.counters.undelivered_source_windows += previous.discard_windows(math.inf)
+
+    def _adopt_version(self, previous: PipelineView | None, view: PipelineView, now: Instant) -> None:
+        known, graph = self.source_indices, view.graph
         if previous is None or previous.graph.schema_digest != graph.schema_digest:
-            known = self.source_indices
             self._own_indices = np.array([known.setdefault(name, len(known)) for name in view.catalog.source_names])
             self._pipeline_indices = np.full(len(known), -1)
             self._pipeline_indices[self._own_indices] = np.arange(len(self._own_indices))
-        if previous is not None and previous.graph.deadline_ms != graph.deadline_ms:
-            self._next_silence_time = -math.inf
         if previous is None:
             self._replace_sealer(view, now)
-        elif _get_row_format(previous.graph) != _get_row_format(graph):
+        elif previous.graph.window_ms != graph.window_ms:
             previous_sealer = self.sealer
-            self._replace_sealer(view, now, previous_sealer)
-            self.counters.unsealed += previous_sealer.count_buffered_readings() - self.sealer.count_buffered_readings()
+            self._replace_sealer(view, now)
             self.sealer.inherit_windows(previous_sealer)
-        elif previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
-            if previous.graph.metrics != graph.metrics:
-                order = np.array([previous.graph.metrics.index(metric) for metric in graph.metrics])
-                self.sealer.reorder_metrics(order)
-                self._router.reorder_metrics(order)
+            previous_sealer.discard_readings()
+        else:
             self.sealer.set_sources(graph, view.catalog, self._pipeline_indices, now.wall)
-        if previous is None or previous.record.placement_digest != view.record.placement_digest:
-            self._endpoint.set_epoch(view.record.epoch, now.monotonic)
-        groups = view.record.epoch.find_ownership(view.deployment.name).groups
+        if previous is None or _get_row_format(previous.graph) != _get_row_format(graph):
+            self._replace_router(view, None if previous is None else self._router)
+        self._endpoint.set_graphs([graph])
+
+    def _adopt_view(self, view: PipelineView, now: Instant) -> None:
+        if self.view is not None:
+            self.send_sealed(now)  # the previous epoch may be the only one that can use them
+        previous, self.view, epoch = self.view, view, view.record.epoch
+        if previous is None or previous.deployment.pipeline_digest != view.deployment.pipeline_digest:
+            self._adopt_version(previous, view, now)
+        is_moved = previous is None or previous.record.placement_digest != view.record.placement_digest
+        if is_moved:
+            self._endpoint.set_epoch(epoch, now.monotonic)
+        groups = epoch.find_ownership(view.deployment.name).groups
         replicated = BitMap().union(*(group.sources for group in groups if len(group.owners) > 1))
         self.sealer.set_replicated_sources(self.convert_to_own(replicated))
-        self._router.set_view(view, self._pipeline_indices, now)
-        self.claims.set_view(view, len(self.source_indices), now)
+        own = BitMap().union(*(group.sources for group in groups if self.owner in group.owners))
+        self._is_reported = np.zeros(len(self.source_indices), np.bool_)
+        self._is_reported[self.convert_to_own(own)] = True
+        has_raw = is_moved and view.graph.needs_raw_readings.any()
+        received_windows = self._router.list_received_windows(epoch.incarnations) if has_raw else ()
+        self._router.activate_epochs([view], self._pipeline_indices)
+        self.claims.set_view(view, len(self.source_indices), now)  # a grant's fences apply before the replay
+        self._replay_rows(received_windows, now)
+        self.claims.answer_requests(now)
+        self._update_links(view, now)
         self.on_view()

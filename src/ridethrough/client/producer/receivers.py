@@ -2,21 +2,31 @@
 
 import numpy as np
 
-from ridethrough.model.arrays import IntArray
+from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
+from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED, Deployment, Epoch
 
 
 def find_receivers(
     epoch: Epoch, deployment: Deployment, graph: CompiledGraph, sources: IntArray
 ) -> tuple[IntArray, IntArray, IntArray]:
-    """Return (index into `sources`, leaf, slot) for each leaf that is not shed, and each aggregate's standby."""
+    """Return (index into `sources`, leaf, slot) for each leaf that is not shed."""
     known = (sources >= 0).nonzero()[0]
     rows, leaves = graph.find_edges(sources[known])
-    operators = leaves + deployment.operator_offset
-    slots = epoch.operator_slots[operators].astype(np.int64)
-    if epoch.standby_slots is not None:  # any other kind forwards its input to its standby
-        standby_slots = np.where(np.isin(leaves, list(graph.specs)), UNASSIGNED, epoch.standby_slots[operators])
-        rows, leaves, slots = np.tile(rows, 2), np.tile(leaves, 2), np.append(slots, standby_slots)
+    slots = epoch.operator_slots[leaves + deployment.operator_offset].astype(np.int64)
     is_assigned = slots != UNASSIGNED
     return known[rows[is_assigned]], leaves[is_assigned], slots[is_assigned]
+
+
+def find_link_addresses(view: PipelineView, sources: IntArray) -> tuple[set[str], set[str]]:
+    """Return the workers of `sources`, and those that would replace them after a failure."""
+    epoch = view.record.epoch
+    _, leaves, slots = find_receivers(epoch, view.deployment, view.graph, sources)
+    operators = leaves + view.deployment.operator_offset
+    spare_slots = NO_INDICES if epoch.fallback_slots is None else epoch.fallback_slots[operators]
+    addresses, spare_addresses = (
+        {epoch.get_address(slot) for slot in np.bincount(group[group != UNASSIGNED]).nonzero()[0].tolist()}
+        for group in (slots, spare_slots)
+    )
+    return addresses, spare_addresses

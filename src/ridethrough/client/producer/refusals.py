@@ -8,10 +8,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from pyroaring import BitMap
 
-from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
-from ridethrough.model.data.result import convert_bitmap, convert_sources
+from ridethrough.model.arrays import BoolArray, IntArray
 
 MAX_RANGE_COUNT = 1_000_000
 MAX_TIMESTAMP_BYTES = 128 << 20
@@ -24,39 +22,21 @@ class _RefusedRange(NamedTuple):
     timestamps: bytearray  # int64, possibly repeated
 
 
-def _add_sources(table: dict[int, BitMap], sources: IndexArray, windows: IntArray) -> None:
-    for window in np.unique(windows).tolist():
-        table.setdefault(window, BitMap()).update(convert_sources(sources[windows == window]))
-
-
 class RefusalTable:
-    def __init__(self, window_ns: int, metric_count: int) -> None:
+    def __init__(self, window_ns: int) -> None:
         self._window_ns = window_ns
-        self._metric_count = metric_count
         self._ranges: dict[int, dict[int, _RefusedRange]] = {}  # by window and series
         self._byte_count = 0  # of their timestamps
-        self._permanent: dict[int, BitMap] = {}  # by window: the sources with a refusal that no retry can undo
-        self._invalid: dict[int, BitMap] = {}  # by window: the sources with a non-finite or out-of-range value
 
     @property
     def is_full(self) -> bool:
         return sum(map(len, self._ranges.values())) >= MAX_RANGE_COUNT or self._byte_count >= MAX_TIMESTAMP_BYTES
 
-    def reorder_metrics(self, order: IntArray) -> None:
-        shifts = (order.argsort() - np.arange(len(order))).tolist()
+    def renumber_series(self, indices: IntArray) -> None:
+        """`indices` has the new index of each series, or -1."""
         for window, ranges in self._ranges.items():
-            self._ranges[window] = {series + shifts[series % len(order)]: item for series, item in ranges.items()}
-
-    def record_permanent(self, sources: IntArray, timestamps: IntArray) -> None:
-        """A lagging producer has these for every source in each call, so this needs no loop over the sources."""
-        _add_sources(self._permanent, sources, timestamps // self._window_ns)
-
-    def record_invalid_values(self, sources: IntArray, timestamps: IntArray) -> None:
-        """These leave a window whole, and only explain why it has too few readings."""
-        _add_sources(self._invalid, sources, timestamps // self._window_ns)
-
-    def list_invalid_sources(self, window: int) -> IntArray:
-        return convert_bitmap(self._invalid.get(window, BitMap()))
+            self._byte_count -= sum(len(item.timestamps) for series, item in ranges.items() if indices[series] < 0)
+            self._ranges[window] = {indices.item(key): item for key, item in ranges.items() if indices[key] >= 0}
 
     def record_readings(self, series: IntArray, timestamps: IntArray, is_distant: BoolArray) -> None:
         order = np.lexsort((timestamps, series))
@@ -80,27 +60,24 @@ class RefusalTable:
                 self._byte_count += len(chunk)
             ranges[key] = _RefusedRange(first_ns, last_ns, is_stray and first_ns == last_ns, recorded)
 
-    def mark_truncated(
-        self, window: int, sources: IntArray, has_readings: Callable[[int, IntArray], bool], now_ns: int
-    ) -> BoolArray:
-        """Mark the `sources` that lack a refused reading. A window that is sealed before a timestamp has no stray."""
-        is_truncated = self._mark_permanent(window, sources)
-        ranges = self._ranges.get(window, {})
-        for row, source in enumerate(sources.tolist() if ranges else ()):
-            for series in range(source * self._metric_count, (source + 1) * self._metric_count):
-                if refused := ranges.pop(series, None):
-                    self._byte_count -= len(refused.timestamps)
-                    if not (refused.is_stray and refused.last_ns <= now_ns):
-                        is_truncated[row] |= not has_readings(series, np.frombuffer(refused.timestamps, np.int64))
-        return is_truncated
+    def list_series(self, window: int) -> list[int]:
+        return list(self._ranges.get(window, ()))
 
-    def _mark_permanent(self, window: int, sources: IntArray) -> BoolArray:
-        if window not in self._permanent:
-            return np.zeros(len(sources), dtype=np.bool_)
-        return np.isin(sources, convert_bitmap(self._permanent[window]))
+    def take_truncated(
+        self, window: int, sealed: IntArray, has_timestamps: Callable[[int, IntArray], bool], now_ns: int
+    ) -> IntArray:
+        """Return those of the `sealed` series that lack a refused reading, and forget the window of all of them.
+
+        A window that is sealed before a timestamp has no stray.
+        """
+        is_truncated = np.zeros(len(sealed), np.bool_)
+        for position, series in enumerate(sealed.tolist()):
+            refused = self._ranges[window].pop(series)
+            self._byte_count -= len(refused.timestamps)
+            if not (refused.is_stray and refused.last_ns <= now_ns):
+                is_truncated[position] = not has_timestamps(series, np.frombuffer(refused.timestamps, np.int64))
+        return sealed[is_truncated]
 
     def discard_windows(self, first_open_window: int) -> None:
-        self._permanent = {window: item for window, item in self._permanent.items() if window >= first_open_window}
-        self._invalid = {window: item for window, item in self._invalid.items() if window >= first_open_window}
         for window in [window for window in self._ranges if window < first_open_window]:
             self._byte_count -= sum(len(refused.timestamps) for refused in self._ranges.pop(window).values())

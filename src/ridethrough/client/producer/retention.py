@@ -1,75 +1,104 @@
-"""Sealed source-windows that a producer keeps until their deadline, and their acknowledgements. Performs no I/O."""
+"""A window's sealed rows, which a producer keeps until their deadline, and their acknowledgements. Performs no I/O."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.client.producer.sealer import SealedWindow
+from ridethrough.client.producer.routing import RoutingTable
+from ridethrough.client.producer.sealed_rows import ROW_INSUFFICIENT, SealedRows
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
+from ridethrough.operators import table_format as wire
+from ridethrough.transport.messages import RowFrame
+
+
+class SentFrame(NamedTuple):
+    frame: RowFrame
+    address: str
+    table: RoutingTable
+
+
+def _list_sent_sources(rows: bytes, table: RoutingTable) -> IntArray:
+    graph = table.view.graph
+    width = wire.compute_row_width(len(graph.metrics), bool(graph.angle_metrics))
+    return table.own_indices.take(np.frombuffer(rows, np.int64)[::width] & wire.INDEX_MASK)
 
 
 class RetainedWindow:
-    """A key is `(slot * row_count + row) * 2`, plus 1 with raw readings."""
+    def __init__(self, window: int) -> None:
+        self.window = window
+        self.released: list[SealedRows] = []
+        self.held: list[SealedRows] = []  # by their sources' release limits
+        self.unsealed: list[SealedRows] = []  # with reports that a later part may supersede
+        self.unacknowledged: dict[int, SentFrame] = {}  # those with rows, by the `id` of the frame
+        self._acknowledged: list[tuple[bytes, RoutingTable]] = []  # the rows of each such frame
 
-    def __init__(self, sealed: SealedWindow, schema_digest: bytes, sealed_time: float) -> None:
-        self.sealed = sealed
-        self.schema_digest = schema_digest  # for which the rows' flags hold
-        self.sealed_time = sealed_time
-        self.sent_keys = self.sent_incarnations = NO_INDICES
-        self.unacknowledged: set[SentBatch] = set()  # by a worker that the current epoch needs to have them
-        self.is_routed = False  # whether everything that the current epoch needs has been sent, except held rows
-        self.is_held: BoolArray = np.zeros(len(sealed.rows), dtype=np.bool_)  # by row: by the gate, at the last attempt
-        self.is_dropped = self.is_held.copy()  # by row: its source has gone to another owner
-        self.has_worker: BoolArray = np.ones(len(sealed.rows), dtype=np.bool_)  # by row
-        self.was_received: BoolArray = np.zeros(len(sealed.rows), dtype=np.bool_)  # by row, in any epoch
+    def convert_parts(self, convert: Callable[[SealedRows], SealedRows]) -> None:
+        for parts in (self.released, self.held, self.unsealed):
+            parts[:] = [part for part in map(convert, parts) if not part.is_empty]
 
-    @property
-    def is_in_transit(self) -> bool:
-        return bool(self.unacknowledged) or not self.is_routed or bool((self.is_held & ~self.was_received).any())
+    def record_acknowledgement(self, frame: RowFrame) -> None:
+        if sent := self.unacknowledged.pop(id(frame), None):
+            self._acknowledged.append((frame.rows, sent.table))
 
-    def forget_batch(self, batch: "SentBatch") -> None:
-        """Treat the unacknowledged `batch` as never sent."""
-        self.unacknowledged.remove(batch)
-        is_kept = ~np.isin(self.sent_keys, batch.keys)
-        self.sent_keys, self.sent_incarnations = self.sent_keys[is_kept], self.sent_incarnations[is_kept]
+    def list_row_sources(self, parts: Iterable[SealedRows] | None = None) -> IntArray:
+        words: IntArray = np.concatenate(
+            [NO_INDICES, *(part.rows[:, 0] for part in parts or (*self.released, *self.held))]
+        )
+        return words.compress(words & ROW_INSUFFICIENT == 0) & wire.INDEX_MASK
 
-    def count_undelivered(self, is_required: BoolArray | bool) -> int:
-        """Count the rows in transit, and the rows of `is_required` that no worker has ever acknowledged."""
-        is_undelivered = ~self.was_received & is_required | (not self.is_routed)
-        for batch in self.unacknowledged:
-            is_undelivered[batch.rows] = True
-        return int(np.count_nonzero(is_undelivered & ~self.is_dropped))
+    def mark_in_transit(self, sources: IntArray, table: RoutingTable, is_owned: BoolArray) -> BoolArray:
+        """Mark the `sources` whose row waits for its grant or release, or for a worker of the current `table`."""
+        is_waiting = ~is_owned[sources] & (table.pipeline_indices[sources] >= 0)
+        if is_waiting.any():
+            is_waiting &= ~self.mark_received(sources, len(is_owned))
+        if not (self.held or self.unacknowledged):
+            return is_waiting
+        is_pending = np.zeros(len(is_owned), np.bool_)
+        for frame, address, sent_table in self.unacknowledged.values():
+            sent = _list_sent_sources(frame.rows, sent_table)
+            if sent_table is not table:
+                sent = np.intersect1d(sent, table.list_sources(sent_table.incarnations[address]))
+            is_pending[sent] = True
+        if self.held:
+            is_pending[self.list_row_sources(self.held)] = True
+        return is_waiting | (is_pending[sources] & table.has_edges[sources])
 
+    def mark_received(self, sources: IntArray, source_count: int) -> BoolArray:
+        """Mark the `sources` whose row a worker of any epoch has acknowledged."""
+        is_received = np.zeros(source_count, np.bool_)
+        for rows, table in self._acknowledged:
+            is_received[_list_sent_sources(rows, table)] = True
+        return is_received[sources]
 
-@dataclass(slots=True, eq=False)
-class SentBatch:
-    retained: RetainedWindow
-    incarnation: int
-    keys: IntArray
-
-    @property
-    def rows(self) -> IntArray:
-        return (self.keys >> 1) % len(self.retained.was_received)
-
-    def record_acknowledgement(self) -> None:
-        self.retained.unacknowledged.discard(self)
-        self.retained.was_received[self.rows] = True
+    def mark_undelivered(
+        self, sources: IntArray, table: RoutingTable, is_owned: BoolArray
+    ) -> tuple[BoolArray, BoolArray]:
+        """Mark the `sources` whose row is in transit, and those whose row has no worker and has never had one."""
+        is_lost = ~table.has_edges[sources]
+        if is_lost.any():
+            is_lost &= ~self.mark_received(sources, len(is_owned))
+        return self.mark_in_transit(sources, table, is_owned), is_lost
 
 
 class DeliveryCheck:
-    """Follows the source-windows that had a worker when it was created, through any later epochs."""
+    """Follows the rows that were sealed when it was created, through any later epochs."""
 
-    def __init__(self, windows: Iterable[RetainedWindow]) -> None:
-        self._required: dict[RetainedWindow, BoolArray | bool] = {
-            retained: retained.is_in_transit and retained.has_worker for retained in windows
-        }
+    def __init__(
+        self, windows: Iterable[RetainedWindow], get_routes: Callable[[], tuple[RoutingTable, BoolArray]]
+    ) -> None:
+        """`get_routes` returns the current table, and which sources are owned."""
+        self._get_routes = get_routes
+        self._windows = []  # with the sources of each, and which of them must reach a worker even if they are shed
+        for retained in windows:
+            sources = retained.list_row_sources()
+            self._windows.append((retained, sources, retained.mark_in_transit(sources, *get_routes())))
 
     def list_undelivered(self) -> list[tuple[int, int]]:
         """Return pairs of a window and a positive count of its undelivered sources."""
-        counts = (
-            (retained.sealed.window, retained.count_undelivered(is_required))
-            for retained, is_required in self._required.items()
-            if is_required is not False or retained.is_in_transit
-        )
+        counts = []
+        for retained, sources, is_required in self._windows:
+            is_in_transit, is_lost = retained.mark_undelivered(sources, *self._get_routes())
+            if len(undelivered := sources[is_in_transit | (is_lost & is_required)]):  # unless they were dropped
+                counts.append((retained.window, int(np.isin(undelivered, retained.list_row_sources()).sum())))
         return [entry for entry in counts if entry[1]]

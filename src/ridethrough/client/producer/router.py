@@ -1,329 +1,197 @@
-"""Sends sealed source-windows to their leaves' workers, and replays them when a leaf moves. Performs no I/O.
+"""Decides which frames a producer sends: for newly sealed rows, and for a new epoch. Performs no I/O.
 
-A worker gets each source-window once, as moments, when the `OutputGate` permits. Raw readings are added for a leaf of
-a user-defined kind. They wait while their worker has too many bytes unacknowledged, and those with the most value per
-byte go first. If their previous worker is still up and has them, they are replayed one window at a time, while the new
-workers have acknowledged everything else.
+Rows are retained until their deadline. A new epoch replays them along its new edges only, which include the sources
+that it grants to this owner. The edges that it removes still carry the windows that had started.
 """
 
-import math
-from collections import deque
-from functools import partial
-from itertools import pairwise
+from collections.abc import Callable, Sequence
 
 import numpy as np
-from msgspec.structs import replace
-from pyroaring import BitMap
 
-from ridethrough.client.producer.gate import OutputGate
-from ridethrough.client.producer.reading_log import extend_array
-from ridethrough.client.producer.receivers import find_receivers
-from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentBatch
-from ridethrough.client.producer.sealer import SealedWindow
-from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray, compute_offsets, find_run_starts, take_ranges
-from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
-from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.operators.moments import (
-    HAS_RAW,
-    INCOMPLETE,
-    PARTIAL,
-    SourceRows,
-)
-from ridethrough.transport.batches import BYTES_PER_READING, MIN_PACKED_BYTES, encode_raw_readings, pack_rows
-from ridethrough.transport.delivery.endpoint import Endpoint
-from ridethrough.transport.delivery.pacing import WindowPacer
-from ridethrough.transport.messages import Batch, RawReadings
-from ridethrough.transport.node import Instant
+from ridethrough.client.producer.layout import NEVER
+from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentFrame
+from ridethrough.client.producer.routing import SOURCE_SHIFT, RoutingTable, compile_routes, mark_owned_sources
+from ridethrough.client.producer.sealed_rows import SealedRows, concatenate_rows
+from ridethrough.model.arrays import BoolArray, IndexArray, IntArray, extend_array
+from ridethrough.model.data.result import PipelineView
+from ridethrough.model.window_schedule import WindowSchedule
+from ridethrough.operators import table_format as wire
+from ridethrough.transport.messages import RowFrame
 
-TARGET_BATCH_BYTES = 512 << 10
-MAX_UNACKNOWLEDGED_BYTES = 8 << 20  # to one worker
-RETRY_INTERVAL = 0.01  # for raw readings that wait
-RAW_RETENTION = 10.0  # seconds for which readings that no leaf needs are kept for an update that adds such a leaf
-_HASH_MULTIPLIER = 0x5851F42D4C957F2D
+TARGET_FRAME_BYTES = 2 << 20  # only a frame with one source's raw readings, or with reports, may exceed twice this
+
+Frames = list[tuple[str, RowFrame]]  # with the address of each
 
 
-class Router:
-    """Source indices are the producer's own; `set_view` maps them to those of the current pipeline version."""
+class TableRouter:
+    """For one window length and set of metrics. Frames descend by value, and none is for a window that is due."""
 
-    _view: PipelineView
+    def __init__(self, views: Sequence[PipelineView], pipeline_indices: IntArray, owner: int) -> None:
+        self.is_owned = mark_owned_sources(views[-1], pipeline_indices, owner)  # by source
+        self._owner = owner
+        self._table = compile_routes(views, pipeline_indices, self.is_owned.nonzero()[0])
+        self._placements = [view.record.placement_digest for view in views]
+        self._schedule = WindowSchedule.from_graph(views[-1].graph)
+        self._previous: RoutingTable | None = None  # until the replay
+        self._draining: list[tuple[int, RoutingTable]] = []  # with the last window of each
+        self._windows: dict[int, RetainedWindow] = {}
+        self._release_limits: IntArray | None = None  # by source, in nanoseconds; for output commit
 
-    def __init__(self, endpoint: Endpoint, gate: OutputGate, incarnation: int, owner: int) -> None:
-        self._endpoint = endpoint
-        self._gate = gate
-        self._incarnation, self._owner = incarnation, owner
-        self._schema_digest = b""
-        self._pipeline_indices = self._route_digests = NO_INDICES
-        self._retained: list[RetainedWindow] = []
-        self._send_times: dict[RetainedWindow, float] = {}
-        self.replay_pacer = WindowPacer()
-        self._idle_replays: deque[RetainedWindow] = deque()  # that wait for `_replay_incarnations`
-        self._replay_incarnations: set[int] = set()
-        self._last_windows: dict[str, int] = {}  # the newest that was sent to each worker of an observed source
+    def list_addresses(self) -> set[str]:
+        return {address for _, table in (*self._draining, (0, self._table)) for address in table.addresses}
 
-    def create_delivery_check(self, now: Instant) -> DeliveryCheck:
-        """Follow the retained windows whose results subscribers still wait for."""
-        graph = self._view.graph
-        return DeliveryCheck(item for item in self._retained if graph.is_window_awaited(item.sealed.window, now.wall))
+    @property
+    def has_held_rows(self) -> bool:
+        return self._release_limits is not None and any(retained.held for retained in self._windows.values())
 
-    def set_view(self, view: PipelineView, pipeline_indices: IntArray, now: Instant) -> None:
-        """Adopt an epoch. `pipeline_indices` is -1 for a source that the pipeline no longer has."""
-        owned = view.record.epoch.find_ownership(view.deployment.name).find_sources(self._owner)
-        is_owned = np.zeros(view.graph.source_count + 1, dtype=np.bool_)  # the last element serves the index -1
-        is_owned[convert_bitmap(owned)] = True
-        self._gate.set_owned(is_owned[pipeline_indices])
-        if self._schema_digest and view.record.placement_digest == self._view.record.placement_digest:
-            self._view = view
+    @property
+    def has_unacknowledged_rows(self) -> bool:
+        return any(retained.unacknowledged for retained in self._windows.values())
+
+    def inherit_limits(self, previous: "TableRouter") -> None:
+        if previous._release_limits is not None:
+            self._release_limits = extend_array(previous._release_limits, len(self.is_owned), NEVER)
+
+    def list_received_windows(self, incarnations: IntArray) -> set[int]:
+        """Return the windows whose rows have all reached the current workers, if those are among `incarnations`."""
+        if not np.isin(list(self._table.incarnations.values()), incarnations).all():
+            return set()
+        has_all_rows = (item for item in self._windows.values() if self.is_owned[item.list_row_sources()].all())
+        return {retained.window for retained in has_all_rows if not retained.unacknowledged}
+
+    def activate_epochs(self, views: Sequence[PipelineView], pipeline_indices: IntArray) -> None:
+        """`pipeline_indices` may have further sources, and -1 for removed ones. Call `replay_rows` afterwards."""
+        previous, view, placements = self._table, views[-1], [view.record.placement_digest for view in views]
+        was_owned, self.is_owned = self.is_owned, mark_owned_sources(view, pipeline_indices, self._owner)
+        if placements == self._placements and np.array_equal(was_owned, self.is_owned):
+            previous.view = view
             return
-        is_same_schema, self._schema_digest = (
-            self._schema_digest == view.graph.schema_digest,
-            view.graph.schema_digest,
-        )
-        self._view, self._pipeline_indices = view, pipeline_indices
-        previous_digests = extend_array(self._route_digests, len(pipeline_indices))
-        self._route_digests = self._compute_route_digests()
-        is_moved = (self._route_digests != previous_digests) | (not is_same_schema)
-        moved = np.flatnonzero(is_moved)
-        self.replay_pacer, self._idle_replays = WindowPacer(), deque()
-        _, leaves, slots = self._find_receivers(pipeline_indices[moved])
-        raw_incarnations = view.record.epoch.incarnations[slots[view.graph.needs_raw_readings[leaves]]]
-        self._replay_incarnations = self._replay_incarnations.union(raw_incarnations.tolist())
-        for retained in self._retained:
-            slots = retained.sent_keys // (2 * len(retained.sealed.rows))
-            incarnations = view.record.epoch.incarnations.take(slots, mode="clip")
-            is_current = (incarnations == retained.sent_incarnations) & is_same_schema
-            if retained.is_routed and is_current.all() and not is_moved[retained.sealed.rows["source"]].any():
-                continue
-            retained.sent_keys, retained.sent_incarnations = retained.sent_keys[is_current], incarnations[is_current]
-            window, replay = retained.sealed.window, partial(self._schedule_window, retained)
-            if view.graph.is_window_awaited(window, now.wall):
-                retained.is_routed = False
-                is_optional = is_current.all() and retained.was_received.all() and not retained.unacknowledged
-                if is_optional and self._replay_incarnations:
-                    self._idle_replays.append(retained)
-                    continue
-                retained.unacknowledged = {
-                    batch for batch in retained.unacknowledged if batch.incarnation in retained.sent_incarnations
-                }
-                if not self.replay_pacer.defer_task(view.graph, window, replay, now):
-                    replay(now)
+        self._previous, self._table = previous, compile_routes(views, pipeline_indices, self.is_owned.nonzero()[0])
+        self._placements, self._schedule = placements, WindowSchedule.from_graph(view.graph)
+        self.inherit_limits(self)
+        if previous.view.graph.schema_digest != view.graph.schema_digest:
+            self._draining = []
+            self._convert_version(previous.view, view)
 
-    def add_window(self, sealed: SealedWindow, now: Instant) -> None:
-        self._retained.append(RetainedWindow(sealed, self._schema_digest, now.monotonic))
-        self._schedule_window(self._retained[-1], now)
+    def replay_rows(self, wall_time: float) -> Frames:
+        """Return the frames for the edges that `activate_epochs` has added."""
+        previous, self._previous, table = self._previous, None, self._table
+        if previous is None:
+            return []
+        self._drain_edges(previous, int(wall_time * 1000 // self._schedule.window_ms))
+        awaited = [window for window in sorted(self._windows) if wall_time < self._schedule.get_release_time(window)]
+        if not awaited or not len(keys := table.select_new_keys(previous)):
+            return []
+        added = table if len(keys) == len(table.keys) else RoutingTable(table.view, table.pipeline_indices, keys)
+        frames = []
+        for retained in map(self._windows.__getitem__, awaited):
+            retained.released = [concatenate_rows(retained.released)] if retained.released else []
+            for part in (*retained.released, *retained.unsealed):
+                frames += self._create_frames(retained, part, [added])
+        return frames
 
-    def reorder_metrics(self, order: IntArray) -> None:
-        for retained in self._retained:
-            retained.sealed = retained.sealed.reorder_metrics(order)
+    def route_rows(self, sealed: SealedRows, wall_time: float) -> Frames:
+        if sealed.is_empty or sealed.window < self._schedule.find_first_open_window(wall_time):
+            return []
+        if (retained := self._windows.get(sealed.window)) is None:
+            retained = self._windows[sealed.window] = RetainedWindow(sealed.window)
+        if len(sealed.reports) and sealed.reports[0] >> wire.KIND_SHIFT & wire.UNSEALED:
+            retained.unsealed = [sealed]
+        else:
+            if self._release_limits is not None and not self._mark_released(sealed.window, sealed.list_sources()).all():
+                is_released = self._mark_released(sealed.window, slice(None))
+                retained.held.append(sealed.select_sources(~is_released))
+                if (sealed := sealed.select_sources(is_released)).is_empty:
+                    return []
+            retained.released.append(sealed)
+        draining = (table for window, table in self._draining if sealed.window <= window)
+        return self._create_frames(retained, sealed, [self._table, *draining])
 
-    def invalidate_rows(self, sources: IntArray, until_ns: int) -> None:
-        """Send the rows of `sources` as incomplete from now on, if their windows start before `until_ns`."""
-        for retained in self._retained:
-            if retained.sealed.window * self._view.graph.window_ms * 10**6 < until_ns:
-                rows = retained.sealed.rows
-                rows["flags"][np.isin(rows["source"], sources)] = INCOMPLETE | PARTIAL
+    def set_release_limits(self, sources: IndexArray, limits_ns: IntArray | int, wall_time: float) -> Frames:
+        """Hold back the windows of `sources` that end after `limits_ns`, and return the frames that this releases."""
+        if self._release_limits is None:
+            self._release_limits = np.full(len(self.is_owned), NEVER)
+        self._release_limits[sources], frames = limits_ns, []
+        for retained in [retained for retained in self._windows.values() if retained.held]:
+            held = concatenate_rows(retained.held)
+            is_changed = self._mark_released(retained.window, held.list_sources()).any()
+            retained.held = [] if is_changed else [held]
+            frames += self.route_rows(held, wall_time) if is_changed else []
+        return frames
+
+    def discard_rows(self, sources: IntArray, start_ns: int = NEVER) -> None:
+        """Replace each stored row of `sources` whose window starts before `start_ns` with an INCOMPLETE report."""
+        is_invalid = self._mark_sources(sources)
+        for window, retained in self._windows.items():
+            if window * self._schedule.window_ms * 1_000_000 < start_ns:
+                retained.convert_parts(lambda part: part.invalidate_sources(is_invalid))
 
     def drop_sources(self, sources: IntArray) -> int:
-        """Never send the retained rows of `sources` again. Return the number that no worker has acknowledged."""
-        undelivered_count = 0
-        for retained in self._retained:
-            is_dropped = np.isin(retained.sealed.rows["source"], sources) & ~retained.is_dropped
-            retained.is_dropped |= is_dropped
-            retained.is_held &= ~is_dropped
-            undelivered_count += int(np.count_nonzero(is_dropped & ~retained.was_received))
+        """Forget the rows and reports of `sources`. Return the number of those rows that no worker has acknowledged."""
+        is_kept, undelivered_count = ~self._mark_sources(sources), 0
+        for retained in self._windows.values():
+            dropped = retained.list_row_sources()
+            undelivered_count += int((~retained.mark_received(dropped[~is_kept[dropped]], len(is_kept))).sum())
+            retained.convert_parts(lambda part: part.select_sources(is_kept))
         return undelivered_count
 
-    def discard_windows(self, first_open_window: float, now: Instant) -> int:
-        """Return the number of discarded source-windows that their workers have not acknowledged."""
-        expired = (retained for retained in self._retained if retained.sealed.window < first_open_window)
-        undelivered_count = sum(item.count_undelivered(is_required=True) for item in expired)
-        self._retained = [retained for retained in self._retained if retained.sealed.window >= first_open_window]
-        while self._idle_replays and self._idle_replays[0].sealed.window < first_open_window:
-            self._idle_replays.popleft()
-        self.replay_pacer = self.replay_pacer if self._retained else WindowPacer()
-        self._send_times = {
-            key: time for key, time in self._send_times.items() if key.sealed.window >= first_open_window
-        }
-        for retained in self._retained:
-            is_old = len(retained.sealed.readings) and now.monotonic > retained.sealed_time + RAW_RETENTION
-            if is_old and not self._view.graph.needs_raw_readings.any():
-                retained.sealed.rows["flags"] &= ~np.uint16(HAS_RAW)
-                retained.sealed = retained.sealed._replace(readings=np.zeros((0, 2)))
+    def record_acknowledgement(self, frame: RowFrame) -> None:
+        if retained := self._windows.get(frame.window):
+            retained.record_acknowledgement(frame)
+
+    def create_delivery_check(self, wall_time: float) -> DeliveryCheck:
+        """Follow the retained windows whose results subscribers still wait for."""
+        awaited = (item for item in self._windows.values() if wall_time < self._schedule.get_release_time(item.window))
+        return DeliveryCheck(awaited, lambda: (self._table, self.is_owned))
+
+    def discard_windows(self, first_window: float) -> int:
+        """Forget the earlier windows. Return the number of their rows that were not delivered."""
+        self._draining, undelivered_count = [item for item in self._draining if item[0] >= first_window], 0
+        for window in [window for window in self._windows if window < first_window]:
+            retained = self._windows.pop(window)
+            is_in_transit, is_lost = retained.mark_undelivered(retained.list_row_sources(), self._table, self.is_owned)
+            undelivered_count += int(np.count_nonzero(is_in_transit | is_lost))
         return undelivered_count
 
-    def send_windows(self, now: Instant) -> float:
-        """Send what the workers of this epoch do not have yet, and return the time of the next call."""
-        if self._gate.may_have_opened:
-            self._gate.may_have_opened = False
-            self._schedule_released_rows(now)
-        replay_time = self.replay_pacer.advance(now)
-        for retained in [retained for retained, time in self._send_times.items() if time <= now.monotonic]:
-            del self._send_times[retained]
-            if self._view.graph.is_window_open(retained.sealed.window, now.wall):
-                self._send_retained(retained, now)
-        return min([replay_time, self._send_idle_replays(now), *self._send_times.values()])
+    def _mark_sources(self, sources: IntArray) -> BoolArray:
+        is_marked = np.zeros(len(self.is_owned), np.bool_)
+        is_marked[sources] = True
+        return is_marked
 
-    def report_sources(self, window: int, empty: IntArray, incomplete: IntArray, now: Instant) -> None:
-        """Send each worker its `Batch.empty_sources` and `Batch.incomplete_sources`. No epoch replays them."""
-        shares: dict[int, list[BitMap | None]] = {}
-        for column, own_indices in enumerate((empty, incomplete)):
-            sources = self._pipeline_indices[own_indices[self._gate.mark_open(own_indices)]]
-            indices, _, slots = self._find_receivers(sources) if len(sources) else (NO_INDICES,) * 3
-            order = slots.argsort()
-            for start, stop in pairwise([*find_run_starts(slots[order]).tolist(), len(slots)] if len(slots) else ()):
-                share = BitMap(convert_sources(sources[indices[order[start:stop]]]))
-                shares.setdefault(slots.item(order[start]), [None, None])[column] = share
-        for slot, (empty_share, incomplete_share) in shares.items():
-            batch = self._create_batch(window, b"")
-            batch = replace(batch, empty_sources=empty_share, incomplete_sources=incomplete_share)
-            self._send_batch(self._view.record.epoch.get_address(slot), batch, now)
+    def _mark_released(self, window: int, sources: IntArray | slice) -> BoolArray:
+        assert self._release_limits is not None
+        return self._release_limits[sources] >= (window + 1) * self._schedule.window_ms * 1_000_000
 
-    def report_silence(self, window: int, now: Instant) -> None:
-        """Send an empty batch to each worker that has none of `window`, so that it knows that this producer is up."""
-        for address in [address for address, last_window in self._last_windows.items() if last_window < window]:
-            self._send_batch(address, self._create_batch(window, b""), now)
+    def _convert_version(self, previous: PipelineView, view: PipelineView) -> None:
+        """Convert the retained rows for another pipeline version. The previous one may not understand the new rows."""
+        conversions: list[Callable[[SealedRows], SealedRows]] = []
+        if previous.graph.metrics != view.graph.metrics:
+            order = np.array([previous.graph.metrics.index(metric) for metric in view.graph.metrics])
+            conversions.append(lambda part: part.reorder_metrics(order))
+        conversions.append(lambda part: part.update_flags(view.catalog, self._table.pipeline_indices))
+        for retained in self._windows.values():
+            for convert in conversions:
+                retained.convert_parts(convert)
 
-    def update_links(self, sources: IntArray, now: Instant) -> None:
-        """Keep links to exactly the workers of `sources`, so that a window never waits for a connection."""
-        epoch = self._view.record.epoch
-        _, leaves, slots = self._find_receivers(self._pipeline_indices[sources])
-        operators = leaves + self._view.deployment.operator_offset
-        spare_slots = NO_INDICES if epoch.fallback_slots is None else epoch.fallback_slots[operators]
-        addresses, spare_addresses = (
-            {epoch.get_address(slot) for slot in set(group.tolist()) - {UNASSIGNED}} for group in (slots, spare_slots)
-        )
-        self._endpoint.set_destinations(addresses, spare_addresses, now.monotonic)
-        self._last_windows = {address: self._last_windows.get(address, 0) for address in sorted(addresses)}
+    def _drain_edges(self, previous: RoutingTable, last_window: int) -> None:
+        """Keep those edges of the earlier tables that the current one lacks, if their worker and schema remain."""
+        view, draining = self._table.view, []
+        for window, table in (*self._draining, (last_window, previous)):
+            if table.view.graph.schema_digest == view.graph.schema_digest:
+                keys = table.select_new_keys(self._table)
+                keys = keys[self.is_owned[keys >> SOURCE_SHIFT]]
+                if len(keys := keys[np.isin(table.list_edge_incarnations(keys), view.record.epoch.incarnations)]):
+                    draining.append((window, RoutingTable(table.view, table.pipeline_indices, keys)))
+        self._draining = draining
 
-    def _mark_open(self, retained: RetainedWindow) -> BoolArray:
-        end_ns = (retained.sealed.window + 1) * self._view.graph.window_ms * 10**6
-        return self._gate.mark_open(retained.sealed.rows["source"], end_ns) & ~retained.is_dropped
-
-    def _schedule_released_rows(self, now: Instant) -> None:
-        for retained in self._retained:
-            if retained.is_routed and retained.is_held.any() and (retained.is_held & self._mark_open(retained)).any():
-                retained.is_routed, send = False, partial(self._schedule_window, retained)
-                if not self.replay_pacer.defer_task(self._view.graph, retained.sealed.window, send, now):
-                    send(now)
-
-    def _compute_route_digests(self) -> IntArray:
-        """Return, by source, a hash of its workers' incarnations and of whether each needs raw readings."""
-        sources, leaves, slots = self._find_receivers(self._pipeline_indices)
-        words = self._view.record.epoch.incarnations[slots].astype(np.int64) * _HASH_MULTIPLIER
-        words = (words ^ words >> 31) * _HASH_MULTIPLIER
-        digests = np.zeros(len(self._pipeline_indices), dtype=np.int64)
-        np.add.at(digests, sources, (words ^ words >> 29) * (1 + 2 * self._view.graph.needs_raw_readings[leaves]))
-        return digests
-
-    def _send_idle_replays(self, now: Instant) -> float:
-        """Return the time of the next call. A window that expires meanwhile is never replayed."""
-        if not self._idle_replays:
-            self._replay_incarnations = set()
-            return math.inf
-        batches = (batch for retained in self._retained for batch in retained.unacknowledged)
-        if not any(batch.incarnation in self._replay_incarnations for batch in batches):
-            retained = self._idle_replays.popleft()
-            if self._view.graph.is_window_awaited(retained.sealed.window, now.wall):
-                self._send_retained(retained, now)
-        return now.monotonic + RETRY_INTERVAL
-
-    def _schedule_window(self, retained: RetainedWindow, now: Instant) -> None:
-        self._send_times[retained] = now.monotonic
-
-    def _find_receivers(self, sources: IntArray) -> tuple[IntArray, IntArray, IntArray]:
-        return find_receivers(self._view.record.epoch, self._view.deployment, self._view.graph, sources)
-
-    def _send_retained(self, retained: RetainedWindow, now: Instant) -> None:
-        sealed, graph = retained.sealed, self._view.graph
-        if retained.schema_digest != self._schema_digest:
-            retained.schema_digest = self._schema_digest
-            sealed.update_flags(self._view.catalog, self._pipeline_indices)
-        row_count, sources, flags = (
-            len(sealed.rows),
-            self._pipeline_indices[sealed.rows["source"]],
-            sealed.rows["flags"],
-        )
-        indices, leaves, slots = self._find_receivers(sources)
-        retained.is_routed, retained.has_worker = True, np.bincount(indices, minlength=row_count) > 0
-        is_open = self._mark_open(retained)
-        retained.is_held = ~is_open & ~retained.is_dropped & retained.has_worker
-        if not is_open.all():
-            indices, leaves, slots = (column[is_open[indices]] for column in (indices, leaves, slots))
-        has_raw = graph.needs_raw_readings[leaves] & (flags[indices] & (HAS_RAW | INCOMPLETE) == HAS_RAW)
-        keys = np.sort((slots * row_count + indices) * 2 + has_raw)
-        keys = keys[np.diff(keys >> 1, append=-1) != 0]  # one for each worker and source, raw if any leaf needs that
-        for batch in list(retained.unacknowledged):
-            if len(_subtract_keys(batch.keys, keys | 1)) == len(batch.keys):  # its leaves have moved
-                retained.forget_batch(batch)
-        if has_raw.any():
-            keys = self._limit_raw_readings(retained, _subtract_keys(keys, retained.sent_keys), sources, now)
-        if not len(keys := _subtract_keys(keys, retained.sent_keys)):
-            return
-        slots, indices = np.divmod(keys >> 1, row_count)
-        retained.sent_keys = np.append(retained.sent_keys, keys)
-        retained.sent_incarnations = np.append(retained.sent_incarnations, self._view.record.epoch.incarnations[slots])
-        rows = sealed.rows.take(indices)
-        rows["source"], rows["flags"] = sources[indices], rows["flags"] & ~np.uint16(HAS_RAW) | (keys & 1) * HAS_RAW
-        self._send_rows(retained, rows, keys, now)
-
-    def _limit_raw_readings(
-        self, retained: RetainedWindow, keys: IntArray, sources: IntArray, now: Instant
-    ) -> IntArray:
-        """Return `keys` without the raw readings that exceed their worker's limit, and schedule a retry for those."""
-        slots, indices = np.divmod(keys >> 1, len(sources))
-        sizes = retained.sealed.rows["counts"].sum(axis=1)[indices] * (keys & 1) * BYTES_PER_READING
-        slot_sizes = np.bincount(slots, sizes)
-        for slot in slot_sizes.nonzero()[0].tolist():
-            address = self._view.record.epoch.get_address(slot)
-            available = MAX_UNACKNOWLEDGED_BYTES - self._endpoint.get_unacknowledged_bytes(address)
-            if slot_sizes[slot] > available:
-                entries = ((slots == slot) & (sizes > 0)).nonzero()[0]
-                values = self._view.catalog.source_values[sources[indices[entries]]]
-                entries = entries[np.argsort(-values / sizes[entries], kind="stable")]
-                keys[entries[compute_offsets(sizes[entries])[:-1] >= available]] -= 1
-                self._send_times[retained], retained.is_routed = now.monotonic + RETRY_INTERVAL, False
-        return keys
-
-    def _send_rows(self, retained: RetainedWindow, rows: SourceRows, keys: IntArray, now: Instant) -> None:
-        sealed, epoch = retained.sealed, self._view.record.epoch
-        slots, indices = np.divmod(keys >> 1, len(sealed.rows))
-        starts = sealed.reading_starts[indices]
-        lengths = rows["counts"].sum(axis=1) * (rows["flags"] & HAS_RAW > 0)
-        readings, offsets = (
-            take_ranges(sealed.readings, starts[lengths > 0], lengths[lengths > 0]),
-            compute_offsets(lengths),
-        )
-        byte_offsets = offsets[:-1] * BYTES_PER_READING + np.arange(len(rows)) * rows.itemsize
-        # Both terms are non-decreasing, so a batch ends at a new destination or at the size target.
-        bounds = [*find_run_starts(slots + byte_offsets // TARGET_BATCH_BYTES).tolist(), len(rows)]
-        for start, stop in pairwise(bounds):
-            raw = None
-            if (first := offsets.item(start)) < (end := offsets.item(stop)):
-                raw = encode_raw_readings(readings[first:end])
-            data = rows[start:stop].tobytes()
-            is_packed = len(data) >= MIN_PACKED_BYTES
-            batch = self._create_batch(
-                sealed.window, pack_rows(data, rows.itemsize) if is_packed else data, raw, is_packed
-            )
-            sent = SentBatch(retained, epoch.incarnations.item(slots.item(start)), keys[start:stop])
-            retained.unacknowledged.add(sent)
-            self._send_batch(epoch.get_address(slots.item(start)), batch, now, sent)
-
-    def _create_batch(self, window: int, rows: bytes, raw: RawReadings | None = None, is_packed: bool = False) -> Batch:
-        epoch = self._view.record.epoch.number
-        return Batch(self._incarnation, self._schema_digest, window, rows, raw, is_packed, self._owner, epoch)
-
-    def _send_batch(self, address: str, batch: Batch, now: Instant, sent: SentBatch | None = None) -> None:
-        self._last_windows[address] = max(self._last_windows.get(address, 0), batch.window)
-        expiry = now.monotonic + self._view.graph.get_deadline(batch.window) - now.wall
-        byte_count = len(batch.rows) + (len(batch.raw.values) + len(batch.raw.offsets) if batch.raw else 0)
-        self._endpoint.send(address, batch, now.monotonic, expiry, sent, byte_count)
-
-
-def _subtract_keys(keys: IntArray, sent_keys: IntArray) -> IntArray:
-    if not len(sent_keys):
-        return keys
-    ordered = np.sort(sent_keys)
-    # The next key at or above a reduced row's key may be that of its raw form, which includes the reduced one.
-    found = ordered.take(ordered.searchsorted(keys), mode="clip")
-    remaining: IntArray = keys[(found != keys) & (found != keys | 1)]
-    return remaining
+    def _create_frames(self, retained: RetainedWindow, sealed: SealedRows, tables: list[RoutingTable]) -> Frames:
+        if sealed.raw.nbytes > TARGET_FRAME_BYTES:  # the most value per byte goes first
+            values = self._table.view.catalog.source_values[self._table.pipeline_indices[sealed.row_sources]]
+            sealed = sealed.take_rows(np.argsort(-values / (sealed.list_raw_counts().sum(axis=1) + 1), kind="stable"))
+        frames = []
+        for table in tables:
+            for part in sealed.split_rows(TARGET_FRAME_BYTES):
+                created = table.create_frames(part, self._owner)
+                frames += created
+                retained.unacknowledged |= {id(item): SentFrame(item, key, table) for key, item in created if item.rows}
+        return frames

@@ -56,16 +56,16 @@ class PipelineForwarder:
         self._incoming = ReorderBuffer()
         self._logged_parts: list[tuple[int, int]] = []  # the sequence and the length of each that needs no frame
         self._has_new_primaries = False  # which wait for the end of this gateway's backlog
-        self._sealer = producer.sealer
+        self._format_version = producer.core.format_version
         self._compared: tuple[EpochRecord | None, ShardMap | None, bool] = (None, None, False)
         self._adopt_map(None, now)
         producer.core.claims.prepare_answer = self.update_map
 
     def update_map(self, now: Instant) -> None:
         """Follow the producer's view. Every entry point calls this first."""
-        if self._producer.view is not self.map.view or self._producer.sealer is not self._sealer:
-            if self._producer.sealer is not self._sealer:
-                self._sealer = self._producer.sealer
+        if self._producer.view is not self.map.view or self._producer.core.format_version != self._format_version:
+            if self._producer.core.format_version != self._format_version:
+                self._format_version = self._producer.core.format_version
                 self.primary.restart_sessions()
             previous, self.map = self.map, self._producer.create_map()
             self._adopt_map(previous, now)

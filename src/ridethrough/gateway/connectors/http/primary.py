@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.client.producer.kernels import NEVER
+from ridethrough.client.producer.layout import NEVER
 from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
 from ridethrough.gateway.connectors.http.dispatcher import MAX_FRAME_READINGS, MAX_REQUEST_TIMEOUT
 from ridethrough.gateway.connectors.http.operation_log import OperationLog

@@ -7,8 +7,8 @@ from typing import cast
 import numpy as np
 
 from ridethrough.client.producer.core import ProducerCore
+from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.client.producer.reports import OutcomeArray
-from ridethrough.client.producer.sealer import WindowSealer
 from ridethrough.gateway.connectors.http.backup import Backup
 from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations, split_operation
 from ridethrough.gateway.connectors.http.shard_map import ShardMap
@@ -52,7 +52,7 @@ class ShardProducer:
         return cast(PipelineView, self.core.view)
 
     @property
-    def sealer(self) -> WindowSealer:
+    def sealer(self) -> StreamReducer:
         return self.core.sealer
 
     def limit_watermark(self, operation: Operation, now: Instant) -> int:
@@ -63,7 +63,7 @@ class ShardProducer:
         return ShardMap(self.view, self.core.catalog_indices, self.core.owner)
 
     def set_release_limits(self, sources: IntArray, limits_ns: IntArray) -> None:
-        self.core.gate.set_release_limits(sources, limits_ns)
+        self.core.set_release_limits(sources, limits_ns)
         self._wake()
 
     def abandon_sources(self, sources: IntArray, now: Instant) -> None:

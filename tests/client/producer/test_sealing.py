@@ -2,21 +2,22 @@ from collections import defaultdict
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from ridethrough.client.producer import reading_log
-from ridethrough.client.producer.reports import Outcome, ProducerCounters
-from ridethrough.client.producer.sealer import WindowSealer
+from ridethrough.client.producer import tables
+from ridethrough.client.producer.reducer import StreamReducer
+from ridethrough.client.producer.reports import Outcome
+from ridethrough.client.producer.sealed_rows import ROW_INSUFFICIENT
 from ridethrough.model.compiled_graph import build_catalog, compile_graph
-from ridethrough.model.data.result import build_statistics
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
 from ridethrough.model.pipeline import Source
-from ridethrough.operators.aggregate import summarize_leaves
-from ridethrough.operators.moments import HAS_RAW, INCOMPLETE, PARTIAL
+from ridethrough.operators import table_format as wire
 from tests.pipelines import make_pipeline
 
 START = 1_800_000_000  # Unix seconds, and so the index of a 1 s window
 SOURCE_COUNT = 4
+UNEVEN_OFFSETS = np.arange(0, 1000, 20) + np.arange(50) % 2 * 3  # even ones would need no memory
 
 
 def to_nanoseconds(offset_ms):
@@ -24,15 +25,22 @@ def to_nanoseconds(offset_ms):
 
 
 def list_covered_counts(sealed):
-    return sealed.rows["counts"][sealed.rows["flags"] & INCOMPLETE == 0, 0].tolist()
+    return sealed.list_counts()[sealed.rows[:, 0] & ROW_INSUFFICIENT == 0, 0].tolist()
 
 
-class Sealer(WindowSealer):
-    def __init__(self, allowed_lateness_ms=100, **fields):
-        graph = build_graph(make_pipeline(**fields))
-        super().__init__(compile_graph(graph), allowed_lateness_ms, 5000, ProducerCounters())
+def list_reports(sealed, kind):
+    return (sealed.reports[sealed.reports >> wire.KIND_SHIFT == kind] & wire.INDEX_MASK).tolist()
+
+
+class Sealer(StreamReducer):
+    def __init__(self, allowed_lateness_ms=100, leaf_kind="custom", **fields):
+        """A user-defined leaf makes the rows carry their raw readings."""
+        pipeline = make_pipeline(**fields)
+        operators = tuple(replace(item, kind=leaf_kind) if item.sources else item for item in pipeline.operators)
+        graph = build_graph(replace(pipeline, operators=operators))
+        super().__init__(compile_graph(graph), allowed_lateness_ms, 5000)
         self.set_sources(self.graph, build_catalog(graph), np.arange(SOURCE_COUNT), START)
-        self.catalog, self.partial_values = build_catalog(graph), {}
+        self.catalog, self.incomplete = build_catalog(graph), set()
 
     def remove_sources(self, is_removed):
         self.set_sources(self.graph, self.catalog, np.where(is_removed, -1, np.arange(SOURCE_COUNT)), START)
@@ -46,15 +54,15 @@ class Sealer(WindowSealer):
         self.advance_watermark(int(to_nanoseconds(offset_ms)), np.array(sources), START)
 
     def take_sealed(self):
-        """Return the sorted values by (window offset, source, metric). PARTIAL ones go to `partial_values`."""
+        """Return the sorted values by (window offset, source, metric). Reports of that kind go to `incomplete`."""
         taken = {}
         for sealed in self.collect_sealed(START):
-            for row, start in zip(sealed.rows, sealed.reading_starts, strict=True):
-                for metric, values in enumerate(np.split(sealed.readings[start:, 0], row["counts"].cumsum())[:-1]):
-                    if len(values):
-                        assert row["flags"] & INCOMPLETE or not row["flags"] & PARTIAL
-                        table = self.partial_values if row["flags"] & PARTIAL else taken
-                        table[sealed.window - START, row["source"], metric] = sorted(values)
+            self.incomplete |= {(sealed.window - START, source) for source in list_reports(sealed, wire.INCOMPLETE)}
+            parts = np.split(sealed.raw[:, 0], sealed.list_counts().cumsum())
+            for (row, metric), count in np.ndenumerate(sealed.list_counts()):
+                if count:
+                    key = sealed.window - START, sealed.row_sources[row], metric
+                    taken[key] = sorted(parts[row * sealed.metric_count + metric])
         return taken
 
 
@@ -73,7 +81,7 @@ def test_a_window_that_was_observed_only_in_part_is_never_sealed():
     sealer.send_readings([0, 1, 1], [0, 1, 1500], [1, 2, 3])
     sealer.set_watermark(2000)
     assert sealer.take_sealed() == {(0, 0, 0): [1], (1, 1, 0): [3]}
-    assert sealer.partial_values == {(0, 1, 0): [2]}
+    assert (sealer.incomplete, sealer.counters.unsealed) == ({(0, 1)}, 1)
 
 
 def test_a_source_that_was_removed_for_part_of_a_window_does_not_cover_it():
@@ -86,7 +94,7 @@ def test_a_source_that_was_removed_for_part_of_a_window_does_not_cover_it():
     sealer.send_readings([0, 0], [600, 1200], [8, 16])
     sealer.set_watermark(2000)
     assert sealer.take_sealed() == {(0, 1, 0): [2], (1, 0, 0): [16]}
-    assert sealer.partial_values == {(0, 0, 0): [1, 8]}
+    assert (sealer.incomplete, sealer.counters.unsealed) == ({(0, 0)}, 2)
 
 
 def test_the_wall_clock_seals_nothing():
@@ -161,18 +169,18 @@ def test_long_shuffled_series_with_repeats_keep_the_first_value_of_each_identity
     assert actual == {index: sorted(value for key, value in expected.items() if key[0] == index) for index in range(3)}
 
 
-@pytest.mark.parametrize("is_folded", [False, True])
-def test_a_reading_far_behind_its_series_is_counted_or_else_uncovers_its_window(monkeypatch, is_folded):
-    if is_folded:
-        monkeypatch.setattr(reading_log, "MIN_FOLDING_CAPACITY", 0)
-    sealer = Sealer(window_ms=60_000)
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_reading_far_behind_its_series_is_counted_or_else_uncovers_its_window(monkeypatch, is_forgotten):
+    if is_forgotten:
+        monkeypatch.setattr(tables, "MIN_FORGETTING_WORDS", 0)
+    sealer = Sealer(leaf_kind="aggregate", window_ms=60_000)
     for second in range(50):
-        sealer.send_readings([0] * 50, 1000 * second + np.arange(0, 1000, 20), [1] * 50, wall_time=START + second + 1)
-    report = sealer.send_readings([0, 0, 1], [1, 39_981, 0], [4, 8, 16], wall_time=START + 50)
-    assert (report.late, report.refused.tolist()) == ((1, [0]) if is_folded else (0, []))
+        sealer.send_readings([0] * 50, 1000 * second + UNEVEN_OFFSETS, [1] * 50, wall_time=START + second + 1)
+    report = sealer.send_readings([0, 0, 1], [1, 39_985, 0], [4, 8, 16], wall_time=START + 50)
+    assert (report.late, report.refused.tolist()) == ((1, [0]) if is_forgotten else (0, []))
     sealer.advance_watermark(int(to_nanoseconds(60_000)), np.arange(2), START + 60)
     (sealed,) = sealer.collect_sealed(START + 60)
-    assert list_covered_counts(sealed) == ([1] if is_folded else [2502, 1])
+    assert list_covered_counts(sealed) == ([1] if is_forgotten else [2502, 1])
 
 
 @pytest.mark.parametrize("lag_ms", [0, 600])
@@ -206,7 +214,7 @@ def test_a_gap_invalidates_the_open_windows_before_it_whatever_the_watermark():
     sealer.send_readings([0, 0], [1600, 2000], [8, 16])
     sealer.set_watermark(3000)
     assert sealer.take_sealed() == {(0, 0, 0): [1], (1, 1, 0): [4], (2, 0, 0): [16]}
-    assert sealer.partial_values == {(1, 0, 0): [2, 8]}
+    assert (sealer.incomplete, sealer.counters.unsealed) == ({(1, 0)}, 2)
 
 
 def test_invalid_indices_magnitudes_and_units_are_reported():
@@ -219,23 +227,24 @@ def test_invalid_indices_magnitudes_and_units_are_reported():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_a_long_window_is_reduced_as_it_fills_and_stays_accurate(monkeypatch, seed):
-    monkeypatch.setattr(reading_log, "MIN_FOLDING_CAPACITY", 0)
+    monkeypatch.setattr(tables, "MIN_FORGETTING_WORDS", 0)
     rng = np.random.default_rng(seed)
-    sealer = Sealer(window_ms=300_000, metrics=("power", "angle"), angle_metrics=("angle",))
-    offsets = np.arange(0, 315_000, 20)
+    sealer = Sealer(leaf_kind="aggregate", window_ms=300_000, metrics=("power", "angle"), angle_metrics=("angle",))
+    offsets, word_counts = np.arange(0, 315_000, 20), []
     power, angles = 1e9 + rng.normal(0, 1e-6, len(offsets)), np.pi + rng.normal(offsets / 1e6, 0.1)
     for rows in np.split(np.arange(len(offsets)), 315):
         wall_time, rows = START + offsets[rows[-1]] / 1000, rng.permutation(rows)
         for metric, values in enumerate((power, np.angle(np.exp(1j * angles)))):
             assert sealer.send_readings([0] * len(rows), offsets[rows], values[rows], metric, wall_time).accepted == 50
+        word_counts.append(sealer.tables.stored_word_count)
     (sealed,) = sealer.collect_sealed(START)
-    assert sealer._log.arrays.times.nbytes < 16 * 2 * len(offsets) / 5 and not sealed.rows["flags"] & HAS_RAW
-    ((_, summary),) = summarize_leaves(sealed.rows, sealer.graph)
-    actual, resultant = build_statistics(sealer.graph.metrics, summary.moments), np.exp(1j * angles[:15_000]).mean()
-    assert (actual["power"].count, actual["power"].max) == (15_000, power[:15_000].max())
-    assert actual["power"].stddev == pytest.approx((power[:15_000] - 1e9).std(), rel=1e-9, abs=0)
-    assert actual["angle"].mean == pytest.approx(np.angle(resultant))
-    assert actual["angle"].stddev == pytest.approx(np.sqrt(-2 * np.log(abs(resultant))))
+    assert 8 * max(word_counts) < 16 * 2 * len(offsets) / 5 and not sealed.rows[0, 0] & wire.ROW_HAS_RAW
+    actual_power, actual_angle = sealed.rows.view(float)[0, 1:].reshape(2, -1)
+    resultant = np.exp(1j * angles[:15_000]).mean()
+    assert (actual_power[wire.ROW_COUNT], actual_power[wire.ROW_MAXIMUM]) == (15_000, power[:15_000].max())
+    assert actual_power[wire.ROW_SQUARES] / 15_000 == pytest.approx((power[:15_000] - 1e9).var(), rel=1e-9, abs=0)
+    assert complex(*actual_angle[wire.ROW_X_SUM :]) / 15_000 == pytest.approx(resultant)
+    assert actual_angle[wire.ROW_SQUARES] / 15_000 == pytest.approx(1 - abs(resultant) ** 2)
 
 
 def test_a_reading_of_one_metric_is_no_observation_of_another():
@@ -244,7 +253,7 @@ def test_a_reading_of_one_metric_is_no_observation_of_another():
     sealer.send_readings([0] * 2, [500, 1000], [8, 16])
     sealer.set_watermark(2000)
     assert sealer.take_sealed() == {(1, 0, 0): [16], (1, 0, 1): [4]}
-    assert sealer.partial_values == {(0, 0, 0): [8], (0, 0, 1): [1, 2]}
+    assert (sealer.incomplete, sealer.counters.unsealed) == ({(0, 0)}, 3)
 
 
 @pytest.mark.parametrize(
@@ -328,10 +337,10 @@ def test_the_reading_that_ends_a_pause_seals_at_once():
 
 
 def test_no_reading_within_a_long_allowed_lateness_is_refused(monkeypatch):
-    monkeypatch.setattr(reading_log, "MIN_FOLDING_CAPACITY", 0)
-    sealer = Sealer(45_000, window_ms=60_000)
+    monkeypatch.setattr(tables, "MIN_FORGETTING_WORDS", 0)
+    sealer = Sealer(45_000, "aggregate", window_ms=60_000)
     for second in range(50):
-        sealer.send_readings([0] * 50, 1000 * second + np.arange(0, 1000, 20), [1] * 50, wall_time=START + second + 1)
+        sealer.send_readings([0] * 50, 1000 * second + UNEVEN_OFFSETS, [1] * 50, wall_time=START + second + 1)
     assert sealer.send_readings([0], [6001], [1], wall_time=START + 50).accepted == 1
 
 
@@ -341,8 +350,8 @@ def test_reordering_the_metrics_of_a_sealed_window_reorders_its_raw_readings():
     sealer.send_readings([0, 0, 0, 0, 1, 1], range(6), range(6), np.array([0, 1, 1, 2, 0, 2]))
     sealer.set_watermark(1000)
     sealed = sealer.collect_sealed(START)[0].reorder_metrics(np.array([1, 2, 0]))
-    assert (sealed.rows["counts"].tolist(), sealed.reading_starts.tolist()) == ([[2, 1, 1], [0, 1, 1]], [0, 4])
-    assert sealed.readings[:, 0].tolist() == [1, 2, 3, 0, 5, 4]
+    assert sealed.list_raw_counts().tolist() == [[2, 1, 1], [0, 1, 1]]
+    assert sealed.raw[:, 0].tolist() == [1, 2, 3, 0, 5, 4]
 
 
 def test_a_sealed_window_without_readings_is_listed_once_from_the_start_of_its_observation():
@@ -350,12 +359,12 @@ def test_a_sealed_window_without_readings_is_listed_once_from_the_start_of_its_o
     sealer.set_watermark(0, [0, 1, 2])
     sealer.send_readings([0, 0, 1], [0, 2000, 1500], [1, 2, np.nan])
     sealer.set_watermark(3000)
-    assert len(sealer.collect_sealed(START + 3)) == 2
-    empty = [
-        (window - START, sorted(sources), list(invalid)) for window, sources, invalid in sealer.take_empty_sources()
+    reports = [
+        (sealed.window - START, list_reports(sealed, wire.SILENT), list_reports(sealed, wire.INCOMPLETE))
+        for sealed in sealer.collect_sealed(START + 3)
     ]
-    assert sorted(empty) == [(0, [1, 2], []), (1, [0, 1, 2], [1]), (2, [1, 2], [])]
-    assert sealer.collect_sealed(START + 3) == sealer.take_empty_sources() == []
+    assert reports == [(0, [1, 2], []), (1, [0, 2], [1]), (2, [1, 2], [])]
+    assert sealer.collect_sealed(START + 3) == []
 
 
 def test_a_fence_closes_the_sealed_windows_and_uncovers_those_with_a_former_owner_s_readings():

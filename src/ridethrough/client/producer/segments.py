@@ -115,3 +115,16 @@ def add_key(arena: IntArray, segment: int, key: int) -> int:
         free_segment(arena, segment, True)
     arena[_probe_set(arena, offset, size_class, key)] = key
     return offset << LENGTH_BITS | length + 1
+
+
+@compile_inline
+def has_key(arena: IntArray, segment: int, key: int) -> bool:
+    size_class = _find_size_class(segment & LENGTH_MASK) + 1
+    return bool(segment != 0 and arena[_probe_set(arena, segment >> LENGTH_BITS, size_class, key)] != 0)
+
+
+@compile_inline
+def list_set_words(segment: int) -> range:
+    """Return the indices of a set's words, each of which is a key or 0."""
+    offset = segment >> LENGTH_BITS
+    return range(offset, offset + (2 << _find_size_class(segment & LENGTH_MASK) if segment else 0))

@@ -1,0 +1,122 @@
+"""Owns the arrays of `layout`, and grows them when a kernel asks for room."""
+
+from typing import Any
+
+import numpy as np
+
+from ridethrough.client.producer import cells, collection, layout, segments, timestamps
+from ridethrough.client.producer.layout import NEVER, State
+from ridethrough.client.producer.reports import OutcomeArray
+from ridethrough.model.arrays import BoolArray, IntArray, extend_array
+from ridethrough.model.errors import RidethroughError
+from ridethrough.model.pipeline import MAX_BUFFERED_READINGS
+from ridethrough.operators import table_format as wire
+
+MAX_STORED_WORDS = 2 * MAX_BUFFERED_READINGS  # in the arena, and in the cells
+MIN_FORGETTING_WORDS = 1 << 24  # a smaller arena keeps every timestamp until its window is sealed
+MIN_POOL_SIZE = 64
+CACHE_LINE_WORDS = 8
+
+
+def _extend_rows(table: IntArray, row_count: int) -> IntArray:
+    """Return a copy with further rows of zeros, aligned to a cache line."""
+    words = np.zeros(row_count * table.shape[1] + CACHE_LINE_WORDS, np.int64)
+    start = -(words.ctypes.data // wire.WORD_BYTES) % CACHE_LINE_WORDS
+    extended = words[start : start + row_count * table.shape[1]].reshape(row_count, table.shape[1])
+    extended[: len(table)] = table
+    return extended
+
+
+class ReadingTables:
+    def __init__(self, is_angle: BoolArray, window_ns: int) -> None:
+        self.series = np.zeros((0, layout.SERIES_WIDTH), np.int64)
+        self.history = np.zeros((0, layout.HISTORY_WIDTH), np.int64)
+        self.sources = np.zeros((0, layout.SOURCE_WIDTH), np.int64)
+        self.cells = np.zeros((1, layout.CELL_WIDTH), np.int64)
+        self.queue, self.sealed = np.zeros(0, np.int64), np.zeros(0, np.int64)
+        self.scalars = np.zeros(layout.SCALAR_COUNT + 2 * layout.BUCKET_COUNT, np.int64)
+        self.scalars[layout.WINDOW_NS] = window_ns
+        self._arena = np.zeros(segments.HEADER_WIDTH, np.int64)
+        self._arena[segments.ARENA_END] = segments.HEADER_WIDTH
+        self._is_angle = np.array(is_angle)
+        self._retained_word_count = 0  # after timestamps were last forgotten
+
+    @property
+    def state(self) -> State:
+        tables = self.series, self.history, self.sources, self.cells, self._arena
+        return *tables, self.queue, self.sealed, self.scalars, self._is_angle
+
+    @property
+    def stored_word_count(self) -> int:
+        """The capacity for timestamps and values outside the cells. It is 0 if all series are evenly spaced."""
+        return int(self._arena.item(segments.USED_WORD_COUNT))
+
+    def view_by_source(self, table: IntArray, column: int) -> IntArray:
+        """Return a column of `series` or `history` as a writable array of source by metric."""
+        return table.reshape(len(self.sources), len(self._is_angle), table.shape[1])[..., column]
+
+    def extend_sources(self, source_count: int) -> None:
+        if source_count > len(self.sources):
+            series_count, previous_count = source_count * len(self._is_angle), len(self.series)
+            self.series, self.history = (_extend_rows(table, series_count) for table in (self.series, self.history))
+            self.series[previous_count:, layout.FIRST_TIME] = NEVER
+            self.sources, self.sealed = (
+                _extend_rows(self.sources, source_count),
+                extend_array(self.sealed, source_count),
+            )
+            self.queue = np.zeros(series_count, np.int64)
+
+    def select_metrics(self, order: IntArray, is_angle: BoolArray) -> IntArray:
+        """`order` has the previous index of each metric, or -1. Return the new index of each series, or -1."""
+        previous = np.arange(len(self.sources))[:, None] * len(self._is_angle) + order
+        previous, indices = np.where(order < 0, -1, previous).ravel(), np.full(len(self.series), -1)
+        indices[previous[previous >= 0]] = (previous >= 0).nonzero()[0]
+        collection.discard_series(self.state, np.flatnonzero(indices < 0))
+        self.series, self.history = (
+            _extend_rows(item[previous], len(previous)) for item in (self.series, self.history)
+        )
+        self.series[previous < 0] = self.history[previous < 0] = 0
+        self.series[previous < 0, layout.FIRST_TIME] = NEVER
+        self.queue, self._is_angle = np.zeros(len(previous), np.int64), np.array(is_angle)
+        return indices
+
+    def insert_readings(
+        self, readings: tuple[Any, ...], time_limits: tuple[int, ...], retention_ns: int
+    ) -> OutcomeArray:
+        """See `cells.insert_readings`. A large arena forgets the timestamps that are older than `retention_ns`."""
+        row_count, row = len(readings[0]), 0
+        if self.stored_word_count > MIN_FORGETTING_WORDS + self._retained_word_count * 3 // 2:
+            self._forget_timestamps(retention_ns)
+        if self.stored_word_count + row_count > MAX_STORED_WORDS:
+            raise RidethroughError(
+                f"{self.stored_word_count} stored timestamps and values plus {row_count} readings exceed the limit of "
+                f"{MAX_STORED_WORDS}"
+            )
+        outcomes = np.zeros(row_count, np.uint8)
+        while True:
+            row, needed_word_count = cells.insert_readings(self.state, readings, time_limits, outcomes, row)  # type: ignore[arg-type]
+            if row == row_count:
+                return outcomes
+            if needed_word_count:
+                self._grow_arena(needed_word_count)
+            else:
+                self._grow_cells()
+
+    def _forget_timestamps(self, retention_ns: int) -> None:
+        index = 0
+        while index < len(self.series):
+            index, needed_word_count = timestamps.forget_timestamps(self.state, retention_ns, index)
+            if needed_word_count:
+                self._grow_arena(needed_word_count)
+        self._retained_word_count = self.stored_word_count
+
+    def _grow_cells(self) -> None:
+        size = self.scalars[layout.FREE_CELL] = len(self.cells)
+        self.cells = _extend_rows(self.cells, size + max(size // 2, MIN_POOL_SIZE))
+        self.cells[size:-1, layout.LATER_CELL] = np.arange(size + 1, len(self.cells))
+
+    def _grow_arena(self, word_count: int) -> None:
+        size = len(self._arena) + max(len(self._arena) // 2, word_count)
+        if size > segments.MAX_ARENA_WORDS:
+            raise MemoryError(f"the timestamps need {size} words; an offset holds {segments.MAX_ARENA_WORDS}")
+        self._arena = _extend_rows(self._arena[:, None], size).reshape(-1)
