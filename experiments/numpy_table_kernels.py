@@ -11,13 +11,30 @@ import numpy as np
 
 from ridethrough.model.arrays import find_run_starts
 from ridethrough.operators import table_format as wire
-from ridethrough.operators.moments import merge_runs
 from ridethrough.worker.dataflow.tables import layout
 from ridethrough.worker.dataflow.tables.compiler import compile_tables
 from ridethrough.worker.dataflow.tables.computation import Computation, RowTarget, TableRunner
 from ridethrough.worker.dataflow.tables.owners import Permission
 from tests.pipelines import make_pipeline
 from tests.table_plane import START_NS, START_TIME, TableProducer, compile_version, make_ownership, make_views
+
+SUM, MINIMUM, MAXIMUM, SQUARES, X_SUM = range(5)
+
+
+def merge_runs(counts, table, starts, is_angle):
+    """Return the counts and the table of each run of rows. A table is moment by row by metric."""
+    lengths, totals = np.concatenate([starts[1:], [len(counts)]]) - starts, np.add.reduceat(counts, starts)
+    merged = np.add.reduceat(table, starts, axis=1)
+    np.minimum.reduceat(table[MINIMUM], starts, out=merged[MINIMUM])
+    np.maximum.reduceat(table[MAXIMUM], starts, out=merged[MAXIMUM])
+    shifts = np.zeros(counts.shape)
+    np.subtract(table[MINIMUM], merged[MINIMUM].repeat(lengths, axis=0), out=shifts, where=(counts > 0) & ~is_angle)
+    merged[X_SUM] += np.add.reduceat(counts * shifts, starts)
+    deviations = table[X_SUM:] / np.maximum(counts, 1)
+    deviations[0] += shifts
+    deviations -= (merged[X_SUM:] / np.maximum(totals, 1)).repeat(lengths, axis=1)
+    merged[SQUARES] += np.add.reduceat(counts * (deviations * deviations).sum(axis=0), starts)
+    return totals, merged
 
 
 def merge_with_numpy(table, masks, is_covered, data):

@@ -1,5 +1,6 @@
 import math
 
+import numpy as np
 import pytest
 
 from tests.client.producer.harness import ProducerPair
@@ -26,5 +27,5 @@ def test_a_silent_leaf_is_reported_in_every_short_window(window_ms, deadline_ms)
     for end_ms in range(window_ms, 3000, window_ms):
         pair.run_until(end_ms / 1000)
         pair.add_readings(0, 0, {end_ms - window_ms: 1})
-        sealer.advance_watermark(WINDOW * 10**9 + end_ms * 10**6, sealer.list_observed_sources(), pair.now.wall)
+        sealer.advance_watermark(WINDOW * 10**9 + end_ms * 10**6, np.arange(2), pair.now.wall)
     assert len(pair.results) > 10 and {result.missing_reasons["sub-1"] for result in pair.results} == {"silent"}

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.client.producer import layout
 from ridethrough.client.producer.claims import ClaimTable
+from ridethrough.client.producer.layout import FIRST_TIME, NEVER
 from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
@@ -156,8 +156,8 @@ def test_sealing_a_partly_observed_window_overstates_coverage(monkeypatch, expec
     collect_sealed = StreamReducer.collect_sealed
 
     def collect_unobserved(sealer, wall_time):
-        first_times = sealer.tables.series[:, layout.FIRST_TIME]
-        first_times[first_times != layout.NEVER] = 1
+        first_times = sealer.tables.series[:, FIRST_TIME]
+        first_times[first_times != NEVER] = 1
         return collect_sealed(sealer, wall_time)
 
     monkeypatch.setattr(StreamReducer, "collect_sealed", collect_unobserved)

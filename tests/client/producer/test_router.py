@@ -44,8 +44,8 @@ def list_frames_for_raw_leaf(is_acknowledged=True):
     def filter_message(message):
         if isinstance(message, RowFrame):
             frames.append(message)
-        elif is_acknowledged or not isinstance(message, Acknowledgement):
-            return message
+        is_dropped = isinstance(message, RowFrame) or (isinstance(message, Acknowledgement) and not is_acknowledged)
+        return None if is_dropped else message
 
     frames = []
     pair = ProducerPair(add_leaf(make_pipeline(), "custom"), filter_message=filter_message)

@@ -265,10 +265,10 @@ class ProducerCore:
         """Running workers have the rows of `received_windows`."""
         schedule = self.schedule
         for address, frame in self._router.replay_rows(now.wall):
-            send_time = now.monotonic + schedule.compute_replay_delay(frame.window, now.wall)
+            is_optional = bool(frame.raw) and frame.window in received_windows  # then acknowledgements set the pace
+            delay = 0.0 if is_optional else schedule.compute_replay_delay(frame.window, now.wall)
             expiry = now.monotonic + schedule.get_deadline(frame.window) - now.wall
-            is_optional = bool(frame.raw) and frame.window in received_windows
-            self._outbox.schedule_frame(address, frame, send_time, expiry, is_optional)
+            self._outbox.schedule_frame(address, frame, now.monotonic + delay, expiry, is_optional)
 
     def _seal_windows(self, schedule: WindowSchedule, now: Instant) -> float:
         """Send the sealed windows, at most once per `batching_delay`, and return the time of the next call."""
@@ -320,11 +320,9 @@ class ProducerCore:
     def _run_maintenance(self, schedule: WindowSchedule, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
         # An acknowledgement is requested only once per interval, so it may follow the deadline.
-        answer_time = now.wall - schedule.acknowledgement_interval - schedule.acknowledgement_timeout
-        first_window = schedule.find_first_open_window(
-            answer_time if self._router.has_unacknowledged_rows else now.wall
-        )
-        self.counters.undelivered_source_windows += self._router.discard_windows(first_window)
+        overdue_time = now.wall - schedule.acknowledgement_interval - schedule.acknowledgement_timeout
+        first_window = schedule.find_first_open_window(now.wall)
+        self.counters.undelivered_source_windows += self._router.discard_windows(first_window, overdue_time)
         if report := self._endpoint.collect_report(now.monotonic):
             self.follower.placer_links.broadcast(report)
 

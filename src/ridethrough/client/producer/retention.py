@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from ridethrough.client.producer.receivers import find_receivers
 from ridethrough.client.producer.routing import RoutingTable
 from ridethrough.client.producer.sealed_rows import ROW_INSUFFICIENT, SealedRows
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
@@ -31,6 +32,7 @@ class RetainedWindow:
         self.held: list[SealedRows] = []  # by their sources' release limits
         self.unsealed: list[SealedRows] = []  # with reports that a later part may supersede
         self.unacknowledged: dict[int, SentFrame] = {}  # those with rows, by the `id` of the frame
+        self.send_time = 0.0  # the Unix time of the latest frame
         self._acknowledged: list[tuple[bytes, RoutingTable]] = []  # the rows of each such frame
 
     def convert_parts(self, convert: Callable[[SealedRows], SealedRows]) -> None:
@@ -42,16 +44,16 @@ class RetainedWindow:
             self._acknowledged.append((frame.rows, sent.table))
 
     def list_row_sources(self, parts: Iterable[SealedRows] | None = None) -> IntArray:
-        words: IntArray = np.concatenate(
-            [NO_INDICES, *(part.rows[:, 0] for part in parts or (*self.released, *self.held))]
-        )
-        return words.compress(words & ROW_INSUFFICIENT == 0) & wire.INDEX_MASK
+        words = np.concatenate([NO_INDICES, *(part.rows[:, 0] for part in parts or (*self.released, *self.held))])
+        sources: IntArray = words[words & ROW_INSUFFICIENT == 0] & wire.INDEX_MASK
+        return sources
 
     def mark_in_transit(self, sources: IntArray, table: RoutingTable, is_owned: BoolArray) -> BoolArray:
         """Mark the `sources` whose row waits for its grant or release, or for a worker of the current `table`."""
-        is_waiting = ~is_owned[sources] & (table.pipeline_indices[sources] >= 0)
-        if is_waiting.any():
-            is_waiting &= ~self.mark_received(sources, len(is_owned))
+        if (is_waiting := ~is_owned[sources]).any():
+            view = table.view
+            rows = find_receivers(view.record.epoch, view.deployment, view.graph, table.pipeline_indices[sources])[0]
+            is_waiting &= (np.bincount(rows, minlength=len(sources)) > 0) & ~self.mark_received(sources, len(is_owned))
         if not (self.held or self.unacknowledged):
             return is_waiting
         is_pending = np.zeros(len(is_owned), np.bool_)

@@ -4,6 +4,7 @@ Rows are retained until their deadline. A new epoch replays them along its new e
 that it grants to this owner. The edges that it removes still carry the windows that had started.
 """
 
+import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -39,14 +40,6 @@ class TableRouter:
 
     def list_addresses(self) -> set[str]:
         return {address for _, table in (*self._draining, (0, self._table)) for address in table.addresses}
-
-    @property
-    def has_held_rows(self) -> bool:
-        return self._release_limits is not None and any(retained.held for retained in self._windows.values())
-
-    @property
-    def has_unacknowledged_rows(self) -> bool:
-        return any(retained.unacknowledged for retained in self._windows.values())
 
     def inherit_limits(self, previous: "TableRouter") -> None:
         if previous._release_limits is not None:
@@ -85,6 +78,7 @@ class TableRouter:
         added = table if len(keys) == len(table.keys) else RoutingTable(table.view, table.pipeline_indices, keys)
         frames = []
         for retained in map(self._windows.__getitem__, awaited):
+            retained.send_time = wall_time
             retained.released = [concatenate_rows(retained.released)] if retained.released else []
             for part in (*retained.released, *retained.unsealed):
                 frames += self._create_frames(retained, part, [added])
@@ -104,6 +98,7 @@ class TableRouter:
                 if (sealed := sealed.select_sources(is_released)).is_empty:
                     return []
             retained.released.append(sealed)
+            retained.send_time = wall_time
         draining = (table for window, table in self._draining if sealed.window <= window)
         return self._create_frames(retained, sealed, [self._table, *draining])
 
@@ -144,11 +139,16 @@ class TableRouter:
         awaited = (item for item in self._windows.values() if wall_time < self._schedule.get_release_time(item.window))
         return DeliveryCheck(awaited, lambda: (self._table, self.is_owned))
 
-    def discard_windows(self, first_window: float) -> int:
-        """Forget the earlier windows. Return the number of their rows that were not delivered."""
+    def discard_windows(self, first_window: float, overdue_time: float = math.inf) -> int:
+        """Forget the earlier windows, and return the number of their rows that were not delivered.
+
+        A window remains while it has an unacknowledged frame, unless all were sent before `overdue_time`.
+        """
         self._draining, undelivered_count = [item for item in self._draining if item[0] >= first_window], 0
         for window in [window for window in self._windows if window < first_window]:
-            retained = self._windows.pop(window)
+            if (retained := self._windows[window]).unacknowledged and retained.send_time >= overdue_time:
+                continue
+            del self._windows[window]
             is_in_transit, is_lost = retained.mark_undelivered(retained.list_row_sources(), self._table, self.is_owned)
             undelivered_count += int(np.count_nonzero(is_in_transit | is_lost))
         return undelivered_count

@@ -120,7 +120,7 @@ class RoutingTable:
         return incarnations
 
     def list_sources(self, incarnation: int) -> IntArray:
-        return self.keys.compress(self.list_edge_incarnations(self.keys) == incarnation) >> SOURCE_SHIFT
+        return np.right_shift(self.keys, SOURCE_SHIFT).compress(self.list_edge_incarnations(self.keys) == incarnation)
 
     def select_new_keys(self, previous: "RoutingTable") -> IntArray:
         """Return the edges that `previous` lacks, or that lead to another process in it."""
