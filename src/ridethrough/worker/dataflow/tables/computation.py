@@ -1,6 +1,7 @@
 """One table's state for one window. It shares nothing with another epoch's, so a record never mixes epochs."""
 
 import math
+import mmap
 from collections.abc import Sequence
 
 import numpy as np
@@ -9,8 +10,8 @@ from ridethrough.model.arrays import IntArray, compute_offsets, take_ranges
 from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.operators import table_format as wire
-from ridethrough.operators.moments import SourceWindows
-from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
+from ridethrough.operators.inputs import SourceWindows
+from ridethrough.transport.messages import RecordFrame, RowFrame
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.dataflow.tables import kernels, layout
 from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
@@ -36,9 +37,11 @@ class TableRunner:
         self.schedule = table.schedule  # with the measured round trip
         self.last_window = math.inf  # once superseded: the last window that drains in this epoch
         self.computations: dict[int, Computation] = {}  # by window
+        self.targets: list[RowTarget] = []
+        self.unreplayed_windows: set[int] = set()  # whose retained rows arrived before this epoch
         self.spare_states: list[IntArray] = []
         self.output = np.empty(table.output_size, np.int64)
-        self.frames = np.empty((len(table.destinations), 2), np.int64)
+        self.frames = np.empty((len(table.routes), 2), np.int64)
 
 
 class RowTarget:
@@ -64,12 +67,14 @@ class RowTarget:
 
 
 class Computation:
-    __slots__ = ("change", "flush_count", "flush_time", "runner", "state", "window")
+    __slots__ = ("byte_count", "change", "flush_count", "flush_time", "runner", "state", "window")
 
     def __init__(self, runner: TableRunner, window: int) -> None:
         self.runner, self.window, table = runner, window, runner.table
         self.state = runner.spare_states.pop() if runner.spare_states else np.empty(table.state_size, np.int64)
         self.state[: len(table.initial_state)] = table.initial_state
+        # The memory in use, by estimate: each record's data may start in another page.
+        self.byte_count = min(table.initial_state.nbytes + mmap.PAGESIZE * len(table.records), self.state.nbytes)
         self.change = layout.UNCHANGED  # the highest among its nodes
         self.flush_time = math.inf  # monotonic
         self.flush_count = 0
@@ -120,14 +125,16 @@ class Computation:
             start = end
         return emitted
 
-    def mark_for_resend(self, destination: Destination) -> None:
-        """Emit again each record that has been sent to `destination`."""
+    def read_record(self, record: int) -> bytes:
+        """Return the latest data of the table's `record` without its source means, or nothing if it has none yet."""
         table = self.runner.table
-        if destination in table.destinations:
-            routes = table.routes[table.routes[:, layout.ROUTE_DESTINATION] == table.destinations.index(destination)]
-            offsets = table.records[routes[:, layout.ROUTE_RECORD], layout.STATE_OFFSET]
-            self.state[offsets + layout.IS_UNSENT] = self.state[offsets + layout.SEQUENCE] > 0
-            self.change = layout.READY
+        if not self.state[table.records[record, layout.STATE_OFFSET] + layout.SEQUENCE]:
+            return b""
+        data = self.state[table.records[record, layout.DATA_OFFSET] :]
+        fixed_width = wire.RECORD_HEADER_WIDTH + len(table.is_angle) * wire.MOMENT_WIDTH
+        data = data[: fixed_width + data[wire.RECORD_ENTRY_COUNT]].copy()
+        data[wire.RECORD_MEAN_COUNT] = 0
+        return data.tobytes()
 
     def list_raw_readings(self, operator: int, frames: Sequence[RowFrame]) -> list[SourceWindows]:
         """Return the readings that the leaf `operator` of the epoch covers. `frames` are its pipeline's, by number."""
@@ -147,6 +154,5 @@ class Computation:
             selected, lengths = firsts[is_counted], counts.sum(axis=1)
             readings = np.frombuffer(frames[number].raw).reshape(-1, 2)
             readings = take_ranges(readings, compute_offsets(lengths)[selected], lengths[selected])
-            is_below_rate = rows[selected, 0] & wire.ROW_BELOW_RATE != 0
-            parts.append(SourceWindows(sources[is_counted], counts[selected], is_below_rate, readings))
+            parts.append(SourceWindows(sources[is_counted], counts[selected], readings))
         return parts
