@@ -18,7 +18,7 @@ from collections.abc import Callable
 from functools import partial
 
 from tests.simulation.runner import run_schedule
-from tests.simulation.schedule import Schedule, draw_ownership_schedule, draw_schedule
+from tests.simulation.schedule import Schedule, draw_fast_schedule, draw_ownership_schedule, draw_schedule
 
 PROGRESS_INTERVAL = 1000  # schedules
 
@@ -67,12 +67,14 @@ def main() -> None:
     parser.add_argument("--time-limit", type=float, default=math.inf, metavar="SECONDS", help="stop early")
     parser.add_argument("--long", action="store_true", help="draw only schedules with faults of several seconds")
     parser.add_argument("--ownership", action="store_true", help="draw only schedules with several owners")
+    parser.add_argument("--fast", action="store_true", help="draw short deadlines, long round trips and CPU costs")
     parser.add_argument("--replay", type=int, metavar="SEED", help="run one schedule and print its trace")
     arguments = parser.parse_args()
     if min(arguments.count, arguments.processes) < 1:
         parser.error("--count and --processes must be positive")
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
-    draw = partial(draw_ownership_schedule if arguments.ownership else draw_schedule, is_long=arguments.long)
+    draw = draw_ownership_schedule if arguments.ownership else draw_fast_schedule if arguments.fast else draw_schedule
+    draw = partial(draw, is_long=arguments.long)
     if arguments.replay is None:
         has_passed = run_seeds(seeds, draw, arguments.processes, arguments.time_limit)
     else:

@@ -74,7 +74,7 @@ class VirtualLink:
         network, scheduler, peer = self._network, self._scheduler, self.peer
         if peer is None or peer.is_closed:
             return
-        time = scheduler.time + network.latency * (0.5 + scheduler.random.random())
+        time = self.process.charge_event() + network.latency * (0.5 + scheduler.random.random())
         if network.loss_rates and (loss_rate := network.loss_rates.get((self.process.host, self.remote_host))):
             time += self._draw_retransmission_delay(loss_rate)
         if time < self._last_arrival_time:
@@ -119,7 +119,7 @@ class VirtualNetwork:
         self.loss_rates = {}  # of packets, by source and destination host
         self.disorder_rate = 0.0
         self.disordered_links = {}
-        self._quantum = schedule.quantum
+        self._quantum, self._event_cost = schedule.quantum, schedule.event_cost
         self._block_counts = Counter()  # by source and destination host
         self._blocked_links = {}  # with the address to connect to, if the connection is not established
 
@@ -128,7 +128,7 @@ class VirtualNetwork:
         if not host.has_power:  # the new kernel resets the old connections when their next segment arrives
             host.has_power = True
             self._release_links()
-        process = host.process = Process(self.scheduler, host, self._quantum)
+        process = host.process = Process(self.scheduler, host, self._quantum, self._event_cost)
         keychain = PlainKeychain(host.role, self.scheduler.random.getrandbits(62) + 1)
         network = SimpleNamespace(connect=partial(self._open_link, process), keychain=keychain)
         process.check_refusals = partial(self._check_refusals, host)

@@ -79,6 +79,7 @@ class Schedule:
     has_external_store: bool = False
     latency: float = 0.001  # the mean, one way
     quantum: float = 0.013  # see `Process`
+    event_cost: float = 0.0  # CPU seconds for each message that a process receives or sends
     encodes_all_messages: bool = False
     restores_backup: bool = False  # after the recovery from `faults`
     lasting_partition: str | None = None  # one of PARTIAL_PARTITIONS; coverage must return while it lasts
@@ -140,3 +141,19 @@ def draw_ownership_schedule(seed, is_long=False):
     faults += [replace(fault, start_time=fault.start_time + offset) for fault in schedule.faults[: len(faults)]]
     faults.sort(key=lambda fault: fault.start_time)
     return replace(schedule, faults=tuple(faults), producer_mode=generator.choice(OWNERSHIP_MODES))
+
+
+def draw_fast_schedule(seed, is_long=False):
+    """Deadlines from 100 ms, round trips up to 75 ms and CPU costs, such that a window without a fault is on time."""
+    generator = random.Random(f"fast {seed}")
+    window_ms, deadline_ms = generator.choice(((20, 100), (50, 100), (100, 100), (100, 250), (100, 250), (100, 400)))
+    # A result crosses four links, each of which takes up to 0.75 round trips.
+    round_trip = generator.choice([item for item in (0.001, 0.01, 0.02, 0.04, 0.075) if item <= deadline_ms / 5000])
+    return replace(
+        draw_schedule(seed, is_long),
+        window_ms=window_ms,
+        deadline_ms=deadline_ms,
+        latency=round_trip / 2,
+        quantum=generator.choice((0.0005, 0.002)),
+        event_cost=generator.choice((2e-5, 1e-4, 3e-4)),
+    )

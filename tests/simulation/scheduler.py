@@ -77,10 +77,11 @@ VIRTUAL_ASYNCIO = types.SimpleNamespace(
 class Process:
     """One incarnation of a node. It drives `node` as `TcpNetwork` does, and is the placer's `Runtime`.
 
-    It wakes at most once per `quantum`, handles every event that has arrived, and then calls `node.advance`.
+    It wakes at most once per `quantum`, handles every event that has arrived, and then calls `node.advance`. Each
+    message that it receives or sends occupies it for `event_cost` seconds, which delays its output and its next wake.
     """
 
-    def __init__(self, scheduler, host, quantum):
+    def __init__(self, scheduler, host, quantum, event_cost=0.0):
         self.host = host
         self.node = self.synchronized_node = self.check_refusals = None
         self.clock = FleetClock()
@@ -90,11 +91,17 @@ class Process:
         self.set_quantum(quantum)
         self._monotonic_offset = scheduler.random.uniform(0, 1000)
         self._inbox = []
+        self._event_cost, self._busy_time = event_cost, 0.0
         self._wake_time = math.inf
         self.request_wake(scheduler.time)
 
     def set_quantum(self, quantum):
         self._quantum, self._phase = quantum, self._scheduler.random.random() * quantum
+
+    def charge_event(self):
+        """Return the time at which the process has finished one more message."""
+        self._busy_time = max(self._busy_time, self._scheduler.time) + self._event_cost
+        return self._busy_time
 
     def mark_stopped(self):
         self.is_alive, self.stop_time = False, self._scheduler.wall_time
@@ -139,6 +146,7 @@ class Process:
         await sleep(seconds)
 
     def request_wake(self, time):
+        time = max(time, self._busy_time)
         time += (self._phase - time) % self._quantum + self.host.wake_delay
         if time < self._wake_time - 1e-9:
             self._wake_time = time
@@ -157,6 +165,7 @@ class Process:
             if link is None:
                 payload()
             elif arrival_time <= link.cutoff_time:
+                self.charge_event()
                 node.handle_message(link, payload, now)
         next_time = node.advance(now) - self._monotonic_offset + 1e-6
         self._wake_time = math.inf

@@ -7,7 +7,7 @@ DURATION, RELEASE_TIME = 0.25, 0.9
 
 
 def find_start_time(usual_arrival, source_count, now, is_replaying=False):
-    schedule, covered = EvaluationSchedule(), BitMap(range(source_count))
+    schedule, covered = EvaluationSchedule(0.04), BitMap(range(source_count))
     schedule.record_duration(DURATION)
     schedule.record_window(WindowProgress(BitMap(range(10)), usual_arrival))
     return schedule.find_start_time(covered, WindowProgress(covered, now), RELEASE_TIME, now, is_replaying)

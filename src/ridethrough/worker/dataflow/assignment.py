@@ -73,7 +73,7 @@ def compute_capacity_share(record: EpochRecord, slot: int) -> float:
     return int(epoch.capacities[cluster]) / max(int(epoch.schedulable[epoch.get_cluster_slots(cluster)].sum()), 1)
 
 
-def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> Assignment | None:
+def build_assignment(record: EpochRecord, deployment: Deployment, slot: int, round_trip: float) -> Assignment | None:
     """Return None if the worker in `slot` has only tabular operators of `deployment`."""
     epoch, graph = record.epoch, record.graphs[deployment.graph_digest]
     slots, is_tabular = epoch.operator_slots[deployment.operators], get_topology(graph).is_tabular
@@ -104,7 +104,7 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int) -> 
             addresses, address = operators[index].consumer_addresses, epoch.get_address(slots.item(consumer))
             addresses[address] = addresses.get(address) or graph.uses_source_means(consumer)
     header = epoch.placement.number, record.placement_digest, deployment.name
-    schedule, decoder = WindowSchedule.from_graph(graph), RecordDecoder(record, deployment)
+    schedule, decoder = WindowSchedule.from_graph(graph, round_trip), RecordDecoder(record, deployment)
     return Assignment(*header, graph, schedule, decoder, operators, consumers_by_input)
 
 

@@ -120,7 +120,6 @@ class Dataflow:
             slot = None
         self.tables.activate_epochs([record], slot, now)
         self.hosted.activate_placement(record, slot, now)
-        self.hosted.set_round_trip(self.tables.round_trip)
         self._update_destinations(now)
 
     def _list_addresses(self) -> set[str]:

@@ -82,6 +82,7 @@ class HostedDataflow:
         self._incarnation, self._host = incarnation, host
         self._subscribers, self._send_partials = subscribers, send_partials
         self._epochs = deque([0], MAX_DRAINING_COMMITS + 1)  # the placements' numbers; the last one is current
+        self._round_trip = 0.0
         self._record: EpochRecord | None = None  # the latest
         self._computations: dict[tuple[Assignment, int], Computation] = {}
         self._pending: dict[Computation, float] = {}  # when each has to emit next
@@ -96,7 +97,9 @@ class HostedDataflow:
             assignment.last_window = min(assignment.last_window, now.wall * 1000 // assignment.graph.window_ms)
         if slot is not None:
             deployments = [item for item in record.epoch.deployments if record.graphs[item.graph_digest].specs]
-            current = list(filter(None, (build_assignment(record, item, slot) for item in deployments)))
+            current = list(
+                filter(None, (build_assignment(record, item, slot, self._round_trip) for item in deployments))
+            )
             if draining:
                 load = record.compute_slot_loads(slice(slot, slot + 1)).item()
                 limit_draining(current, draining, compute_capacity_share(record, slot) - load)
@@ -115,6 +118,8 @@ class HostedDataflow:
         self._host.record_ownership_epoch(record)
 
     def set_round_trip(self, round_trip: float) -> None:
+        self._round_trip = round_trip
+        self._host.set_round_trip(round_trip)
         for assignment in self.assignments.values():
             assignment.schedule = dataclasses.replace(assignment.schedule, round_trip=round_trip)
 

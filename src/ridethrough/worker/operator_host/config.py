@@ -5,10 +5,10 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Deployment, Epoch, EpochRecord, Replica
 from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.model.resources import MEMORY, SCALE
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators.execution import Definition, build_definition
 from ridethrough.worker.operator_host.instance import MIB, Limits
 from ridethrough.worker.replication.stream import Follower
@@ -16,13 +16,14 @@ from ridethrough.worker.replication.stream import Follower
 MIN_CALL_TIMEOUT = 3.0
 MIN_MEMORY_GROWTH_MIB = 2048
 MEMORY_GROWTH_FACTOR = 8  # of the declared demand, which may be understated several times
-LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE = 0.08, 0.4  # left for each later operator, and for all
+LEVEL_SLACK_SHARE, MAX_DOWNSTREAM_SLACK_SHARE = 4 / 45, 4 / 9  # left for each later operator, and for all
 
 
 @dataclass(frozen=True, slots=True)
 class ReplicaConfig:
     incarnation: int  # of this worker
-    graph: CompiledGraph
+    schedule: WindowSchedule
+    height: int  # the operators that follow this one on its longest path
     definition: Definition
     staged_definition: Definition | None
     role: OperatorRole | None  # None while it only drains earlier epochs
@@ -38,12 +39,18 @@ class ReplicaConfig:
     is_repair: bool  # a failure caused the epoch
     sender_incarnation: int  # of the only worker whose stream this replica accepts, or 0
     followers: dict[Follower, bool]  # the receivers of its log, and whether each is warm
-    downstream_seconds: float  # that its consumers need before the release time
     limits: Limits
 
     @property
-    def drain_seconds(self) -> float:
-        return (self.graph.window_ms + self.graph.deadline_ms) / 1000
+    def transit_seconds(self) -> float:
+        """The time that its output spends on the links to a subscriber."""
+        return (self.height + 1) * self.schedule.round_trip / 2
+
+    @property
+    def downstream_seconds(self) -> float:
+        """The time that its consumers need before the release time."""
+        share = min(LEVEL_SLACK_SHARE, MAX_DOWNSTREAM_SLACK_SHARE / self.schedule.hop_count)
+        return self.transit_seconds + self.height * share * self.schedule.slack
 
 
 class OfferTarget(NamedTuple):
@@ -60,11 +67,6 @@ def _compute_limits(record: EpochRecord, deployment: Deployment, index: int, slo
         machine_mib = capacities.item(epoch.find_cluster(slot), epoch.resource_names.index(MEMORY)) / SCALE
     growth_mib = max(MIN_MEMORY_GROWTH_MIB, MEMORY_GROWTH_FACTOR * graph.specs[index].memory_mib)
     return Limits(max(MIN_CALL_TIMEOUT, 2 * graph.deadline_ms / 1000), growth_mib * MIB, machine_mib * MIB)
-
-
-def _reserve_downstream_time(graph: CompiledGraph, index: int) -> float:
-    share = min(LEVEL_DEADLINE_SHARE, MAX_DOWNSTREAM_DEADLINE_SHARE / graph.depth)
-    return graph.heights[index] * share * graph.deadline_ms / 1000
 
 
 def _find_peers(epoch: Epoch, operator: int, replica: Replica) -> tuple[int, dict[Follower, bool]]:
@@ -111,7 +113,7 @@ def compute_absent_share(epoch: Epoch) -> float:
     return float((epoch.incarnations[has_joined] == 0).mean())
 
 
-def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
+def list_configs(record: EpochRecord, slot: int, round_trip: float) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
     epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
     staged_graphs = {item.name: record.graphs[item.graph_digest] for item in epoch.staged_deployments}
     absent_share = compute_absent_share(epoch)
@@ -129,7 +131,8 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
             previous_replicas = epoch.list_previous_replicas(operator)
             config = ReplicaConfig(
                 incarnation=epoch.incarnations.item(slot),
-                graph=graph,
+                schedule=WindowSchedule.from_graph(graph, round_trip),
+                height=graph.heights[index],
                 definition=definition,
                 staged_definition=staged if staged and staged.digest != definition.digest else None,
                 role=replica.role,
@@ -145,7 +148,6 @@ def list_configs(record: EpochRecord, slot: int) -> Iterator[tuple[tuple[str, st
                 is_repair=epoch.placement.cause_kind is CauseKind.FAILURE,
                 sender_incarnation=sender_incarnation,
                 followers=followers,
-                downstream_seconds=_reserve_downstream_time(graph, index),
                 limits=_compute_limits(record, deployment, index, slot),
             )
             yield (deployment.name, spec.name), config

@@ -35,6 +35,7 @@ class OperatorHost:
         self.retained_states: dict[_Name, RetainedState] = {}
         self._incarnation, self._launcher = incarnation, launcher
         self._epoch = 0
+        self._round_trip = 0.0
         self._record: EpochRecord | None = None
         self._epochs = EpochHistory()
         self.routes = StreamRoutes(incarnation, network, self._restart_streams)
@@ -55,7 +56,7 @@ class OperatorHost:
         """`slot` is None if the worker runs nothing in this epoch."""
         previous_epoch, self._epoch, self._is_report_stale = self._epoch, record.epoch.number, True
         self._epochs.add_record(record)
-        configs = {} if slot is None else dict(list_configs(record, slot))
+        configs = {} if slot is None else dict(list_configs(record, slot, self._round_trip))
         self._record = record
         self._retain_states(configs, previous_epoch)
         for name, replica in list(self.replicas.items()):
@@ -63,7 +64,7 @@ class OperatorHost:
             if name in configs and configs[name].definition.kind == config.definition.kind:
                 self._removal_times.pop(name, None)
             elif name not in configs and (config.role in (OperatorRole.PRIMARY, None) or replica.is_draining):
-                self._removal_times.setdefault(name, now.monotonic + config.drain_seconds)
+                self._removal_times.setdefault(name, now.monotonic + config.schedule.drain_period)
                 configs[name] = dataclasses.replace(
                     config, role=None, followers={}, staged_definition=None, receives_offers=False
                 )
@@ -76,6 +77,12 @@ class OperatorHost:
             self.wake_replica(self.replicas[name])
         self._update_kinds()
         self._update_routes(now.monotonic)
+
+    def set_round_trip(self, round_trip: float) -> None:
+        self._round_trip = round_trip
+        for replica in self.replicas.values():
+            schedule = dataclasses.replace(replica.config.schedule, round_trip=round_trip)
+            replica.config = dataclasses.replace(replica.config, schedule=schedule)
 
     def record_ownership_epoch(self, record: EpochRecord) -> None:
         """`record` has the placement of the last activated epoch."""

@@ -38,14 +38,14 @@ from ridethrough.worker.replication.stream import Follower, StreamReceiver, Stre
 
 logger = logging.getLogger(__name__)
 
-KEEPALIVE_INTERVAL = 0.04  # from a primary to its standby, during a slow evaluation
-PRIMARY_TIMEOUT = 0.1
+KEEPALIVES_PER_TIMEOUT = 2.5  # from a primary during a slow evaluation; its standby waits for `short_wait`
 RECOVERY_TIMEOUT = 3.0  # without a record from the standby, after which a new primary restarts the state
-FORWARDING_DELAY_SHARE = 0.2  # of the deadline: an incomplete input is usually replaced within this time
+FORWARDING_DELAY_SHARE = 2 / 9  # of the slack: an incomplete input is usually replaced within this time
+ARRIVAL_TOLERANCE_SHARE = 0.4  # of `short_wait`: by how much an input may be later than in the recent windows
 MAX_STATE_LEAD = 5.0  # seconds by which a state's last window may end after fleet time; its output pauses that long
 MAX_ATTEMPTS = 2  # for one input whose evaluation crashes
 OFFER_WAIT_SHARE = 0.5  # of the time that a window has left at its first input: the limit of its wait for an offer
-FAILURE_NOTICE_SHARE = 0.15  # of the deadline: how long before the release an unanswered input counts as failed
+FAILURE_NOTICE_SHARE = 1 / 6  # of the slack: how long before it is too late an unanswered input counts as failed
 
 
 class OperatorReplica:
@@ -66,7 +66,7 @@ class OperatorReplica:
         self.resumption = Resumption(self.runner)
         self._streams = streams
         self._windows: dict[int, OpenWindow] = {}
-        self.schedule = EvaluationSchedule()
+        self.schedule = EvaluationSchedule(ARRIVAL_TOLERANCE_SHARE * config.schedule.short_wait)
         self._now = Instant(-math.inf, -math.inf)
         self._replay_end_time = self._keepalive_time = -math.inf
         self._recovery_timeout = math.inf  # monotonic; finite while `runner.expects_log`
@@ -104,8 +104,9 @@ class OperatorReplica:
 
     def configure(self, config: ReplicaConfig, now: Instant) -> None:
         previous, self.config = self.config, config
+        self.schedule.arrival_tolerance = ARRIVAL_TOLERANCE_SHARE * config.schedule.short_wait
         if config.definition.digest != previous.definition.digest:
-            self._drain_end_times[previous.definition.digest] = now.monotonic + previous.drain_seconds
+            self._drain_end_times[previous.definition.digest] = now.monotonic + previous.schedule.drain_period
         if config.start != previous.start:
             self.runner.log = None
             self._windows.clear()
@@ -150,7 +151,9 @@ class OperatorReplica:
         offset = now.wall - self._get_end_time(number)
         if window.progress is None:
             window.progress = WindowProgress(covered, offset)
-            remaining_seconds = self.config.graph.get_release_time(number) - self.config.downstream_seconds - now.wall
+            remaining_seconds = (
+                self.config.schedule.get_release_time(number) - self.config.downstream_seconds - now.wall
+            )
             window.max_output_time = now.monotonic + OFFER_WAIT_SHARE * remaining_seconds
         elif len(covered) > len(window.progress.covered):
             window.progress.covered, window.progress.growth_time = covered, offset
@@ -190,7 +193,7 @@ class OperatorReplica:
             if record.output is not None:
                 window.evaluations[record.key] = Evaluation(record.position, record.output, None)
             is_watching = record.output is None and self.config.role == OperatorRole.STANDBY
-            window.speculation_time = now.monotonic + PRIMARY_TIMEOUT if is_watching else math.inf
+            window.speculation_time = now.monotonic + self.config.schedule.short_wait if is_watching else math.inf
         if self.runner.is_primary and not self.runner.expects_log:
             return
         if receiver.is_synchronized and not self.runner.is_stateless:
@@ -211,7 +214,7 @@ class OperatorReplica:
         self._now, config, runner = now, self.config, self.runner
         if not config.is_warm and runner.instances and not self.is_draining:
             runner.set_definitions(config.definition, config.staged_definition, is_warm=False)
-        first_window = config.graph.find_first_open_window(now.wall)
+        first_window = config.schedule.find_first_open_window(now.wall)
         runner.collect_replies(self._list_input_digests(), first_window, now.monotonic)
         if now.monotonic >= self._recovery_timeout or runner.is_stateless:
             self._set_recovery_timeout(math.inf)
@@ -230,9 +233,9 @@ class OperatorReplica:
         term, window = self._evaluation_terms.pop(item, None), self._windows.get(item.window)
         if reply.output is not None:
             self.schedule.record_duration(reply.evaluation_seconds, reply.queue_seconds)
-            instance, deadline_ms = self.runner.instances[item.definition_digest], self.config.graph.deadline_ms
-            if (milliseconds := reply.evaluation_seconds * 1000) > min(deadline_ms, self.config.graph.window_ms):
-                limit = f"window_ms {self.config.graph.window_ms} or deadline_ms {deadline_ms}"
+            instance, deadline_ms = self.runner.instances[item.definition_digest], self.config.schedule.deadline_ms
+            if (milliseconds := reply.evaluation_seconds * 1000) > min(deadline_ms, self.config.schedule.window_ms):
+                limit = f"window_ms {self.config.schedule.window_ms} or deadline_ms {deadline_ms}"
                 instance.report_error(f"evaluate_window took {milliseconds:.0f} ms, which exceeds {limit}")
             else:
                 instance.error = ""
@@ -268,7 +271,7 @@ class OperatorReplica:
         return self._windows[number]
 
     def _get_end_time(self, number: int) -> float:
-        return (number + 1) * self.config.graph.window_ms / 1000
+        return (number + 1) * self.config.schedule.window_ms / 1000
 
     def _convert_wall_time(self, wall_time: float) -> float:
         return self._now.monotonic + max(wall_time - self._now.wall, 1e-4)
@@ -295,14 +298,14 @@ class OperatorReplica:
 
     def _release_windows(self) -> float:
         """Commit the windows whose release time has come, and forget those that no epoch needs any more."""
-        graph, log, is_primary = self.config.graph, self.runner.log, self.runner.is_primary
+        timing, log, is_primary = self.config.schedule, self.runner.log, self.runner.is_primary
         for number, window in list(self._windows.items()):
-            if graph.is_window_awaited(number, self._now.wall):
-                return self._convert_wall_time(graph.get_release_time(number)) if is_primary and log else math.inf
+            if self._now.wall < timing.get_release_time(number):
+                return self._convert_wall_time(timing.get_release_time(number)) if is_primary and log else math.inf
             entry = window.find_best_input()
             if entry is not None and (self.runner.expects_log if log is None else number > log.head.last_window):
                 if log is None or not is_primary:  # a recovery or a promotion commits it
-                    if not graph.is_window_open(number, self._now.wall):
+                    if not timing.is_window_open(number, self._now.wall):
                         window.inherited, window.submissions = entry, {}
                     continue
                 log.append_entry(entry)
@@ -315,7 +318,7 @@ class OperatorReplica:
                     self._log_missed_window(window, window.progress)
                 for sender in self.senders.values():
                     sender.forget_window(number)
-            if not graph.is_window_open(number, self._now.wall):
+            if not timing.is_window_open(number, self._now.wall):
                 del self._windows[number]
         return math.inf
 
@@ -355,22 +358,22 @@ class OperatorReplica:
                 later.evaluations = {key: value for key, value in items if value.position == evaluation.position}
 
     def _start_evaluations(self) -> float:
-        graph, log, now, next_time = self.config.graph, self.runner.log, self._now, math.inf
+        timing, log, now, next_time = self.config.schedule, self.runner.log, self._now, math.inf
         uncommitted_time = math.inf  # the release time of the first window that has an input but is not in the log
         for number, window in self._windows.items():
             if log is not None and number <= log.head.last_window:
                 continue
             if log is not None:
                 # The state must include every window whose release precedes this one's end.
-                end_time, window_seconds = self._get_end_time(number), graph.window_ms / 1000
-                state_time = end_time - (end_time - graph.get_release_time(number)) % window_seconds
+                end_time, window_seconds = self._get_end_time(number), timing.window_ms / 1000
+                state_time = end_time - (end_time - timing.get_release_time(number)) % window_seconds
                 if now.wall < state_time:
                     return min(next_time, self._convert_wall_time(state_time))
                 if uncommitted_time <= end_time:
                     break
                 if window.submissions or window.inherited:
-                    uncommitted_time = min(uncommitted_time, graph.get_release_time(number))
-            if graph.is_window_awaited(number, now.wall) or (log is None and window.submissions):
+                    uncommitted_time = min(uncommitted_time, timing.get_release_time(number))
+            if now.wall < timing.get_release_time(number) or (log is None and window.submissions):
                 next_time = min(next_time, self._start_window(number, window))
         return next_time
 
@@ -383,15 +386,15 @@ class OperatorReplica:
                 continue
             offset = now.wall - end_time
             if submission.stage != Stage.COMPLETE:
-                release_time = self.config.graph.get_release_time(number) - end_time - self.config.downstream_seconds
+                release_time = self.config.schedule.get_release_time(number) - end_time - self.config.downstream_seconds
                 is_replaying = now.monotonic < self._replay_end_time and submission.stage < Stage.SETTLED
                 if (start := schedule.find_start_time(covered, progress, release_time, offset, is_replaying)) > offset:
                     next_time = min(next_time, self._convert_wall_time(end_time + start))
                     continue
-            is_too_late = now.wall + schedule.duration > self.config.graph.get_deadline(number)
+            is_too_late = now.wall + schedule.duration > self.config.schedule.get_deadline(number)
             if not (is_too_late and window.evaluations) and self._start_evaluation(item):
                 is_final = submission.stage == Stage.COMPLETE or schedule.is_slow or schedule.is_expected(covered)
-                delay = 0 if is_final else FORWARDING_DELAY_SHARE * self.config.graph.deadline_ms / 1000
+                delay = 0 if is_final else FORWARDING_DELAY_SHARE * self.config.schedule.slack
                 window.forwarding_time = min(window.forwarding_time, now.monotonic + delay)
                 window.running[item] = submission
                 progress.evaluation_time = offset
@@ -439,7 +442,7 @@ class OperatorReplica:
         instance = self.runner.current_instance
         if self.schedule.is_slow and instance and instance.call and instance.call.evaluated:
             if now >= self._keepalive_time:
-                self._keepalive_time = now + KEEPALIVE_INTERVAL
+                self._keepalive_time = now + self.config.schedule.short_wait / KEEPALIVES_PER_TIMEOUT
                 for sender in self.senders.values():
                     sender.forward_evaluation(instance.call.evaluated, None, None, now)
             next_time = min(next_time, self._keepalive_time)
@@ -455,7 +458,8 @@ class OperatorReplica:
         return epoch < self.config.term or not has_standby or not all(s.has_acknowledged(position) for s in required)
 
     def _publish_outputs(self) -> float:
-        graph, next_time = self.config.graph, math.inf
+        timing, next_time = self.config.schedule, math.inf
+        notice_seconds = self.config.transit_seconds + FAILURE_NOTICE_SHARE * self.config.schedule.slack
         for number, window in self._windows.items():
             if (output_time := min(self.resumption.get_output_time(), window.max_output_time)) > self._now.monotonic:
                 next_time = min(next_time, output_time)
@@ -474,7 +478,7 @@ class OperatorReplica:
                     or submission.has_reported_failure
                 ):
                     continue
-                notice_time = graph.get_release_time(number) - FAILURE_NOTICE_SHARE * graph.deadline_ms / 1000
+                notice_time = timing.get_release_time(number) - notice_seconds
                 if submission.item.key in window.failure_counts or self._now.wall >= notice_time:
                     submission.publish_failure(self.name[1])
                 else:

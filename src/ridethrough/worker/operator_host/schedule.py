@@ -15,7 +15,6 @@ SLOW_EVALUATION_SECONDS = 0.02  # a faster operator evaluates every input at onc
 HISTORY_WINDOWS = 3
 DURATION_SAMPLE_COUNT = 5
 DURATION_MARGIN = 1.3  # of the final evaluation
-ARRIVAL_TOLERANCE = 0.04
 REPEAT_SPACING = 4  # durations between early evaluations, which only a long deadline has time for
 
 
@@ -28,7 +27,8 @@ class WindowProgress:
 
 
 class EvaluationSchedule:
-    def __init__(self) -> None:
+    def __init__(self, arrival_tolerance: float) -> None:
+        self.arrival_tolerance = arrival_tolerance
         self.duration = 0.0  # the median of the last evaluations, with their wait for a core
         self.is_slow = False
         self._durations: deque[tuple[float, float]] = deque(maxlen=DURATION_SAMPLE_COUNT)
@@ -52,17 +52,17 @@ class EvaluationSchedule:
         """Return when to evaluate an incomplete input. `is_replaying` means that an epoch change is refilling it."""
         if not self.is_slow or (not progress.is_expected_evaluated and self.is_expected(covered)):
             return now
-        idle_time = progress.growth_time + ARRIVAL_TOLERANCE
+        idle_time = progress.growth_time + self.arrival_tolerance
         final_time = release_time - DURATION_MARGIN * self.duration
         final_time = min(max(final_time, idle_time), release_time - self.duration)
         if is_replaying:
             return final_time
         arrival_time = max((window.growth_time for window in self._history), default=final_time)
         earliest = max(now, idle_time, progress.evaluation_time + REPEAT_SPACING * self.duration)
-        if (after_arrival := max(earliest, arrival_time + ARRIVAL_TOLERANCE)) + self.duration <= final_time:
+        if (after_arrival := max(earliest, arrival_time + self.arrival_tolerance)) + self.duration <= final_time:
             return after_arrival
         # The rest arrives too late for a standby to repeat its evaluation, so publish a result before it.
         before_arrival = min(arrival_time, final_time) - self.duration
         if arrival_time + self.duration > final_time and earliest <= before_arrival:
-            return max(earliest, before_arrival - ARRIVAL_TOLERANCE)
+            return max(earliest, before_arrival - self.arrival_tolerance)
         return final_time

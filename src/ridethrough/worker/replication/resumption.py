@@ -118,9 +118,9 @@ class Resumption:
         if lineage is None or start_window is None or lineage.receiver_term != config.term:
             return
         # After that many windows, a later term may have a finalized state, whose holders are still to return.
-        is_recent = config.graph.find_first_open_window(wall_time) - lineage.last_window <= MAX_PROVISIONAL_WINDOWS
+        is_recent = config.schedule.find_first_open_window(wall_time) - lineage.last_window <= MAX_PROVISIONAL_WINDOWS
         age = wall_time - epochs.find_provisional_time(lineage.last_epoch, config.term)  # a cut-off log may still grow
-        is_recent &= age * 1000 / config.graph.window_ms < MAX_PROVISIONAL_WINDOWS
+        is_recent &= age * 1000 / config.schedule.window_ms < MAX_PROVISIONAL_WINDOWS
         if is_recent and 0 < config.first_term <= record.term:
             peer_terms = {
                 key: term for key, term in lineage.peer_terms if key != config.incarnation or term < config.start
