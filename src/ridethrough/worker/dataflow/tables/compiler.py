@@ -1,11 +1,13 @@
 """Compiles a worker's share of an epoch into tables: one for all pipelines of equal window, deadline and row format."""
 
+import functools
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, find_run_starts
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.epoch import Deployment, EpochRecord
 from ridethrough.model.fused_graph import NO_GROUP, FusedGraph, fuse_operators, get_topology, list_edges
@@ -45,6 +47,7 @@ class Table:
     parts: list[PipelinePart]
     destinations: list[Destination]
     output_records: dict[OutputDestination, int]
+    raw_edges: dict[int, IntArray]  # of each leaf that needs raw readings, by its index in the epoch
     nodes: IntArray  # inputs precede their consumers
     records: IntArray
     edges: IntArray
@@ -62,11 +65,17 @@ class _Group:
     index: int
     capacity: int
     sender: int
+    needs_raw: bool
+    has_means: bool
     level: int = 0  # the highest among its members
-    edges: list[int] = field(default_factory=list)
+    edges: IntArray = field(default_factory=lambda: NO_INDICES)
     inputs: set[int] = field(default_factory=set)
     has_host_consumer: bool = False
     destinations: dict[Destination, bool] = field(default_factory=dict)  # whether each uses the source means
+
+
+def _list_distinct(firsts: IndexArray, seconds: IndexArray) -> dict[tuple[int, int], None]:
+    return dict.fromkeys(zip(firsts.tolist(), seconds.tolist(), strict=True))
 
 
 class _TableBuilder:
@@ -85,41 +94,42 @@ class _TableBuilder:
         fused, is_tabular = fuse_operators(graph, slots), get_topology(graph).is_tabular
         is_local &= fused.is_running
         operators = is_local.nonzero()[0]
-        members = operators[fused.groups[operators] != NO_GROUP]
-        for member, level in zip(members.tolist(), graph.levels[members].tolist(), strict=True):
-            group = self._get_group(deployment, fused, member)
+        groups, get_group = fused.groups, functools.partial(self._get_group, deployment, fused)
+        members = operators[groups[operators] != NO_GROUP]
+        for index, level in _list_distinct(groups[members], graph.levels[members]):
+            group = get_group(index)
             group.level = max(group.level, level)
-            if member in graph.specs:
+            if index in graph.specs:
                 group.destinations[HostDestination(deployment)] = True
-        for name, member in graph.outputs.items():
-            if is_local[member] and is_tabular[member]:
-                self._get_group(deployment, fused, member).destinations[OutputDestination(deployment.name, name)] = (
-                    False
-                )
+        for name, index in graph.outputs.items():
+            if is_local[index] and is_tabular[index]:
+                get_group(index).destinations[OutputDestination(deployment.name, name)] = False
 
         consumers, inputs = list_edges(graph.input_offsets, graph.input_operators, operators)
-        is_input = is_tabular[inputs] & fused.is_running[inputs] & (fused.groups[inputs] != fused.groups[consumers])
-        for consumer, child in zip(consumers[is_input].tolist(), inputs[is_input].tolist(), strict=True):
-            group = self._get_group(deployment, fused, child)
-            if is_tabular[consumer]:
-                self._get_group(deployment, fused, consumer).inputs.add(deployment.operator_offset + group.index)
-            else:
+        is_input = is_tabular[inputs] & fused.is_running[inputs] & (groups[inputs] != groups[consumers])
+        for consumer, index in _list_distinct(groups[consumers[is_input]], groups[inputs[is_input]]):
+            group = get_group(index)
+            if consumer == NO_GROUP:
                 group.has_host_consumer = group.destinations[HostDestination(deployment)] = True
+            else:
+                get_group(consumer).inputs.add(deployment.operator_offset + index)
 
         senders, consumers = list_edges(graph.consumer_offsets, graph.consumer_operators, members[is_tabular[members]])
         is_remote = fused.is_running[consumers] & ~is_local[consumers]
-        for sender, consumer in zip(senders[is_remote].tolist(), consumers[is_remote].tolist(), strict=True):
-            destinations = self._get_group(deployment, fused, sender).destinations
-            address = epoch.get_address(slots.item(consumer))
+        senders, consumers = groups[senders[is_remote]], consumers[is_remote]
+        consumers = np.where(is_tabular[consumers], groups[consumers], consumers)
+        for index, consumer in _list_distinct(senders, consumers):
+            destinations, address = get_group(index).destinations, epoch.get_address(slots.item(consumer))
             destinations[address] = destinations.get(address) or graph.uses_source_means(consumer)
         self._add_edges(deployment, graph, fused, is_local)
 
-    def _get_group(self, deployment: Deployment, fused: FusedGraph, member: int) -> _Group:
-        index, epoch = fused.groups.item(member), self._record.epoch
+    def _get_group(self, deployment: Deployment, fused: FusedGraph, index: int) -> _Group:
         if (operator := deployment.operator_offset + index) not in self._groups:
+            epoch = self._record.epoch
             slot, graph = epoch.operator_slots.item(operator), self._record.graphs[deployment.graph_digest]
+            needs = graph.needs_raw_readings.item(index), graph.needs_source_means.item(index)
             sender = 0 if slot == self._slot else epoch.incarnations.item(slot) or -1
-            self._groups[operator] = _Group(graph, index, fused.source_counts.item(index), sender)
+            self._groups[operator] = _Group(graph, index, fused.source_counts.item(index), sender, *needs)
         return self._groups[operator]
 
     def _add_edges(self, deployment: Deployment, graph: CompiledGraph, fused: FusedGraph, is_local: BoolArray) -> None:
@@ -128,9 +138,9 @@ class _TableBuilder:
         sources, groups = sources[indices[is_local[leaves]]], fused.groups[leaves[is_local[leaves]]]
         if len(sources):
             order = groups.argsort(kind="stable")
-            distinct, starts = np.unique(groups[order], return_index=True)
-            for group, edges in zip(distinct.tolist(), np.split(order + self._edge_count, starts[1:]), strict=True):
-                self._groups[deployment.operator_offset + group].edges = edges.tolist()
+            groups, edges = groups[order], order + self._edge_count
+            for start, stop in pairwise([*find_run_starts(groups).tolist(), len(groups)]):
+                self._groups[deployment.operator_offset + groups.item(start)].edges = edges[start:stop]
             self._parts.append(PipelinePart(deployment, graph, self._edge_count, sources))
             self._edge_count += len(sources)
 
@@ -148,30 +158,34 @@ class _TableBuilder:
             edges[part.first_edge : part.first_edge + len(part.sources), layout.EDGE_SOURCE] = part.sources
 
         nodes, records = [], []
-        links: list[int] = []
+        links: list[IntArray | list[int]] = []
+        link_count = 0
         consumers = {operator: [-1] * group.has_host_consumer for operator, group in groups.items()}
         for node, operator in enumerate(local):
-            group, offset, start = groups[operator], self._edge_count + node * node_size, len(links)
-            links += [*group.edges, *map(record_indices.__getitem__, sorted(group.inputs))]
-            needs_raw = group.graph.needs_raw_readings.item(group.index)
-            nodes.append((record_indices[operator], offset, needs_raw, start, start + len(group.edges), len(links)))
-            initial_state[offset : offset + layout.CHANGE] = len(links) - start, len(links) - start, len(group.edges)
+            group, offset, start = groups[operator], self._edge_count + node * node_size, link_count
+            links += group.edges, [record_indices[child] for child in sorted(group.inputs)]
+            link_count += (count := len(group.edges) + len(group.inputs))
+            nodes.append(
+                (record_indices[operator], offset, group.needs_raw, start, start + len(group.edges), link_count)
+            )
+            initial_state[offset : offset + layout.CHANGE] = count, count, len(group.edges)
             edges[group.edges, layout.EDGE_NODE] = node
-            if group.graph.needs_source_means.item(group.index):
+            if group.has_means:
                 edges[group.edges, layout.EDGE_MEANS_OFFSET] = state_size + metric_count * np.arange(len(group.edges))
                 state_size += metric_count * len(group.edges)
             for child in group.inputs:
                 consumers[child].append(node)
 
         destinations: dict[Destination, int] = {}
+        consumer_links: list[int] = []
         routes, output_records, output_size = [], {}, 0
         for index, (operator, group) in enumerate(groups.items()):
             graph, offset = group.graph, first_record_offset + index * layout.RECORD_STATE_WIDTH
-            has_means = graph.needs_source_means.item(group.index)
+            has_means, start = group.has_means, link_count + len(consumer_links)
             limits = group.capacity, has_means, graph.source_count, len(graph.levels)
-            link_range = len(links), len(links) + len(consumers[operator])
+            link_range = start, start + len(consumers[operator])
             records.append((operator, group.index, group.sender, offset, state_size, *limits, *link_range))
-            links += consumers[operator]
+            consumer_links += consumers[operator]
             size = (
                 RECORD_HEADER_WIDTH
                 + metric_count * MOMENT_WIDTH
@@ -189,10 +203,11 @@ class _TableBuilder:
             self._parts,
             list(destinations),
             output_records,
+            {key: group.edges for key, group in groups.items() if group.needs_raw},
             np.array(nodes, np.int64).reshape(-1, layout.NODE_WIDTH),
             np.array(records, np.int64),
             edges,
-            np.array(links, np.int64),
+            np.concatenate([*links, consumer_links], dtype=np.int64, casting="unsafe"),
             np.array(sorted(routes), np.int64).reshape(-1, layout.ROUTE_WIDTH),
             self._is_angle,
             initial_state,

@@ -2,11 +2,11 @@
 
 import math
 import mmap
-from collections.abc import Sequence
+from collections.abc import Callable
 
 import numpy as np
 
-from ridethrough.model.arrays import IntArray, compute_offsets, take_ranges
+from ridethrough.model.arrays import BoolArray, IntArray, compute_offsets, take_ranges
 from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.owners import Ownership
 from ridethrough.operators import table_format as wire
@@ -136,23 +136,32 @@ class Computation:
         data[wire.RECORD_MEAN_COUNT] = 0
         return data.tobytes()
 
-    def list_raw_readings(self, operator: int, frames: Sequence[RowFrame]) -> list[SourceWindows]:
-        """Return the readings that the leaf `operator` of the epoch covers. `frames` are its pipeline's, by number."""
-        table, parts = self.runner.table, []
-        record = table.records[:, layout.OPERATOR].searchsorted(operator)
-        [node] = table.nodes[table.nodes[:, layout.NODE_RECORD] == record]
-        edges = table.links[node[layout.NODE_EDGE_START] : node[layout.NODE_INPUT_START]]
-        edges = edges[self.state[edges] >> layout.EDGE_KIND_SHIFT & layout.EDGE_KIND_MASK >= wire.COVERED]
-        numbers, metric_count = self.state[edges] >> layout.EDGE_FRAME_SHIFT, len(table.is_angle)
-        width = wire.compute_row_width(metric_count, bool(table.is_angle.any()))
-        for number in np.unique(numbers).tolist():
-            rows = np.frombuffer(frames[number].rows, np.int64).reshape(-1, width)
-            rows = rows[rows[:, 0] & wire.ROW_HAS_RAW != 0]
-            counts = rows[:, 1 :: (width - 1) // metric_count].view(np.float64).astype(np.int64)
-            sources, firsts = np.unique(rows[:, 0] & wire.INDEX_MASK, return_index=True)
-            is_counted = np.isin(sources, table.edges[edges[numbers == number], layout.EDGE_SOURCE])
-            selected, lengths = firsts[is_counted], counts.sum(axis=1)
-            readings = np.frombuffer(frames[number].raw).reshape(-1, 2)
-            readings = take_ranges(readings, compute_offsets(lengths)[selected], lengths[selected])
-            parts.append(SourceWindows(sources[is_counted], counts[selected], readings))
-        return parts
+    def list_raw_readings(self, operator: int, get_frame: Callable[[int], "RawRows"]) -> list[SourceWindows]:
+        """Return the readings that the leaf `operator` of the epoch covers. `get_frame` takes a frame's number."""
+        words = self.state[self.runner.table.raw_edges[operator]].tolist()
+        rows_by_frame: dict[int, list[int]] = {}
+        for word in words:
+            if word >> layout.EDGE_KIND_SHIFT & layout.EDGE_KIND_MASK >= wire.COVERED:
+                rows_by_frame.setdefault(word >> layout.EDGE_FRAME_SHIFT, []).append(word & layout.OWNER_MASK)
+        return [get_frame(number).select_rows(rows) for number, rows in rows_by_frame.items()]
+
+
+class RawRows:
+    """Locates the raw readings of each row of a valid frame."""
+
+    def __init__(self, frame: RowFrame, is_angle: BoolArray) -> None:
+        rows = _read_words(frame.rows).reshape(-1, wire.compute_row_width(len(is_angle), bool(is_angle.any())))
+        self._sources = (rows[:, 0] & wire.INDEX_MASK).astype(np.int32)
+        counts = rows[:, 1 :: (rows.shape[1] - 1) // len(is_angle)].view(np.float64)
+        self._counts = (counts * (rows[:, :1] & wire.ROW_HAS_RAW != 0)).astype(np.int32)
+        self._offsets = compute_offsets(self._counts.sum(axis=1))
+        self._readings = np.frombuffer(frame.raw).reshape(-1, 2)
+
+    def select_rows(self, rows: list[int]) -> SourceWindows:
+        start, stop, offsets = rows[0], rows[0] + len(rows), self._offsets
+        if rows == list(range(start, stop)):
+            readings = self._readings[offsets[start] : offsets[stop]]
+            return SourceWindows(self._sources[start:stop], self._counts[start:stop], readings)
+        counts = self._counts[indices := np.array(rows)]
+        readings = take_ranges(self._readings, offsets[indices], counts.sum(axis=1))
+        return SourceWindows(self._sources[indices], counts, readings)

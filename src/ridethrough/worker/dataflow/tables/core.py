@@ -8,6 +8,7 @@
   Above the memory limit, draining epochs are dropped first, and then the windows that are furthest from the present.
 """
 
+import functools
 import heapq
 import itertools
 import logging
@@ -31,7 +32,7 @@ from ridethrough.transport.messages import Partial, RecordFrame, RowFrame
 from ridethrough.transport.node import Instant, ProtocolError
 from ridethrough.worker.dataflow.tables import layout
 from ridethrough.worker.dataflow.tables.compiler import HostDestination, OutputDestination, compile_tables
-from ridethrough.worker.dataflow.tables.computation import Computation, RowTarget, TableRunner
+from ridethrough.worker.dataflow.tables.computation import Computation, RawRows, RowTarget, TableRunner
 from ridethrough.worker.dataflow.tables.owners import Permission, find_fenced_sources
 
 logger = logging.getLogger(__name__)
@@ -327,14 +328,15 @@ class TableDataflow:
         record, key = computation.runner.table.record, (computation.runner, deployment.name)
         if key not in self._decoders:
             self._decoders[key] = RecordDecoder(record, deployment)
-        graph, inputs = record.graphs[deployment.graph_digest], []
+        graph, window, inputs = record.graphs[deployment.graph_digest], computation.window, []
         schema = self._schemas.get(graph.schema_digest)
+        frames = schema.windows[window].frames if schema and window in schema.windows else []
+        get_frame = functools.cache(lambda number: RawRows(frames[number], graph.is_angle))
         for partial in self._decoders[key].decode_records(data, schema.ownership if schema else None):
             readings = []
-            if schema and graph.needs_raw_readings.item(partial.operator):
-                operator = deployment.operator_offset + partial.operator
-                readings = computation.list_raw_readings(operator, schema.windows[computation.window].frames)
-            inputs.append(HostInput(record, deployment, computation.window, partial, readings))
+            if graph.needs_raw_readings.item(partial.operator):
+                readings = computation.list_raw_readings(deployment.operator_offset + partial.operator, get_frame)
+            inputs.append(HostInput(record, deployment, window, partial, readings))
         return inputs
 
     def _close_computation(self, runner: TableRunner, window: int) -> None:

@@ -198,7 +198,8 @@ def merge_rows(
                 if edges[edge, layout.EDGE_MEANS_OFFSET]:
                     moments[edges[edge, layout.EDGE_MEANS_OFFSET] + metric] = mean
             kind = wire.BELOW_RATE if rows[start] & wire.ROW_BELOW_RATE else wire.COVERED
-            state[edge] = layout.IS_FINAL | kind << layout.EDGE_KIND_SHIFT | frame_number << layout.EDGE_FRAME_SHIFT
+            location = frame_number << layout.EDGE_FRAME_SHIFT | start // width
+            state[edge] = layout.IS_FINAL | kind << layout.EDGE_KIND_SHIFT | location
             state[offset + layout.EXCEPTION_COUNT] -= kind == wire.COVERED
             change = max(change, _update_node(state, offset, word == 0, not word & layout.IS_FINAL))
     for index in range(len(entries)):

@@ -43,4 +43,4 @@ OWNER_MASK = (1 << OWNER_BITS) - 1
 IS_FINAL = 1 << OWNER_BITS
 IS_FENCED = 1 << 2 * OWNER_BITS  # not in the state, but in an owner's mask
 EDGE_KIND_SHIFT, EDGE_KIND_MASK = 32, 15
-EDGE_FRAME_SHIFT = 36  # the number of the frame whose row counts
+EDGE_FRAME_SHIFT = 36  # the number of the frame whose row counts; that row's index then replaces the owners' bits
