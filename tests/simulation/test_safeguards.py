@@ -22,7 +22,7 @@ from ridethrough.store.base import StoreUnavailableError
 from ridethrough.testbed.history.report import Promise
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import ProtocolError
-from ridethrough.worker.dataflow.tables import layout
+from ridethrough.worker.dataflow.tables import layout as table_layout
 from ridethrough.worker.dataflow.tables.computation import Computation
 from ridethrough.worker.dataflow.tables.core import TableDataflow
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE
@@ -119,7 +119,10 @@ def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_vio
 
     def merge_every_copy(computation, *arguments):
         edge_words = computation.state[: len(computation.runner.table.edges)]
-        previous, edge_words[:] = edge_words.copy(), edge_words & ~(layout.EDGE_KIND_MASK << layout.EDGE_KIND_SHIFT)
+        previous, edge_words[:] = (
+            edge_words.copy(),
+            edge_words & ~(table_layout.EDGE_KIND_MASK << table_layout.EDGE_KIND_SHIFT),
+        )
         merge_rows(computation, *arguments)
         np.maximum(edge_words, previous, out=edge_words)
 
@@ -133,7 +136,7 @@ def test_without_fencing_a_result_mixes_epochs(monkeypatch, expect_violation):
     def accept_in_every_epoch(tables, frame, now):
         for runner in list(tables._runners.values()):
             epoch, digest, _ = runner.frame_header
-            for sender in set(runner.table.records[:, layout.SENDER].tolist()) - {0, -1}:
+            for sender in set(runner.table.records[:, table_layout.SENDER].tolist()) - {0, -1}:
                 with contextlib.suppress(ProtocolError):
                     accept_records(tables, replace(frame, incarnation=sender, epoch=epoch, epoch_digest=digest), now)
 
