@@ -6,7 +6,7 @@ import numpy as np
 
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.graph import PipelineGraph
-from ridethrough.transport.delivery.forwarders import PREPARED_DETOUR_COUNT, ForwarderMap
+from ridethrough.transport.delivery.forwarders import PREPARED_ROUTE_COUNT, ForwarderMap
 
 DRAIN_SECONDS = 2.5  # a window of 1 s, its deadline of 1 s, and an idle worker's timer
 
@@ -17,7 +17,7 @@ def add_detour_links(epoch: Epoch, links: set[tuple[int, int]]) -> set[tuple[int
     slots = {epoch.get_address(slot): slot for slot in maps}
     detours = {(slot, address) for slot in maps for address in maps[slot].list_forwarders(slot)}
     for sender, receiver in links:
-        detours.update((sender, address) for address in maps[sender].list_forwarders(receiver)[:PREPARED_DETOUR_COUNT])
+        detours.update((sender, address) for address in maps[sender].list_forwarders(receiver)[:PREPARED_ROUTE_COUNT])
     return links | {(sender, slots[address]) for sender, address in detours}
 
 

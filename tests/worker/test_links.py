@@ -6,7 +6,7 @@ import pytest
 from benchmarks.faults.required_links import add_detour_links, list_epoch_links
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.graph import build_graph
-from ridethrough.transport.delivery.forwarders import FORWARDER_COUNT, PREPARED_DETOUR_COUNT
+from ridethrough.transport.delivery.forwarders import FORWARDER_COUNT, PREPARED_ROUTE_COUNT
 from ridethrough.worker.dataflow.tables.core import MAX_DRAINING_COMMITS
 from tests.dataplane import DataPlane
 from tests.pipelines import make_pipeline
@@ -40,7 +40,7 @@ def test_frequent_epochs_leave_only_the_links_of_the_draining_ones():
     plane = DataPlane(make_pipeline(), WORKER_COUNT)
     link_counts = [len(run_epoch(plane, 0.25, [0, 0, slot, slot])) for slot in range(1, WORKER_COUNT)]
     destination_count = 1 + MAX_DRAINING_COMMITS + 2  # two more epochs fit in one activation period
-    assert max(link_counts) <= destination_count * (1 + PREPARED_DETOUR_COUNT) + FORWARDER_COUNT
+    assert max(link_counts) <= destination_count * (1 + PREPARED_ROUTE_COUNT) + FORWARDER_COUNT
     assert run_epoch(plane, 3, [0, 0, 1, 1]) == list_expected_slots(plane, 1)
 
 

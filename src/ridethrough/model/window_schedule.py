@@ -14,6 +14,8 @@ TIMER_RESOLUTION = 0.001  # of the event loop
 MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable work
 RECENT_SECONDS = 1.0  # a window that ended within this time is recomputed at once
 REPLAY_INTERVAL = 0.003  # between older windows
+MAX_ACKNOWLEDGEMENT_INTERVAL = 0.2  # a longer one would notice a cut later without saving measurable work
+ROUTE_MARGIN = 0.025  # beyond a round trip; TCP's delayed acknowledgements and a host's scheduling take less
 
 
 @dataclass(frozen=True)
@@ -50,13 +52,19 @@ class WindowSchedule:
 
     @cached_property
     def acknowledgement_interval(self) -> float:
-        """The least time between two requests on a link. It bounds how many windows a cut link can go unnoticed."""
-        return min(self.release_delay, 5 * MAX_SHORT_WAIT)
+        """The mean time between two requests on a busy link. It bounds how long a cut link can go unnoticed."""
+        return min(self.window_ms / 1000 + self.release_delay, MAX_ACKNOWLEDGEMENT_INTERVAL)
+
+    @cached_property
+    def request_hold(self) -> float:
+        """How long a request waits for the next window's frame, with which it shares a packet and a wake-up."""
+        window = self.window_ms / 1000
+        return 2 * window if window < self.acknowledgement_interval else 0.0
 
     @cached_property
     def acknowledgement_timeout(self) -> float:
-        """After a request, until the sender tries another route."""
-        return self.round_trip + max(self.round_trip, self.short_wait)
+        """After a request, until its receiver counts as late."""
+        return self.round_trip + max(self.round_trip, self.short_wait, ROUTE_MARGIN)
 
     @cached_property
     def drain_period(self) -> float:

@@ -40,10 +40,10 @@ class Link(Protocol):
 
 @runtime_checkable
 class MeteredLink(Protocol):
-    """A link that can tell a lack of bandwidth from a cut."""
+    """A link that can tell a cut from a lack of bandwidth and from a busy receiver."""
 
-    def measure_progress_age(self) -> float:
-        """Return the seconds since the peer's host acknowledged a packet, or infinity if no output is in transit."""
+    def measure_progress_age(self) -> float | None:
+        """Return the seconds since the peer's host acknowledged a packet, or None if it has received all output."""
 
 
 class Signer(Protocol):

@@ -27,14 +27,13 @@ from ridethrough.transport.keychain import RETIRED_TOKEN_REASON, Keychain, get_t
 from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
 from ridethrough.transport.messages import (
     SELF_IDENTIFYING_MESSAGES,
-    Batch,
     Compressed,
+    DataMessage,
     EpochUpdate,
     GatewayHeartbeat,
     Grant,
     Hello,
     Message,
-    Partials,
     Refusal,
 )
 from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, NodeFailure, ProtocolError
@@ -154,8 +153,8 @@ class TcpLink(asyncio.Protocol):
             encoded = self._codec.compress_message(message) if self._is_compressing else message
             framing.append_frame(self._output, encoded)
             self.network.schedule_flush(self)
-            is_last = type(message) not in (Batch, Partials)  # which an `AcknowledgementRequest` follows
-            if len(self._output) >= EARLY_FLUSH_BYTES and is_last and self.transport is not None:
+            # An `AcknowledgementRequest` may follow a data message.
+            if len(self._output) >= EARLY_FLUSH_BYTES and not isinstance(message, DataMessage) and self.transport:
                 # The peer has had no time to read this iteration's output, so that must stay below MAX_QUEUED_BYTES.
                 queued_bytes = self.transport.get_write_buffer_size() + len(self._output)
                 if queued_bytes <= framing.MAX_FRAME_BYTES:
@@ -165,7 +164,7 @@ class TcpLink(asyncio.Protocol):
         self.is_closed = True
         self.network.schedule_flush(self)
 
-    def measure_progress_age(self) -> float:
+    def measure_progress_age(self) -> float | None:
         if sys.platform == "linux" and self.transport is not None and not self.transport.is_closing():
             with contextlib.suppress(OSError, struct.error):
                 connection = self.transport.get_extra_info("socket")
@@ -173,6 +172,8 @@ class TcpLink(asyncio.Protocol):
                 packet_count, age_ms, unsent_bytes = _TCP_INFO.unpack(data)
                 if packet_count or unsent_bytes:
                     return float(age_ms / 1000)
+                if not self._output:
+                    return None
         return math.inf
 
     def flush(self) -> None:

@@ -10,21 +10,27 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.model.config import Role
-from ridethrough.transport.delivery.congestion import MAX_STARVATION_SECONDS
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.envelope import create_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
-from ridethrough.transport.delivery.limits import MIN_MARGIN
-from ridethrough.transport.delivery.peer import MIN_DETOUR_ROUND_TRIP, REPAIR_SHARE
-from ridethrough.transport.delivery.sender import MIN_PROBE_INTERVAL
-from ridethrough.transport.messages import Acknowledgement, Envelope, LinkReport, Partials, Watch
+from ridethrough.transport.delivery.rerouter import REPAIR_DELAY
+from ridethrough.transport.delivery.sender import MAX_STARVATION
+from ridethrough.transport.messages import (
+    Acknowledgement,
+    AcknowledgementRequest,
+    Envelope,
+    LinkReport,
+    Partials,
+    Watch,
+)
 from ridethrough.transport.node import Instant
 from tests.epochs import PlainKeychain, RecordingLink, make_state
-from tests.pipelines import make_inventory
+from tests.pipelines import make_graph, make_inventory
 
 WORKER_COUNT = 6
 CLIENT = WORKER_COUNT
 LATENCY = 0.01
+FAST_GRAPH = make_graph(window_ms=100, deadline_ms=250)
 
 
 class MeshLink:
@@ -47,7 +53,10 @@ class MeshNode:
     def __init__(self, mesh, index):
         self.mesh, self.index, self.windows = mesh, index, []
         self.keychain = PlainKeychain(Role.WORKER, index + 1)
-        self.endpoint = Endpoint(self, self.handle_message)
+        self.confirmed = []
+        self.endpoint = Endpoint(
+            self, self.handle_message, lambda frame, _: self.confirmed.append(frame.message.window)
+        )
 
     def connect(self, address):
         peer = int(address.partition(":")[2])
@@ -98,6 +107,17 @@ def make_partials(incarnation, window=1):
     return Partials(incarnation, 1, b"", "grid", window, [])
 
 
+def start_fast_mesh():
+    mesh = Mesh()
+    mesh.sender.endpoint.set_graphs([FAST_GRAPH])
+    return mesh
+
+
+def send_fast_windows(mesh, count):
+    for window in range(count):
+        mesh.send_window(window, 0.1, lifetime=0.25)
+
+
 def test_a_working_link_carries_each_frame_once():
     mesh = Mesh()
     for window in range(5):
@@ -107,7 +127,7 @@ def test_a_working_link_carries_each_frame_once():
 
 
 @pytest.mark.parametrize("route", [(0, 1), (1, 0)], ids=["outbound", "inbound"])
-def test_a_detour_is_kept_and_reported_until_the_link_heals(route):
+def test_an_alternate_route_is_kept_and_reported_until_the_link_heals(route):
     mesh = Mesh()
     mesh.delays[route] = math.inf
     mesh.send_window(1, 1)
@@ -123,13 +143,13 @@ def test_a_detour_is_kept_and_reported_until_the_link_heals(route):
     assert mesh.sender.endpoint.collect_report(mesh.time) is None
 
 
-def test_a_closed_link_is_detoured_only_after_the_time_that_a_repair_takes():
+def test_a_closed_link_is_rerouted_only_after_the_time_that_a_repair_takes():
     mesh = Mesh()
     mesh.delays[0, 1] = math.inf
     mesh.sender.endpoint.handle_close(mesh.sender.endpoint.get_direct_link("localhost:1"), mesh.time)
-    mesh.send_window(1, REPAIR_SHARE - LATENCY)
+    mesh.send_window(1, REPAIR_DELAY - LATENCY)
     assert not mesh.sent_counts[0, Envelope]
-    mesh.run_for(MIN_PROBE_INTERVAL + 4 * LATENCY)
+    mesh.run_for(0.05 + 4 * LATENCY)
     assert set(mesh.receiver.windows) == {1}
 
 
@@ -147,7 +167,7 @@ def test_a_client_that_is_cut_from_three_of_four_forwarders_needs_only_two_timeo
     forwarders = ForwarderMap(make_state(inventory=make_inventory(WORKER_COUNT, 1)).epoch, 0).list_forwarders(1)
     mesh, reachable = Mesh(CLIENT), int(forwarders[-1].partition(":")[2])
     mesh.delays = {(CLIENT, worker): math.inf for worker in range(WORKER_COUNT) if worker != reachable}
-    mesh.send_window(1, (2 * LATENCY + MIN_MARGIN) + (MIN_DETOUR_ROUND_TRIP + MIN_MARGIN) + 4 * LATENCY)
+    mesh.send_window(1, (2 * LATENCY + 0.025) + (0.05 + 0.025) + 4 * LATENCY)
     assert mesh.receiver.windows == [1]
 
 
@@ -168,19 +188,99 @@ def test_an_unreachable_receiver_is_reported_and_gets_only_current_frames_on_its
     mesh.send_window(1, 0.5)
     mesh.send_window(2, 0.5, lifetime=60, key="cumulative")
     mesh.send_window(3, 2, lifetime=60, key="cumulative")
-    assert mesh.sender.endpoint.collect_report(mesh.time) == LinkReport(1, (), {2: pytest.approx(2)})
+    assert mesh.sender.endpoint.collect_report(mesh.time) == LinkReport(1, (), {2: pytest.approx(3, abs=0.01)})
     mesh.delays.clear()
     mesh.run_for(1)
     assert mesh.receiver.windows == [3]
 
 
-def test_the_duplicate_budget_limits_the_copies_of_a_burst():
+def test_a_burst_behind_a_cut_is_copied_once_apart_from_its_first_envelope():
     mesh = Mesh()
     mesh.delays[0, 1] = math.inf
     for window in range(100):
         mesh.send_window(window, 0, lifetime=3, byte_count=100_000)
     mesh.run_for(4)
-    assert 30 < len(mesh.receiver.windows) < 70
+    assert set(mesh.receiver.windows) == set(range(100)) and len(mesh.receiver.windows) <= 110
+
+
+@pytest.mark.parametrize("delay", [0.15, 0.4, 2.0])
+def test_the_budget_limits_the_needless_copies_for_a_slow_receiver(delay):
+    mesh = start_fast_mesh()
+    mesh.delays = {(node, 1): delay for node in range(WORKER_COUNT)}
+    send_fast_windows(mesh, 300)
+    assert 0 < mesh.sent_counts[0, Envelope] <= 0.15 * 300
+
+
+def test_a_receiver_that_lags_beyond_the_deadline_gets_fewer_frames_and_all_again_afterwards():
+    mesh = start_fast_mesh()
+    mesh.delays = {(node, 1): 2.0 for node in range(WORKER_COUNT)}
+    send_fast_windows(mesh, 100)
+    assert mesh.sent_counts[0, Partials] < 50
+    mesh.delays.clear()
+    send_fast_windows(mesh, 22)
+    mesh.receiver.windows.clear()
+    send_fast_windows(mesh, 10)
+    assert mesh.receiver.windows == list(range(10))
+
+
+def test_a_frame_that_has_reached_a_paused_receivers_host_is_not_copied():
+    mesh = start_fast_mesh()
+    mesh.delays, mesh.progress_age = {(node, 1): 0.6 for node in range(WORKER_COUNT)}, None
+    send_fast_windows(mesh, 6)
+    mesh.delays.clear()
+    mesh.run_for(1)
+    assert mesh.sender.endpoint.duplicate_count == 0 and mesh.sent_counts[0, Envelope] <= 2
+
+
+def test_one_answer_confirms_several_windows_and_the_last_one_is_confirmed_too():
+    mesh = start_fast_mesh()
+    send_fast_windows(mesh, 101)
+    assert mesh.sent_counts[0, AcknowledgementRequest] <= 54
+    mesh.run_for(0.3)
+    assert mesh.sender.confirmed[-101:] == list(range(101)) and not mesh.sender.endpoint.has_unacknowledged_frames
+
+
+def test_an_urgent_request_ignores_the_rate_limit():
+    mesh = start_fast_mesh()
+    while not mesh.sender.endpoint.has_unacknowledged_frames:
+        mesh.send_window(1, 0.03)
+    mesh.sender.endpoint.request_acknowledgements(mesh.time)
+    mesh.run_for(2 * LATENCY + 0.005)
+    assert not mesh.sender.endpoint.has_unacknowledged_frames
+
+
+def test_an_answer_on_a_closed_link_confirms_nothing_and_the_next_link_gets_the_frame():
+    mesh = Mesh()
+    mesh.delays[0, 1] = math.inf
+    mesh.send_window(1, 0.005)
+    link = mesh.sender.endpoint.get_direct_link("localhost:1")
+    mesh.sender.endpoint.handle_close(link, mesh.time)
+    for sequence in range(10):
+        mesh.sender.handle_message(link, Acknowledgement(sequence), Instant(mesh.time, 0))
+    assert mesh.sender.endpoint.has_unacknowledged_frames
+    mesh.delays.clear()
+    mesh.run_for(0.8)
+    assert set(mesh.receiver.windows) == {1} and mesh.sender.confirmed == [0, 1]
+
+
+def test_after_a_useful_copy_every_frame_has_a_request():
+    mesh = start_fast_mesh()
+    mesh.delays[0, 1] = 0.2  # as TCP's retransmission of a lost packet
+    send_fast_windows(mesh, 2)
+    mesh.delays.clear()
+    mesh.run_for(1)
+    mesh.sent_counts.clear()
+    send_fast_windows(mesh, 20)
+    assert mesh.sent_counts[0, AcknowledgementRequest] == 20
+
+
+def test_the_schedule_follows_the_round_trip_but_not_a_short_overload():
+    mesh = start_fast_mesh()
+    for delay in (LATENCY, 0.1):
+        mesh.delays = {(node, 1): delay for node in range(WORKER_COUNT)}
+        send_fast_windows(mesh, 6)
+        mesh.sender.endpoint.collect_report(mesh.time)
+        assert mesh.sender.endpoint.get_schedule(FAST_GRAPH).round_trip == pytest.approx(2 * LATENCY)
 
 
 def test_a_forwarder_cannot_acknowledge_for_the_receiver():
@@ -237,18 +337,18 @@ def test_small_frames_to_many_workers_are_not_copied_while_they_share_a_slow_upl
     assert not mesh.sender.endpoint.has_unacknowledged_frames and not mesh.sent_counts[CLIENT, Envelope]
 
 
-def test_a_cut_behind_a_saturated_uplink_is_detoured_only_after_the_starvation_limit():
+def test_a_cut_behind_a_saturated_uplink_is_rerouted_only_after_the_starvation_limit():
     mesh = Mesh(CLIENT)
     mesh.delays, mesh.progress_age = {(CLIENT, 1): 0.6}, 0.01
     mesh.send_window(1, 1, byte_count=400_000)
     mesh.delays, mesh.progress_age = {(CLIENT, 1): math.inf}, math.inf
-    mesh.send_window(2, MAX_STARVATION_SECONDS - 0.1, lifetime=10, byte_count=400_000)
+    mesh.send_window(2, MAX_STARVATION - 0.1, lifetime=10, byte_count=400_000)
     assert not mesh.sent_counts[CLIENT, Envelope]
     mesh.run_for(0.3)
     assert set(mesh.receiver.windows) == {1, 2}
 
 
-def test_a_large_frame_is_detoured_if_only_its_own_path_is_slow():
+def test_a_large_frame_is_rerouted_if_only_its_own_path_is_slow():
     mesh = Mesh(CLIENT)
     mesh.sender.endpoint.set_destinations({f"localhost:{worker}" for worker in range(3)}, (), mesh.time)
     mesh.delays, mesh.progress_age = {(CLIENT, 1): 2.0}, 0.01

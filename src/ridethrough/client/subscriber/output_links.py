@@ -21,7 +21,7 @@ class OutputLinks:
         deliver: Callable[[Link, Message, Instant], None],
     ) -> None:
         self.endpoint = Endpoint(network, deliver, on_open=self._handle_open)
-        self.endpoint.initial_round_trip = 0.0  # copies of a subscription cost little, and a late one costs a window
+        self.endpoint.shorten_first_timeouts()  # copies of a subscription cost little, and a late one costs a window
         self._pipeline = pipeline
         self._follower = follower
         self._sequences = itertools.count(1)

@@ -6,6 +6,7 @@ links is cut off too. A connecting node identifies itself in a preamble.
 """
 
 import asyncio
+import math
 import socket
 import struct
 import time
@@ -65,6 +66,15 @@ class PartitionableLink(TcpLink):
             self._release_messages()
         else:
             super().send(message)
+
+    def measure_progress_age(self) -> float | None:
+        """A network that drops packets in either direction lets no acknowledgement of TCP arrive."""
+        ends = (self.node_id, self._peer_id), (self._peer_id, self.node_id)
+        if self.table.has_partitions() and any(
+            {Traffic.ALL, Traffic.DATA}.intersection(self.table.find_dropped_traffic(*pair)) for pair in ends
+        ):
+            return math.inf
+        return super().measure_progress_age()
 
     def flush(self) -> None:
         if not self._is_cut(self.node_id, self._peer_id):

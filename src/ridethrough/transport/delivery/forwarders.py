@@ -13,7 +13,7 @@ from ridethrough.model.epoch import Epoch
 FORWARDER_COUNT = 4  # with five power domains, one in each of the others
 # A worker connects in advance to this many of each destination's forwarders, and to none of a spare's. A client does
 # not know its own domains, so it connects to all of them, also for a spare.
-PREPARED_DETOUR_COUNT = 2
+PREPARED_ROUTE_COUNT = 2
 
 
 class _ClusterSelector:
@@ -51,7 +51,7 @@ class ForwarderMap:
     def __init__(self, epoch: Epoch, own_incarnation: int) -> None:
         self.epoch = epoch
         self.own_slot = epoch.find_slot(own_incarnation)  # None on a client
-        self.prepared_count = FORWARDER_COUNT if self.own_slot is None else PREPARED_DETOUR_COUNT
+        self.prepared_count = FORWARDER_COUNT if self.own_slot is None else PREPARED_ROUTE_COUNT
         self._selector = _get_cluster_selector(epoch.cluster_names, epoch.cluster_domains)
 
     def find_live_slot(self, address: str, previous_slot: int | None) -> int | None:

@@ -1,4 +1,4 @@
-"""What a sender knows about one receiver: its unacknowledged frames and the routes to it."""
+"""What a sender knows about one receiver: its unconfirmed frames and the routes to it. All times are monotonic."""
 
 import math
 from collections.abc import Hashable
@@ -8,11 +8,8 @@ from ridethrough.transport.delivery.forwarders import ForwarderMap
 from ridethrough.transport.messages import DataMessage
 from ridethrough.transport.node import Link
 
-INITIAL_ROUND_TRIP = 0.15  # seconds; includes the handshakes of a new link
-MIN_DETOUR_ROUND_TRIP = 0.05  # that is assumed for a detour without samples
-ROUND_TRIP_SAMPLE_COUNT = 5
-MIN_REPORTED_DETOUR = 0.9  # seconds for which a direct route must have failed; a lost packet takes less
-REPAIR_SHARE = 0.3  # of a frame's remaining time, and at most of a second
+SAMPLE_COUNT = 5  # of a median, which two retransmissions by TCP do not raise
+MINIMUM_GAIN = 1 / 64  # so that the minimum follows a longer path, but not a short overload
 
 Destination = str | int  # a worker's address, or the incarnation of a client that has sent to this worker
 
@@ -23,29 +20,54 @@ class Frame:
     message: DataMessage
     key: Hashable
     byte_count: int
-    sent_at: float
     expiry: float
-    is_sent: bool = False
-    in_flight_count: int = 0  # of its transmissions that have not timed out
-    direct_link: Link | None = None  # that carries a copy; TCP delivers it unless the link closes
+    is_pending: bool = True  # neither confirmed, replaced nor cancelled; an expired frame can still be confirmed
+
+
+@dataclass(slots=True)
+class RoundTrip:
+    median: float = 0.0
+    minimum: float = math.inf
+    samples: tuple[float, ...] = ()  # the first one may include the link's handshakes
+
+    def record_sample(self, seconds: float) -> None:
+        self.minimum = min(seconds, (1 - MINIMUM_GAIN) * self.minimum + MINIMUM_GAIN * seconds)
+        samples = self.samples = (seconds, *self.samples[: SAMPLE_COUNT - 1])
+        self.median = sorted(samples)[(len(samples) - 1) // 2]
 
 
 @dataclass(slots=True, eq=False)
-class Route:
-    forwarder: str | None = None
-    failed_at: float = -math.inf  # of the last timeout, unless an acknowledgement has followed
+class AlternateRoute:
+    forwarder: str
+    round_trip: RoundTrip = field(default_factory=RoundTrip)
     used_at: float = -math.inf
-    round_trip: float = INITIAL_ROUND_TRIP
-    samples: tuple[float, ...] = ()
+    failed_at: float = -math.inf  # of its last timeout, unless an answer has followed
+    is_proven: bool = False  # its last envelope was answered while the direct link was not
 
-    @property
-    def has_failed(self) -> bool:
-        return self.failed_at > -math.inf
 
-    def record_round_trip(self, seconds: float) -> None:
-        """The estimate is a median, because a sample that includes a retransmission by TCP must not raise it."""
-        self.samples = (seconds, *self.samples[: ROUND_TRIP_SAMPLE_COUNT - 1])
-        self.round_trip = sorted(self.samples)[(len(self.samples) - 1) // 2]
+@dataclass(slots=True, eq=False)
+class Request:
+    """An unanswered `AcknowledgementRequest`. `routes` is empty if it took the direct link."""
+
+    peer: "Peer"
+    sequence: int
+    frames: list[Frame]
+    sent_at: float
+    timeout_time: float  # infinite once it has timed out
+    routes: tuple[AlternateRoute, ...] = ()
+    cost: float = 0.0  # that the budget was charged
+
+
+@dataclass(slots=True, eq=False)
+class Outage:
+    """The state of a peer from the timeout or close of its direct link until that link answers."""
+
+    start_time: float
+    blocking_time: float  # from which no frame is written to the direct link
+    probe_time: float
+    is_probing: bool  # whether the receiver itself is suspected, so that alternate routes carry only empty envelopes
+    uncopied: list[Frame]  # that have no envelope in transit
+    envelopes: list[Request] = field(default_factory=list)  # that have neither timed out nor been answered
 
 
 @dataclass(slots=True, eq=False)
@@ -54,20 +76,23 @@ class Peer:
     incarnation: int = 0  # 0 while the epoch has no running worker at that address
     slot: int | None = None
     is_declared: bool = False  # whether `Endpoint.set_destinations` has ever named it
-    direct_route: Route = field(default_factory=Route)
-    direct_failure_start: float = math.inf
-    was_closed: bool = False  # whether that failure began with the close of the link, as after a crash
-    frames: dict[Hashable, Frame] = field(default_factory=dict)  # unacknowledged, by key
+    frames: dict[Hashable, Frame] = field(default_factory=dict)  # pending, by key; expired ones are removed lazily
     unacknowledged_bytes: int = 0
-    queue: list[Frame] = field(default_factory=list)  # those of `frames` that need a transmission
-    longest_delay: float = 0.0  # until a frame was acknowledged, since the last report
-    progress_time: float = -math.inf  # when a client last postponed a timeout because its link was moving bytes
-    probe_interval: float = 0.0  # while every route has failed
-    next_probe_time: float = -math.inf
-    _detours: list[Route] = field(default_factory=list)
+    used_at: float = -math.inf  # of the last frame
+    link: Link | None = None  # to which the next four fields refer
+    unsent: list[Frame] = field(default_factory=list)
+    unrequested: list[Frame] = field(default_factory=list)  # written after the last request
+    unrequested_bytes: int = 0
+    request: Request | None = None
+    request_time: float = -math.inf  # from which the rate limit permits the next request
+    round_trip: RoundTrip = field(default_factory=RoundTrip)
+    outage: Outage | None = None
+    waiting_since: float = math.inf  # for an answer by any route
+    longest_delay: float = 0.0  # until such an answer, since the last report
+    _routes: list[AlternateRoute] = field(default_factory=list)
     _forwarder_map: ForwarderMap | None = None
 
-    def list_detours(self, forwarder_map: ForwarderMap | None) -> list[Route]:
+    def list_routes(self, forwarder_map: ForwarderMap | None) -> list[AlternateRoute]:
         """Return the routes through the receiver's forwarders, or through this worker's if the receiver is a client."""
         if forwarder_map is not None and forwarder_map is not self._forwarder_map:
             self._forwarder_map = forwarder_map
@@ -76,63 +101,45 @@ class Peer:
             else:
                 self.slot = forwarder_map.find_live_slot(self.destination, self.slot)
                 self.incarnation = 0 if self.slot is None else forwarder_map.epoch.incarnations.item(self.slot)
-            known = {route.forwarder: route for route in self._detours}
+            known = {route.forwarder: route for route in self._routes}
             addresses = [] if self.slot is None else forwarder_map.list_forwarders(self.slot)
-            self._detours = [known.get(address) or Route(address) for address in addresses]
-        return self._detours
+            self._routes = [known.get(address) or AlternateRoute(address) for address in addresses]
+        return self._routes
 
-    def estimate_round_trip(self, route: Route) -> float:
-        if route.samples or not self.direct_route.samples:
-            return route.round_trip
-        return max(2 * self.direct_route.round_trip, MIN_DETOUR_ROUND_TRIP)
-
-    def add_frame(self, frame: Frame) -> None:
-        if replaced := self.frames.get(frame.key):
-            self.remove_frame(replaced)
-        self.frames[frame.key] = frame
+    def add_frame(self, frame: Frame, now: float) -> None:
+        if frame.key is None:
+            frame.key = object()
+        elif replaced := self.frames.get(frame.key):
+            self.finish_frame(replaced)
+        self.frames[frame.key], self.used_at = frame, now
         self.unacknowledged_bytes += frame.byte_count
-        self.queue.append(frame)
+        self.unsent.append(frame)
+        if self.outage is not None:
+            self.outage.uncopied.append(frame)
 
-    def remove_frame(self, frame: Frame) -> bool:
-        """Return False if `frame` is already acknowledged, replaced or expired."""
-        if self.frames.get(frame.key) is not frame:
-            return False
-        del self.frames[frame.key]
-        self.unacknowledged_bytes -= frame.byte_count
-        return True
+    def finish_frame(self, frame: Frame) -> None:
+        frame.is_pending = False
+        self._remove_frame(frame)
 
-    def select_pending(self, frames: list[Frame], now: float) -> list[Frame]:
-        """Remove those of `frames` that have expired, and return those that still need an acknowledgement."""
+    def select_sendable(self, frames: list[Frame], now: float) -> list[Frame]:
+        """Return those of `frames` that are pending and have not expired, and forget the expired ones."""
+        sendable = []
         for frame in frames:
             if now > frame.expiry:
-                self.remove_frame(frame)
-        return [frame for frame in frames if self.frames.get(frame.key) is frame]
+                self._remove_frame(frame)
+            elif frame.is_pending:
+                sendable.append(frame)
+        return sendable
 
-    def measure_delay(self, sent_at: float, now: float) -> float:
-        """Omit the time in which a client was transferring: its own uplink may be the bottleneck."""
-        return now - max(sent_at, self.progress_time)
+    def start_outage(self, now: float, blocking_time: float, probe_time: float, is_probing: bool) -> None:
+        self.outage = Outage(now, blocking_time, probe_time, is_probing, list(self.frames.values()))
+        for route in self._routes:
+            route.is_proven &= not is_probing
 
-    def collect_delay(self, now: float) -> float:
-        """Return the longest time for which a frame has been unacknowledged since the last call."""
-        oldest_time = next(iter(self.frames.values())).sent_at if self.frames else now
-        delay, self.longest_delay = max(self.longest_delay, self.measure_delay(oldest_time, now)), 0.0
-        return delay
+    def record_answer(self, now: float) -> None:
+        self.longest_delay, self.waiting_since = max(self.longest_delay, now - self.waiting_since), math.inf
 
-    def is_detoured(self, now: float) -> bool:
-        is_cut = now >= self.direct_failure_start + MIN_REPORTED_DETOUR
-        return is_cut and any(route.samples and not route.has_failed for route in self._detours)
-
-    def is_repair_expected(self, frame: Frame, now: float) -> bool:
-        """Whether the direct route has failed so recently that an epoch may be about to remove the receiver."""
-        start_time = self.direct_failure_start
-        return 0 <= now - start_time < REPAIR_SHARE * min(frame.expiry - start_time, 1.0)
-
-    def record_failure(self, route: Route, now: float, is_close: bool = False) -> None:
-        route.failed_at = now
-        if route is self.direct_route and now < self.direct_failure_start:
-            self.direct_failure_start, self.was_closed = now, is_close
-
-    def record_success(self, route: Route) -> None:
-        route.failed_at, self.probe_interval, self.next_probe_time = -math.inf, 0.0, -math.inf
-        if route is self.direct_route:
-            self.direct_failure_start = math.inf
+    def _remove_frame(self, frame: Frame) -> None:
+        if self.frames.get(frame.key) is frame:
+            del self.frames[frame.key]
+            self.unacknowledged_bytes -= frame.byte_count

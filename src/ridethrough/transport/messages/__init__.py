@@ -35,7 +35,6 @@ from ridethrough.transport.messages.dataflow import (
 )
 from ridethrough.transport.messages.delivery import (
     ACTIVATION_PERIOD,
-    LATE_DELIVERY_DELAY,
     LINK_REPORT_INTERVAL,
     Acknowledgement,
     AcknowledgementRequest,
@@ -78,7 +77,6 @@ from ridethrough.transport.messages.table_frames import RecordFrame, RowFrame
 
 __all__ = [
     "ACTIVATION_PERIOD",
-    "LATE_DELIVERY_DELAY",
     "LINK_REPORT_INTERVAL",
     "MAX_PATH_PROBE_BYTES",
     "MAX_TIMER_DELAY",

@@ -7,7 +7,6 @@ from ridethrough.transport.messages.connection import Proof
 
 ACTIVATION_PERIOD = 0.6  # seconds after an epoch change in which workers connect, replay and recompute
 LINK_REPORT_INTERVAL = 0.5  # seconds
-LATE_DELIVERY_DELAY = 0.15  # seconds until an acknowledgement, above which a `LinkReport` names the receiver
 
 
 class Attach(DeliveryMessage, frozen=True):
@@ -17,7 +16,7 @@ class Attach(DeliveryMessage, frozen=True):
 
 
 class AcknowledgementRequest(DeliveryMessage, frozen=True):
-    """Follows the data messages of one transmission, on the same link or in the same envelope."""
+    """Its answer confirms every earlier data message on the same link, or in the same envelope."""
 
     sequence: int
 
