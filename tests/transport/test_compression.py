@@ -2,6 +2,7 @@ import asyncio
 import math
 import random
 
+import numpy as np
 import pytest
 import zstandard
 from msgspec.structs import replace
@@ -10,9 +11,9 @@ from pyroaring import BitMap
 from ridethrough.model.config import Role, ServerConfig, hash_token
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
-from ridethrough.transport.compression import DeltaCodec
+from ridethrough.transport.compression import LinkCodec
 from ridethrough.transport.framing import MAX_FRAME_BYTES
-from ridethrough.transport.messages import Compressed, Partial, Partials, Ping, Pong, Stage
+from ridethrough.transport.messages import Compressed, Partial, Partials, Ping, Pong, RecordFrame, RowFrame, Stage
 from ridethrough.transport.node import ProtocolError
 from ridethrough.transport.tcp import TcpLink, TcpNetwork
 
@@ -80,16 +81,26 @@ async def test_repeated_source_means_cross_a_link_once():
 
 
 def test_a_message_larger_than_the_retained_base_is_expanded_whole():
-    sender, receiver = DeltaCodec(), DeltaCodec()
+    sender, receiver = LinkCodec(), LinkCodec()
     for message in (make_partials(1, 1, 3 << 20), make_partials(2, 1, 3 << 20)):
         assert receiver.expand_message(sender.compress_message(message)) == ENCODER.encode(message)
 
 
+@pytest.mark.parametrize("row_count", [1000, 1001, 5003])
+def test_rows_and_raw_readings_are_compressed_by_column_between_records(row_count):
+    sender, receiver, values = LinkCodec(), LinkCodec(), np.random.default_rng(0).normal(60, 0.02, row_count)
+    raw = np.stack([values, np.arange(row_count) % 50 * 2e7], axis=1).tobytes()
+    rows, records = RowFrame(1, 1, b"digest", 7, values.tobytes(), b"", raw), RecordFrame(1, 1, b"digest", 0, 7, raw)
+    compressed = [sender.compress_message(message) for message in (records, rows, records)]
+    assert list(map(receiver.expand_message, compressed)) == list(map(ENCODER.encode, (records, rows, records)))
+    assert len(compressed[1].payload) < 0.65 * len(ENCODER.encode(rows)) and len(compressed[2].payload) < 100
+
+
 def test_malformed_and_oversized_payloads_are_refused():
     with pytest.raises(ProtocolError, match="malformed"):
-        DeltaCodec().expand_message(Compressed(b"not a zstd frame"))
+        LinkCodec().expand_message(Compressed(b"not a zstd frame"))
     with pytest.raises(ProtocolError, match=f"declares {MAX_FRAME_BYTES + 1} bytes"):
-        DeltaCodec().expand_message(Compressed(zstandard.compress(bytes(MAX_FRAME_BYTES + 1))))
+        LinkCodec().expand_message(Compressed(zstandard.compress(bytes(MAX_FRAME_BYTES + 1))))
 
 
 async def test_the_sender_drops_an_oversized_message_and_keeps_the_link(caplog):

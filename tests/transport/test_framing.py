@@ -13,7 +13,7 @@ SUMMARY = Summary(BitMap(range(0, 500, 3)), BitMap(), ((2, 3.0, 1.0, 2.0, 0.5, 3
 MESSAGES = [
     messages.Heartbeat(7, 1.5),
     messages.Partials(7, 2, b"digest", "grid", 100, [messages.Partial(3, 1, messages.Stage.SETTLED, SUMMARY)]),
-    messages.Batch(7, b"digest", 100, bytes(80)),
+    messages.RowFrame(7, 1, b"digest", 100, bytes(80)),
     messages.Ping(),
 ]
 

@@ -111,7 +111,7 @@ async def test_a_node_failure_in_a_message_handler_stops_the_node():
 async def test_a_link_reports_progress_only_while_its_output_is_in_transit():
     server, client, link = await connect_networks()
     async with asyncio.timeout(30):
-        while link.measure_progress_age() < math.inf:
+        while link.measure_progress_age() is not None:
             await asyncio.sleep(0.01)
     link.send(StateRecords(client.keychain.incarnation, [FragmentRecord(0, memoryview(bytes(32 << 20)))]))
     link.flush()

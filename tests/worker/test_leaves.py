@@ -81,6 +81,7 @@ def test_a_fence_request_is_answered_in_its_epoch_with_the_last_counted_window_o
     leaf.run_at(0.1)
     assert not any(isinstance(message, LeafFenceReply) for message in leaf.link.messages)
     leaf.set_owner(OTHER)
+    leaf.run_at(0.1)
     [reply] = [message for message in leaf.link.messages if isinstance(message, LeafFenceReply)]
     closed = [(list(fence.sources), fence.closed_ns // 10**9 - WINDOW) for fence in reply.fences]
     assert (reply.sources, closed) == (request.sources, [([1], 3), ([0], 1)])

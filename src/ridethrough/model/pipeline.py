@@ -21,7 +21,7 @@ MAX_RAW_WINDOW_READINGS = 2_000_000  # of one source over all its metrics, if th
 MAX_BUFFERED_READINGS = 200_000_000  # in one producer
 REORDER_LIMIT_NS = 10 * 10**9  # a producer keeps a series' readings for this long, to recognize a repeat
 
-Milliseconds = Annotated[int, Meta(ge=50, le=86_400_000)]
+Milliseconds = Annotated[int, Meta(ge=20, le=86_400_000)]
 
 
 class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):

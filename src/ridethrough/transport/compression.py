@@ -1,23 +1,48 @@
-"""Compresses large partials and replicated inputs against the previous one on their link.
+"""Compresses the large data messages of a link between hosts. See journal/delivery.md.
 
-Nearly all of their bytes are source means. Each cumulative partial, and each epoch that computes the window, repeats
-them, and all of them converge on the classifiers' cluster. See journal/separate-machines.md.
+- Records, partials and replicated inputs are large only by their source means. Each cumulative partial, and each epoch
+  that computes the window, repeats those. So they are compressed against the previous such message on their link.
+- Rows and raw readings never repeat. They are compressed by byte column, so that equal exponents are adjacent.
 """
 
+import threading
+
+import numpy as np
 import zstandard
 
 from ridethrough.model.data.operator_state import InputRecord
 from ridethrough.model.encoding import ENCODER, compress, decompress
 from ridethrough.transport.framing import MAX_FRAME_BYTES
-from ridethrough.transport.messages import Compressed, Message, Partials, StateRecords
+from ridethrough.transport.messages import Compressed, Message, Partials, RecordFrame, RowFrame, StateRecords
 from ridethrough.transport.node import ProtocolError
 
 MIN_COMPRESSED_BYTES = 4096  # of source means
 MIN_COMPRESSED_INPUT_BYTES = 64 << 10  # of an input that goes to a standby; a leaf's is usually smaller
+MIN_COMPRESSED_ROW_BYTES = 14_000  # fewer fit TCP's initial window, so compression would save no round trip
 MAX_BASE_BYTES = 1 << 20
+COLUMN_COUNT = 16  # the bytes of a raw reading, and of two words of a row
 
 
-def _has_many_source_means(message: Message) -> bool:
+class _Contexts(threading.local):
+    def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(1)  # creating it takes as long as compressing a frame
+        self.decompressor = zstandard.ZstdDecompressor()
+
+
+_contexts = _Contexts()
+
+
+def _transpose_bytes(data: bytes, is_inverse: bool = False) -> bytes:
+    size = len(data) - len(data) % COLUMN_COUNT
+    shape = (COLUMN_COUNT, size // COLUMN_COUNT) if is_inverse else (size // COLUMN_COUNT, COLUMN_COUNT)
+    return np.frombuffer(data, np.uint8, size).reshape(shape).T.tobytes() + data[size:]
+
+
+def _is_large(message: Message) -> bool:
+    if type(message) is RecordFrame:
+        return len(message.records) >= MIN_COMPRESSED_BYTES
+    if type(message) is RowFrame:
+        return len(message.rows) + len(message.raw) >= MIN_COMPRESSED_ROW_BYTES
     if type(message) is StateRecords:
         return any(
             type(item) is InputRecord and len(item.data) >= MIN_COMPRESSED_INPUT_BYTES for item in message.records
@@ -26,17 +51,19 @@ def _has_many_source_means(message: Message) -> bool:
     return sum(len(partial.summary.source_means) for partial in partials) >= MIN_COMPRESSED_BYTES
 
 
-class DeltaCodec:
+class LinkCodec:
     """One end of one direction of a link."""
 
     def __init__(self) -> None:
         self._base = b""
 
     def compress_message(self, message: Message) -> Message:
-        if not _has_many_source_means(message):
+        if not _is_large(message):
             return message
         if len(data := ENCODER.encode(message)) > MAX_FRAME_BYTES:  # `append_frame` drops it
             return message
+        if type(message) is RowFrame:
+            return Compressed(_contexts.compressor.compress(_transpose_bytes(data)), is_transposed=True)
         payload, self._base = compress(data, self._base), data[:MAX_BASE_BYTES]
         return Compressed(payload)
 
@@ -45,6 +72,8 @@ class DeltaCodec:
         try:
             if not 0 <= (size := zstandard.frame_content_size(message.payload)) <= MAX_FRAME_BYTES:
                 raise ProtocolError(f"a compressed message declares {size} bytes; the limit is {MAX_FRAME_BYTES}")
+            if message.is_transposed:
+                return _transpose_bytes(_contexts.decompressor.decompress(message.payload), is_inverse=True)
             data = decompress(message.payload, self._base)
         except zstandard.ZstdError as error:
             raise ProtocolError(f"a compressed message is malformed: {error}") from None

@@ -22,7 +22,7 @@ from ridethrough.model.reports.status import CertificateExpiry
 from ridethrough.process.resolver import resolve_host
 from ridethrough.transport import framing
 from ridethrough.transport.clock import FleetClock, SynchronizedNode
-from ridethrough.transport.compression import DeltaCodec
+from ridethrough.transport.compression import LinkCodec
 from ridethrough.transport.keychain import RETIRED_TOKEN_REASON, Keychain, get_token_digest
 from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
 from ridethrough.transport.messages import (
@@ -133,7 +133,7 @@ class TcpLink(asyncio.Protocol):
         self._is_writing_paused = False
         self._unwritten_bytes = 0  # that the last `flush` left in `_output`
         self._overflow_time = math.inf  # since which over MAX_QUEUED_BYTES are queued
-        self._codec = DeltaCodec()
+        self._codec = LinkCodec()
         # Only the connecting end compresses. On loopback, bytes cost less than compression.
         self._is_compressing = address is not None and network.is_remote
         self.peer_expiry: CertificateExpiry | None = None

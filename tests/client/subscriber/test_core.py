@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from ridethrough.model.epoch import UNASSIGNED
-from ridethrough.transport.messages import ACTIVATION_PERIOD, Partials, Subscribe
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Partials, RecordFrame, Subscribe
 from tests.dataplane import ROOT_SUBSCRIBER, DataPlane
 from tests.pipelines import make_pipeline
 
@@ -31,8 +31,8 @@ def send_window(plane):
 
 def list_subscribed_slots(plane):
     tables = [worker._dataflow._subscribers for worker in plane.workers.values()]
-    subscriptions = [dict(table.list_subscriptions("grid")) | {ROOT_SUBSCRIBER: ()} for table in tables]
-    return [slot for slot, outputs in enumerate(subscriptions) if any(outputs.values())]
+    subscribers = [{item for name in OUTPUTS for item in table.list_subscribers("grid", name)} for table in tables]
+    return [slot for slot, items in enumerate(subscribers) if items - {ROOT_SUBSCRIBER}]
 
 
 def list_results(subscription):
@@ -75,7 +75,8 @@ def test_a_later_subscription_makes_the_worker_resend_only_its_own_output():
     plane.delivered.clear()
     subscriber.add_subscription("root")
     plane.run_at(1.4)
-    assert [message.partials[0].operator for message in plane.list_delivered(Partials)] == [2]
+    assert [plane.decode_partials(frame)[0].operator for frame in plane.list_delivered(RecordFrame)] == [2]
+    assert not plane.list_delivered(Partials)
 
 
 @pytest.mark.parametrize("slot", [1, 2])

@@ -54,9 +54,9 @@ def median_kind(tmp_path, monkeypatch):
     ("changes", "expected"),
     [
         ({"windows_ms": 1}, 'unknown key "windows_ms"; did you mean "window_ms"?'),
-        ({"window_ms": ...}, 'missing key "window_ms"; set it to an integer >= 50'),
-        ({"window_ms": 49}, "window_ms: expected an integer >= 50 and <= 86,400,000, got 49"),
-        ({"deadline_ms": 0}, "deadline_ms: expected an integer >= 50"),
+        ({"window_ms": ...}, 'missing key "window_ms"; set it to an integer >= 20'),
+        ({"window_ms": 19}, "window_ms: expected an integer >= 20 and <= 86,400,000, got 19"),
+        ({"deadline_ms": 0}, "deadline_ms: expected an integer >= 20"),
         ({"weight": 0}, "weight: expected a number > 0"),
         ({"min_completeness": 1.5}, "min_completeness: expected a number >= 0 and <= 1, got 1.5"),
         ({"name": "grid\n"}, 'name: invalid name "grid\\n"'),
@@ -161,7 +161,7 @@ def test_integral_float_is_an_integer():
 
 
 def test_constructed_pipeline_has_its_ranges_checked():
-    with pytest.raises(InvalidInputError, match="window_ms: expected an integer >= 50"):
+    with pytest.raises(InvalidInputError, match="window_ms: expected an integer >= 20"):
         validate_pipeline(msgspec.structs.replace(make_dag([[]]), window_ms=1))
 
 

@@ -8,7 +8,7 @@ from ridethrough.model.config import Role, ServerConfig, hash_token
 from ridethrough.model.scenario import Direction, Traffic
 from ridethrough.testbed.faults.link import create_link_type
 from ridethrough.testbed.faults.table import FaultState, FaultTable, Partition
-from ridethrough.transport.messages import Batch, Heartbeat, Ping, Pong, Watch
+from ridethrough.transport.messages import Heartbeat, Ping, Pong, RowFrame, Watch
 from ridethrough.transport.tcp import TcpLink, TcpNetwork
 
 SERVER_ID, CLIENT_ID = 0, 1
@@ -128,7 +128,7 @@ async def test_one_way_partition_delivers_the_other_direction(pair):
 
 async def test_a_data_partition_holds_batches(pair):
     pair.start_partition(traffic=Traffic.DATA)
-    pair.link.send(Batch(pair.link.network.keychain.incarnation, b"", 0, b""))
+    pair.link.send(RowFrame(1, 1, b"", 0, b""))
     await pair.server.assert_silence()
 
 

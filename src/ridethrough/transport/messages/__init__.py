@@ -24,10 +24,8 @@ from ridethrough.transport.messages.connection import (
     Refusal,
 )
 from ridethrough.transport.messages.dataflow import (
-    Batch,
     Partial,
     Partials,
-    RawReadings,
     Stage,
     StateAcknowledgements,
     StateRecords,
@@ -88,7 +86,6 @@ __all__ = [
     "Acknowledgement",
     "AcknowledgementRequest",
     "Attach",
-    "Batch",
     "Bounds",
     "CatalogReply",
     "CatalogRequest",
@@ -132,7 +129,6 @@ __all__ = [
     "Probe",
     "ProbeReply",
     "Proof",
-    "RawReadings",
     "RecordFrame",
     "Refusal",
     "Register",

@@ -59,6 +59,7 @@ class Pong(Message, frozen=True):
 
 
 class Compressed(Message, frozen=True):
-    """Another message, as encoded by `DeltaCodec`. A link expands it before its node sees it."""
+    """Another message, as encoded by `LinkCodec`. A link expands it before its node sees it."""
 
     payload: bytes
+    is_transposed: bool = False

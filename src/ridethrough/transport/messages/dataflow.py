@@ -1,35 +1,12 @@
-"""Messages that carry rows, partial results and operator states."""
+"""Messages that carry subscriptions, partial results and operator states."""
 
 from enum import IntEnum
 
 import msgspec
-from pyroaring import BitMap
 
 from ridethrough.model.data.operator_state import StateAcknowledgement, StateRecord
 from ridethrough.model.data.summary import Summary
 from ridethrough.transport.messages.base import DataMessage
-
-
-class RawReadings(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The readings of a batch's rows that have HAS_RAW, ordered by row, metric and time. Arrays are little-endian."""
-
-    values: bytes  # float64
-    offsets: bytes  # in the window, in nanoseconds: the Zstandard frame of their int64 differences
-
-
-class Batch(DataMessage, frozen=True):
-    """Sealed source-windows from a producer. One without rows shows that the producer can reach the worker."""
-
-    incarnation: int
-    schema_digest: bytes
-    window: int
-    rows: bytes  # of `operators.moments.get_row_type`
-    raw: RawReadings | None = None
-    is_packed: bool = False  # whether `rows` is the output of `transport.batches.pack_rows`
-    owner: int = 0
-    epoch: int = 0  # in which `owner` has the rows' sources; a worker with that or a later one checks this
-    empty_sources: BitMap | None = None  # whose `window` is sealed without a reading
-    incomplete_sources: BitMap | None = None  # without a row, but with invalid values or with only some metrics
 
 
 class Stage(IntEnum):

@@ -13,7 +13,7 @@ from ridethrough.transport.messages.claims import (
     Release,
 )
 from ridethrough.transport.messages.connection import Compressed, Grant, Ping, Pong, Refusal
-from ridethrough.transport.messages.dataflow import Batch, Partials, StateAcknowledgements, StateRecords, Subscribe
+from ridethrough.transport.messages.dataflow import Partials, StateAcknowledgements, StateRecords, Subscribe
 from ridethrough.transport.messages.delivery import (
     Acknowledgement,
     AcknowledgementRequest,
@@ -60,7 +60,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *(Watch, EpochUpdate, RecordFrame, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),
     ),
     Role.PRODUCER: (
-        *(TimeRequest, Watch, CatalogRequest, RowFrame, Batch, Compressed, Ping, LinkReport),
+        *(TimeRequest, Watch, CatalogRequest, RowFrame, Compressed, Ping, LinkReport),
         *(Claim, Release, FenceReply, LeafFenceRequest),
         *_ENDPOINT_MESSAGES,
     ),
