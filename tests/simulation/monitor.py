@@ -169,7 +169,7 @@ class Monitor(logging.Handler):
     def observe_result(self, observer, result):
         window = result.window_start_ms // (result.window_end_ms - result.window_start_ms)
         description = f"{observer}, window {window}, epoch {result.epoch}"
-        self.trace_event(f"{description}: coverage {result.coverage:.2f}")
+        self.trace_event(f"{description}: coverage {result.coverage:.2f} {result.missing_reasons or ''}")
         self.history.append(observation.describe_result(observer, self._scheduler.wall_time, result))
         self.on_time_coverages[observer.partition("#")[0]][window] = result.coverage * result.on_time
         view = result._view

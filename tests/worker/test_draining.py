@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.messages import RecordFrame
@@ -87,7 +88,16 @@ def test_a_worker_is_idle_once_the_deadline_of_its_last_draining_window_has_pass
 
 @pytest.mark.parametrize("has_capacity", [True, False])
 def test_a_draining_classifier_runs_only_within_its_workers_capacity(has_capacity):
-    leaf_demand = make_pipeline().operators[0].demand
-    plane, epoch = move_operators([0, 1, 1, 0], [0, 2, 2, 2], 10**6 if has_capacity else leaf_demand)
-    assignments = plane.workers["localhost:0"]._dataflow.hosted.assignments.values()
-    assert [(item.epoch, list(item.operators)) for item in assignments] == [(epoch, [3])] * has_capacity
+    pipeline = make_pipeline()
+    *aggregates, classifier = pipeline.operators
+    root = replace(classifier, name="root", inputs=("classifier",))
+    plane = DataPlane(replace(pipeline, operators=(*aggregates[:2], classifier, root)), 3)
+    plane.assign_operators([1, 1, 0, 0], standby_slots=None)
+    plane.send_readings(range(4), [1.0] * 4)
+    plane.run_at(0.9)
+    epoch, capacity = plane.record.epoch.placement.number, 10**6 if has_capacity else classifier.demand - 1
+    plane.assign_operators([1, 1, 2, 2], capacities=np.array([capacity, 10**6, 10**6]))
+    plane.run_at(1)
+    plane.set_watermark(1)
+    run_until(plane, 2)
+    assert any(message.epoch == epoch for message in plane._subscriber.messages) == has_capacity

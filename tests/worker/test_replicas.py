@@ -162,7 +162,7 @@ def test_a_lagging_replica_sends_each_window_once():
         for frame in senders.list_delivered(RowFrame)
         if frame.rows and frame.owner == senders.cores[1].owner
     ]
-    assert windows == list(range(7))
+    assert windows == list(range(1, 7))  # it has observed only a part of window 0
 
 
 def test_a_source_that_skips_windows_is_covered_after_a_replica_has_crashed():

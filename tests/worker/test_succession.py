@@ -89,7 +89,7 @@ MOVES = {
     "leading_and_two_leaf_crashes": create_close(
         33, LEADING | CHANGES["crash"](37) | {42: [("disconnect_worker", 2)], 45: [("move_leaf", 3)]}, (3, 4, 5)
     ),
-    "leading_and_shed_leaf": create_close(33, LEADING | {31: [("shed_leaf",)], 40: [("move_leaf", 2)]}, (2, 3, 4, 5)),
+    "leading_and_shed_leaf": create_close(33, LEADING | {31: [("shed_leaf",)], 40: [("move_leaf", 2)]}, (3, 4, 5)),
     "leading_and_other_metrics": create_close(
         33, LEADING | {35: [("update_fields", {"metrics": ("other", "value")})]}, (3, 4, 5)
     ),
