@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 
 from ridethrough.model.config import ClientConfig, load_config
+from ridethrough.model.connectors import ConnectorDocument
 from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError, VersionConflictError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
@@ -127,6 +128,9 @@ class AdminClient:
     async def get_inventory(self) -> Inventory:
         return await self._request_json(Inventory, "GET", "/v1/inventory")
 
+    async def get_connectors(self) -> ConnectorDocument:
+        return await self._request_json(ConnectorDocument, "GET", "/v1/connectors")
+
     async def get_what_if(self, limit: int = 100) -> list[dict[str, Any]]:
         """Return the `limit` highest-ranked failures. The placer computes one repair for each."""
         content = await self._request("GET", f"/v1/what-if?limit={limit:d}", timeout=WHAT_IF_TIMEOUT)
@@ -150,6 +154,10 @@ class AdminClient:
 
     async def apply_inventory(self, inventory: Inventory, dry_run: bool = False) -> ChangeReport:
         return await self._request_change("PUT", "/v1/inventory", inventory, dry_run)
+
+    async def apply_connectors(self, document: ConnectorDocument, dry_run: bool = False) -> ChangeReport:
+        """Replace all of the cluster's connectors."""
+        return await self._request_change("PUT", "/v1/connectors", document, dry_run)
 
     async def change_placers(self, placers: tuple[Placer, ...]) -> str | None:
         """Take at most one step towards `placers`. Return what is pending, or None once they are the members."""

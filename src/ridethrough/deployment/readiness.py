@@ -45,7 +45,11 @@ def _list_undrained_gateways(status: Status) -> list[str]:
     """Return the draining gateways that still own shards which another gateway could take."""
     gateways = status.gateways if any(item.state == "up" for item in status.gateways.values()) else {}
     draining = ((name, item) for name, item in gateways.items() if item.state == "draining")
-    return [name for name, item in draining if item.first_source_count or item.second_source_count]
+    return [
+        name
+        for name, item in draining
+        if item.first_source_count or item.second_source_count or item.movable_shard_count
+    ]
 
 
 async def wait_for_gateway_drains(admin: AdminClient, timeout: float) -> list[str]:

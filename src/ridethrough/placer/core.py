@@ -197,6 +197,11 @@ class PlacerCore:
                 self.time_server.handle_request(link, message, arrival_time)
             case messages.GatewayHeartbeat():
                 self.gateway_detector.record_heartbeat(link, message, now.monotonic)
+            case messages.InputReport():
+                self.reconciler.gateways.record_input_report(message)
+            case messages.ConnectorRequest() if state := self.controller.state:
+                connectors = state.specification.connectors
+                link.send(messages.ConnectorReply(connectors.data if connectors.digest == message.digest else b""))
             case messages.Ping():  # renews a gateway's lease
                 if link in self.feed.watchers:
                     self.feed.send_update(link)

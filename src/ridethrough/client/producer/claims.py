@@ -53,10 +53,12 @@ _SOURCE_TYPE = np.dtype(
         ("refused_ns", np.int64),  # readings before this time have been refused
         ("unconfirmed_ns", np.int64),  # the greatest of its fences; the leaves are asked while it exceeds the next
         ("confirmed_ns", np.int64),
+        ("shard", np.int32),  # the ID of the connector shard through which this producer gets it, or 0
+        ("needs_binding", np.bool_),  # its group in the epoch does not name that shard
     ]
 )
 _NEW_SOURCE = np.array(
-    [(NO_INPUT, NO_INPUT, False, False, False, NO_INPUT, math.inf, -math.inf, 0, 0, 0)], _SOURCE_TYPE
+    [(NO_INPUT, NO_INPUT, False, False, False, NO_INPUT, math.inf, -math.inf, 0, 0, 0, 0, False)], _SOURCE_TYPE
 )
 
 
@@ -167,6 +169,13 @@ class ClaimTable:
         is_refused[missing] = self._accepted[missing] != index
         return is_refused.take(sources, mode="clip") & is_missing if is_refused.any() else None
 
+    def bind_sources(self, sources: IndexArray | IntArray, shards: IntArray | int) -> None:
+        """Record the connector shard of each source, or 0. The placers then move the sources with their shards."""
+        previous, self._sources["shard"][sources] = self._sources["shard"][sources], shards
+        if (self._sources["shard"][sources] != previous).any():
+            self._update_bindings()
+            self._schedule_claims()
+
     def is_waiting(self, sources: IndexArray, key: InputKey, now: float) -> bool:
         """Whether a claim of one of `sources`, whose readings are refused now, is undecided and not overdue.
 
@@ -271,6 +280,8 @@ class ClaimTable:
             table["is_member"][sources] = owner in group.owners or not group.owners
             if is_first_view and group.owners == (owner,) and not group.input.is_shared:  # of an earlier process
                 self._require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6, now)
+        self._update_bindings()
+        self._withdraw_moved_claims(now)
         claimed = np.flatnonzero(table["claimed"] != NO_INPUT)
         is_granted = _mark_granted(table[claimed])
         table["was_granted"][claimed] |= is_granted
@@ -290,6 +301,28 @@ class ClaimTable:
         table["wait_time"][pending] = np.minimum(table["wait_time"][pending], now.monotonic)
         self._apply_fences(claimed, now)
         self._update_acceptance(claimed, now)
+
+    def _update_bindings(self) -> None:
+        table = self._sources
+        table["needs_binding"] = table["shard"] != 0
+        for group in self._ownership.groups if table["needs_binding"].any() else ():
+            if group.shards:
+                sources = self._holder.convert_to_own(group.sources)
+                table["needs_binding"][sources[(table["shard"][sources, None] == group.shards).any(axis=1)]] = False
+
+    def _withdraw_moved_claims(self, now: Instant) -> None:
+        """Give up the sources whose shard now has other owners."""
+        table, owner = self._sources, self.registration.owner
+        if self._view is not None and len(bound := np.flatnonzero((table["shard"] != 0) & (table["claimed"] >= 0))):
+            own = [shard.id for shard in self._view.record.epoch.connector_shards if owner in shard.owners]
+            moved = bound[~np.isin(table["shard"][bound], own)]
+            table["needs_binding"][moved] = False
+            self._remove_claims(moved[~_mark_granted(table[moved])], now)
+
+    def _split_by_shard(self, sources: IntArray) -> dict[int, BitMap]:
+        shards = self._sources["shard"][sources]
+        keys = np.unique(shards).tolist()
+        return {key: self._holder.convert_to_pipeline(sources[shards == key]) for key in keys if key}
 
     def _mark_joinable(self, sources: IntArray, key: InputKey) -> BoolArray:
         recorded = self._sources["recorded"][sources]
@@ -429,11 +462,18 @@ class ClaimTable:
             if not self.is_release_acknowledged:
                 self._placers.broadcast(self._release)
             return not self.is_release_acknowledged
+        self._withdraw_moved_claims(now)
         self._update_optimism(now)
         table = self._sources
         is_needed = (table["wait_time"] < math.inf) & (~_mark_granted(table) | (table["suspended_for"] != NO_INPUT))
+        is_needed |= table["needs_binding"] & (table["claimed"] != NO_INPUT) & _mark_granted(table)
         claims = [
-            replace(self.registration, input=key, sources=self._holder.convert_to_pipeline(sources))
+            replace(
+                self.registration,
+                input=key,
+                sources=self._holder.convert_to_pipeline(sources),
+                shards=self._split_by_shard(sources),
+            )
             for key, sources in self._split_by_input(np.flatnonzero(is_needed))
         ]
         claims += [self.registration] if self._registration_epoch == math.inf else []

@@ -36,10 +36,17 @@ def unwrap_type(schema: inspect.Type) -> inspect.Type:
     return schema
 
 
+def _list_tagged_structs(schema: inspect.Type) -> list[inspect.StructType]:
+    members = map(unwrap_type, schema.types) if isinstance(schema, inspect.UnionType) else ()
+    return [member for member in members if isinstance(member, inspect.StructType) and member.tag_field]
+
+
 def _select_member(schema: inspect.Type, value: object) -> inspect.Type:
-    """Unwrap `schema`. Of a union, return the mapping if `value` is one, and otherwise the last other member."""
+    """Unwrap `schema`. Of a union, return the struct with the tag of `value`, its mapping, or its last other member."""
     schema = unwrap_type(schema)
-    members = map(unwrap_type, reversed(schema.types)) if isinstance(schema, inspect.UnionType) else ()
+    members = list(map(unwrap_type, reversed(schema.types))) if isinstance(schema, inspect.UnionType) else []
+    if isinstance(value, dict) and (structs := _list_tagged_structs(schema)):
+        return next((item for item in structs if value.get(item.tag_field) == item.tag), schema)
     return next((item for item in members if isinstance(item, inspect.DictType) == isinstance(value, dict)), schema)
 
 
@@ -73,6 +80,8 @@ def _explain_error(message: str, value: Any, schema: inspect.Type) -> str:
     assert match is not None
     location = ""
     for key, index in _PATH_STEP_PATTERN.findall(match["path"] or ""):
+        if _list_tagged_structs(schema):  # no struct has the value's tag
+            break
         if key and isinstance(schema, inspect.StructType):
             schema = next(field.type for field in schema.fields if field.encode_name == key)
             value = value[key]
@@ -83,7 +92,7 @@ def _explain_error(message: str, value: Any, schema: inspect.Type) -> str:
             if isinstance(value, dict) and isinstance(value.get("name"), str):
                 location += f" {quote_value(value['name'])}"
         elif isinstance(schema, inspect.DictType):  # msgspec does not name the key
-            key = next((key for key, item in value.items() if type(item) not in (int, float)), next(iter(value)))
+            key = next((key for key in value if not _is_valid(value[key], schema.value_type)), next(iter(value)))
             schema, value = schema.value_type, value[key]
             location += f": {key if str(key).isidentifier() else quote_value(key)}"
         else:
@@ -93,17 +102,35 @@ def _explain_error(message: str, value: Any, schema: inspect.Type) -> str:
     return f"{location}: {cause}" if location else cause
 
 
+def _is_valid(value: object, schema: inspect.Type) -> bool:
+    """For a value of a mapping, which is a struct, a string or a number."""
+    if not isinstance(schema := unwrap_type(schema), inspect.StructType):
+        return type(value) in ((str,) if isinstance(schema, inspect.StrType) else (int, float))
+    try:
+        msgspec.convert(value, schema.cls)
+    except msgspec.ValidationError:
+        return False
+    return True
+
+
 def _describe_mismatch(value: object, schema: inspect.Type) -> str | None:
+    if isinstance(value, dict) and (structs := _list_tagged_structs(schema)):
+        key, tags = structs[0].tag_field, ", ".join(str(item.tag) for item in structs)
+        if key not in value:
+            return f'missing key "{key}"; set it to one of {tags}'
+        return f"{key}: expected one of {tags}, got {quote_value(value[key])}"
     if isinstance(schema, inspect.StructType) and isinstance(value, dict):
         keys = [field.encode_name for field in schema.fields]
         for key in value:
-            if schema.forbid_unknown_fields and key not in keys:
+            if schema.forbid_unknown_fields and key not in keys and key != schema.tag_field:
                 remedy = suggest_name(str(key), keys, f"the valid keys are {', '.join(keys)}")
                 return f"unknown key {quote_value(key)}; {remedy}"
         for field in schema.fields:
             if field.required and field.encode_name not in value:
                 expected = _describe_type(unwrap_type(field.type)) or "a value"
                 return f'missing key "{field.encode_name}"; set it to {expected}'
+        return None
+    if isinstance(schema, inspect.StrType) and isinstance(value, str):  # its length is wrong
         return None
     description = _describe_type(schema)
     return description and f"expected {description}, got {quote_value(value)}"

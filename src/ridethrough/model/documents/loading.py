@@ -1,9 +1,11 @@
-"""Reads pipeline, inventory and scenario documents. Every failure is an `InvalidInputError` that names its origin."""
+"""Reads the documents that users write. Every failure is an `InvalidInputError` that names its origin."""
 
 import json
 from collections import Counter
 from pathlib import Path
 
+from ridethrough.model.connectors import ConnectorDocument
+from ridethrough.model.documents.connector_rules import validate_connectors
 from ridethrough.model.documents.conversion import DocumentT, convert_document
 from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.documents.validation import validate_inventory, validate_pipeline_structure, validate_timeline
@@ -41,6 +43,14 @@ def load_scenario(path: Path | str) -> Scenario:
     return scenario
 
 
+def load_connectors(path: Path | str) -> ConnectorDocument:
+    """Read and validate a YAML or JSON connector file."""
+    document = load_document(path, ConnectorDocument)
+    with prefix_errors(path):
+        validate_connectors(document)
+    return document
+
+
 def load_document(path: Path | str, document_type: type[DocumentT]) -> DocumentT:
     """Read a file as `document_type`: as JSON if its name ends in `.json`, and otherwise as YAML."""
     with prefix_errors(path):
@@ -63,6 +73,14 @@ def parse_inventory(data: bytes, origin: str) -> Inventory:
     with prefix_errors(origin):
         validate_inventory(inventory)
     return inventory
+
+
+def parse_connectors(data: bytes, origin: str) -> ConnectorDocument:
+    """Decode and validate a JSON connector document. `origin` starts each error message."""
+    document = parse_document(data, origin, ConnectorDocument)
+    with prefix_errors(origin):
+        validate_connectors(document)
+    return document
 
 
 def parse_document(data: bytes, origin: str, document_type: type[DocumentT]) -> DocumentT:

@@ -52,10 +52,10 @@ def validate_pipeline(pipeline: Pipeline) -> None:
 def validate_pipeline_structure(pipeline: Pipeline) -> None:
     """Check the names and the graph of a pipeline whose field types and ranges were checked during decoding."""
     _check_name("name", pipeline.name)
-    metric_indices = _index_names("metrics", pipeline.metrics)
+    metric_indices = index_names("metrics", pipeline.metrics)
     _check_references("angle_metrics", pipeline.angle_metrics, metric_indices, "metric", "metrics")
-    source_indices = _index_names("sources", [source.name for source in pipeline.sources])
-    operator_indices = _index_names("operators", [operator.name for operator in pipeline.operators])
+    source_indices = index_names("sources", [source.name for source in pipeline.sources])
+    operator_indices = index_names("operators", [operator.name for operator in pipeline.operators])
     _check_kinds(pipeline)
     for index, operator in enumerate(pipeline.operators):
         try:
@@ -80,8 +80,8 @@ def validate_inventory(inventory: Inventory) -> None:
             f"clusters: machines add up to {machine_count:,}, and the limit is {MAX_MACHINE_COUNT:,}; "
             "count only the machines that run a worker"
         )
-    domain_indices = _index_names("failure_domains", [domain.name for domain in inventory.failure_domains])
-    _index_names("clusters", [cluster.name for cluster in inventory.clusters])
+    domain_indices = index_names("failure_domains", [domain.name for domain in inventory.failure_domains])
+    index_names("clusters", [cluster.name for cluster in inventory.clusters])
     for index, domain in enumerate(inventory.failure_domains):
         _check_json_value(f"{format_entry('failure_domains', index, domain.name)}: kind", domain.kind, 0)
     for index, cluster in enumerate(inventory.clusters):
@@ -98,11 +98,11 @@ def validate_inventory(inventory: Inventory) -> None:
 def validate_deployment(pipeline: Pipeline, inventory: Inventory) -> None:
     """Check that the inventory has every resource, cluster and domain named. Feasibility is the solver's decision."""
     check_demands(pipeline, inventory)
-    group_names = _collect_group_names(inventory)
+    group_names = collect_group_names(inventory)
     for index, operator in enumerate(pipeline.operators):
         for name in operator.allowed or ():
             if name not in group_names:
-                _reject_operator(pipeline, index, f"allowed: {_describe_unknown_group(name, group_names)}")
+                _reject_operator(pipeline, index, f"allowed: {describe_unknown_group(name, group_names)}")
 
 
 def validate_timeline(scenario: Scenario) -> None:
@@ -130,9 +130,9 @@ def validate_scenario(scenario: Scenario, inventory: Inventory, workers_per_clus
 def validate_target(target: Target, inventory: Inventory, workers_per_cluster: int | None = None) -> None:
     """Check that the cluster, domain or machine that `target` names exists in `inventory`."""
     if isinstance(target, GroupTarget):
-        group_names = _collect_group_names(inventory)
+        group_names = collect_group_names(inventory)
         if target.name not in group_names:
-            raise InvalidInputError(_describe_unknown_group(target.name, group_names))
+            raise InvalidInputError(describe_unknown_group(target.name, group_names))
     elif isinstance(target, RelaysTarget):
         validate_target(target.group, inventory)
     elif isinstance(target, PlacementTarget):
@@ -160,11 +160,11 @@ def _check_fields(document: msgspec.Struct) -> None:
     convert_document(content, type(document))
 
 
-def _collect_group_names(inventory: Inventory) -> set[str]:
+def collect_group_names(inventory: Inventory) -> set[str]:
     return {cluster.name for cluster in inventory.clusters} | {domain.name for domain in inventory.failure_domains}
 
 
-def _describe_unknown_group(name: str, group_names: Collection[str]) -> str:
+def describe_unknown_group(name: str, group_names: Collection[str]) -> str:
     remedy = suggest_name(name, sorted(group_names), "use a name from the inventory")
     return f"unknown cluster or domain {quote_value(name)}; {remedy}"
 
@@ -181,7 +181,7 @@ def _check_name(location: str, name: str) -> None:
         )
 
 
-def _index_names(collection: str, names: Sequence[str]) -> dict[str, int]:
+def index_names(collection: str, names: Sequence[str]) -> dict[str, int]:
     """Return the index of each name, after checking that the names are well formed and distinct."""
     indices = dict(zip(names, range(len(names)), strict=True))
     if len(indices) == len(names) and all(map(_NAME_REGEX.fullmatch, names)):

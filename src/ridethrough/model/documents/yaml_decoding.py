@@ -38,6 +38,7 @@ _KEYWORDS = {"": None, "~": None, "null": None, "true": True, "false": False} | 
 }
 _STRING_TAG = "tag:yaml.org,2002:str"
 _MERGE_KEY = "<<"
+_ANY_KEY = "*"  # in the text fields of a mapping of structs
 _RESTRICTION_KEY = "allowed"  # null lifts the restriction, so a list whose items are all commented out is not null
 
 
@@ -65,7 +66,11 @@ def _find_text_fields(schema: inspect.Type) -> _TextFields:
     if isinstance(schema, inspect.CollectionType):
         return _find_text_fields(schema.item_type)
     if isinstance(schema, inspect.DictType):
-        return _find_text_fields(schema.value_type) is True
+        value_fields = _find_text_fields(schema.value_type)
+        return {_ANY_KEY: value_fields} if isinstance(value_fields, dict) else value_fields
+    if isinstance(schema, inspect.UnionType):  # of tagged structs, whose common keys have the same types
+        members = [fields for member in schema.types if isinstance(fields := _find_text_fields(member), dict)]
+        return {key: value for fields in members for key, value in fields.items()} or False
     return isinstance(schema, inspect.StrType)
 
 
@@ -164,7 +169,7 @@ class _Decoder:
                 merge_event = event
             value_fields = text_fields
             if type(text_fields) is dict and event is not merge_event:
-                value_fields = text_fields.get(key, False)
+                value_fields = text_fields.get(key, text_fields.get(_ANY_KEY, False))
             mapping[key] = self._decode_node(value_event := self._get_event(), value_fields, depth)
             if key == _RESTRICTION_KEY and value_fields is True and mapping[key] is None and _is_blank(value_event):
                 mapping[key] = []

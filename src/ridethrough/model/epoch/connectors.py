@@ -13,3 +13,10 @@ class ConnectorShard(msgspec.Struct, frozen=True, array_like=True):
     load: int  # readings/s, estimated at first and then measured
     owners: tuple[int, ...] = ()  # incarnations; the one that has been an owner for longest comes first
     changed_ms: int = 0  # when an owner was last added
+
+
+class ShardReport(msgspec.Struct, frozen=True, array_like=True):
+    """What an owner measures of one shard."""
+
+    load: int  # readings/s
+    pending_count: int  # its devices or partitions of which this owner lacks a part of the current window

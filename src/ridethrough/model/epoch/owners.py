@@ -54,6 +54,7 @@ class OwnerGroup(msgspec.Struct, frozen=True):
     sources: BitMap
     owners: tuple[int, ...]  # empty if `Ownership.shards` names them
     max_lead_ms: int = 0  # the greatest that one of their claims has declared
+    shards: tuple[int, ...] = ()  # the IDs of the connector shards that carry the sources; `owners` follows theirs
 
 
 class Shard(msgspec.Struct, frozen=True):

@@ -70,6 +70,7 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     standbys: dict[str, str] = {}  # operator to cluster
     cold_standbys: tuple[str, ...] = ()  # operators whose standby only stores the state, and has no demand
     repair_state: RepairState | None = None
+    ingestion_loss: float = 0.0  # the expected share of the sources' value whose owning gateways are all down
 
 
 class PlacerStatus(msgspec.Struct, frozen=True):
@@ -85,6 +86,30 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     capacity: int  # readings/s
     first_source_count: int  # in the HTTP shards of all pipelines, as their first owner
     second_source_count: int
+    shard_count: int = 0  # of the connectors
+    movable_shard_count: int = 0  # those that another gateway, which is not draining, has or can take
+    load: int = 0  # readings/s of those shards
+    problems: tuple[str, ...] = ()  # of its inputs, as in its health check
+
+
+class ConnectorShardStatus(msgspec.Struct, frozen=True):
+    owners: tuple[str, ...]  # the gateways that are up
+
+
+class ConnectorStatus(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    kind: str
+    replicas: int  # 0 for HTTP, which has no shards
+    shards: tuple[ConnectorShardStatus, ...]
+    problems: tuple[str, ...] = ()
+
+
+class ConnectorChanges(msgspec.Struct, frozen=True):
+    added: list[str]
+    changed: list[str]
+    removed: list[str]
+    moved_count: int  # of the other connectors: those whose owners change
+    unreplicated_count: int  # of all connectors: those with fewer owners than `replicas`
+    gateway_loads: dict[str, tuple[int, int]]  # by gateway: the readings/s of its shards, and its capacity
 
 
 class CertificateExpiry(msgspec.Struct, frozen=True, order=True):
@@ -142,6 +167,7 @@ class Status(msgspec.Struct, frozen=True):
     removed_placers: tuple[int, ...] = ()  # indices that never become members again
     change_refusal: str | None = None  # only with `check_changes=true`: why the placer would refuse an admin change
     gateways: dict[str, GatewayStatus] = {}  # the members, by name
+    connectors: dict[str, ConnectorStatus] = {}
 
 
 class AdminChange(msgspec.Struct, frozen=True):
@@ -189,6 +215,8 @@ class ChangeReport(msgspec.Struct, frozen=True):
     # By the name of each gateway that starts to drain: the sources that move off it, and those that only it can ingest.
     moved_source_counts: dict[str, int] = {}
     stranded_source_counts: dict[str, int] = {}
+    ingestion_losses: dict[str, float] = {}  # by pipeline, as in `PipelineStatus`
+    connectors: ConnectorChanges | None = None  # if the request changes them
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):

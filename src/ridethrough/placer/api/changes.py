@@ -1,6 +1,6 @@
 """Commits admin requests: at most once, and never over a later change to the same object.
 
-Each object (a pipeline, a drain or the inventory) has a key `versions/OBJECT`, which lists the last requests that
+Each object (a pipeline, a drain, the inventory, the connectors) has a key `versions/OBJECT` with the last requests that
 succeeded on it. A commit compares and replaces that key together with the head. A request that changes nothing replaces
 it too, so that a delayed older request cannot undo what it confirmed. As in `Controller`, the coroutines await only the
 store and the `Runtime`. See journal/admin-requests.md.

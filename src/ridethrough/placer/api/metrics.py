@@ -43,7 +43,7 @@ def collect_placer_metrics(core: PlacerCore, member: MemberStatus | None, now: f
             core.controller.last_commit_seconds,
         ),
         *collect_liveness_metrics(core, now),
-        *collect_gateway_metrics(epoch),
+        *collect_gateway_metrics(core.controller.state, core.reconciler.gateways.input_reports),
         create_gauge("probe_timeout_seconds", "Current timeout of a probe to a worker", core.detector.probe_timeout),
         create_family("store_state", "1 for the store member's state", ["state"], {(store.state,): 1}),
         create_gauge(

@@ -23,6 +23,7 @@ from ridethrough.placer.api.status import build_cluster_statuses, build_health, 
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.monitor_core import select_outputs
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.exposure import compute_ingestion_losses
 from ridethrough.transport.node import Instant
 
 
@@ -41,6 +42,7 @@ class PipelineOverview(msgspec.Struct, frozen=True):
     standby_count: int
     warm_standby_count: int
     expected_loss: float
+    ingestion_loss: float
     output_count: int
     outputs: list[OutputOverview]  # the monitored ones
 
@@ -53,7 +55,6 @@ class PlacementOverview(msgspec.Struct, frozen=True, kw_only=True):
     domain_kinds: dict[str, str]
     outage: list[str]  # the fewest domains and clusters that contain the clusters without a worker
     drained: tuple[str, ...]
-    gateways: dict[str, GatewayStatus]
 
 
 class Overview(PlacementOverview, frozen=True, kw_only=True):
@@ -70,13 +71,16 @@ class Overview(PlacementOverview, frozen=True, kw_only=True):
     unready_operators: list[OperatorStatus]
     measured_demands: list[MeasuredDemand]
     liveness: LivenessStatus
+    gateways: dict[str, GatewayStatus]
 
 
 def list_placer_urls(core: PlacerCore) -> dict[int, str]:
     return {placer.index: placer.url for placer in core.members.current.members}
 
 
-def _build_pipeline_overview(state: State, deployment: Deployment, outputs: list[str]) -> PipelineOverview:
+def _build_pipeline_overview(
+    state: State, deployment: Deployment, outputs: list[str], ingestion_loss: float
+) -> PipelineOverview:
     epoch, operators = state.epoch, deployment.operators
     graph, clusters = state.record.graphs[deployment.graph_digest], state.clusters[operators]
     cluster_names = dict(enumerate(epoch.cluster_names))
@@ -89,6 +93,7 @@ def _build_pipeline_overview(state: State, deployment: Deployment, outputs: list
         standby_count=0 if epoch.standby_slots is None else int((epoch.standby_slots[operators] != UNASSIGNED).sum()),
         warm_standby_count=0 if epoch.warm_standbys is None else int(epoch.warm_standbys[operators].sum()),
         expected_loss=float(state.expected_losses[deployment.name]),
+        ingestion_loss=ingestion_loss,
         output_count=len(graph.outputs),
         outputs=[
             OutputOverview(name, cluster_names.get(clusters.item(index)), index in graph.specs)
@@ -100,15 +105,17 @@ def _build_pipeline_overview(state: State, deployment: Deployment, outputs: list
 @lru_cache(maxsize=1)
 def build_placement_overview(state: State) -> PlacementOverview:
     """Scores the placement, so call it outside the event loop."""
-    epoch, monitored = state.epoch, select_outputs(state.record)
+    epoch, monitored, losses = state.epoch, select_outputs(state.record), compute_ingestion_losses(state)
     down = set(np.flatnonzero(~np.logical_or.reduceat(epoch.incarnations > 0, epoch.slot_offsets[:-1])).tolist())
     return PlacementOverview(
         epoch=epoch.number,
-        pipelines=[_build_pipeline_overview(state, item, list(monitored[item.name])) for item in epoch.deployments],
+        pipelines=[
+            _build_pipeline_overview(state, item, list(monitored[item.name]), losses[item.name])
+            for item in epoch.deployments
+        ],
         domain_kinds={domain.name: domain.kind for domain in state.specification.inventory.failure_domains},
         outage=name_clusters(down, down, epoch.cluster_names, state.domain_clusters),
         drained=epoch.drained_targets,
-        gateways=build_gateway_statuses(epoch),
     )
 
 
@@ -128,4 +135,5 @@ def build_overview(core: PlacerCore, state: State, placement: PlacementOverview,
         unready_operators=list_unready_operators(core.operator_reports, state.epoch),
         measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
         liveness=build_liveness_status(core, now.monotonic),
+        gateways=build_gateway_statuses(state, core.reconciler.gateways.input_reports),
     )

@@ -4,9 +4,10 @@ from msgspec.structs import replace
 
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.reports.status import ChangeReport
+from ridethrough.placer.api.connectors import list_connector_changes
 from ridethrough.placer.epochs.specification import Specification, decode_stored_pipeline
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.gateways.exposure import count_drained_sources
+from ridethrough.placer.gateways.exposure import compute_ingestion_losses, count_drained_sources
 
 
 def list_assignments(state: State) -> dict[str, dict[str, str | None]]:
@@ -62,7 +63,7 @@ def build_report(base: State, state: State, committed: bool) -> ChangeReport:
         }
         for item in (base, state)
     )
-    moved_counts, stranded_counts = count_drained_sources(base.epoch, state.epoch)
+    moved_counts, stranded_counts = count_drained_sources(base, state)
     return ChangeReport(
         epoch=state.epoch.number,
         committed=committed,
@@ -75,6 +76,8 @@ def build_report(base: State, state: State, committed: bool) -> ChangeReport:
         expected_losses=state.expected_losses,
         moved_source_counts=moved_counts,
         stranded_source_counts=stranded_counts,
+        ingestion_losses=compute_ingestion_losses(state),
+        connectors=list_connector_changes(base, state),
     )
 
 

@@ -5,10 +5,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+from ridethrough.model.connectors import ConnectorDocument
+from ridethrough.model.documents.connector_rules import validate_allowed_groups
 from ridethrough.model.documents.messages import prefix_errors
 from ridethrough.model.documents.validation import validate_deployment
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
+from ridethrough.placer.epochs.connector_version import encode_connectors
 from ridethrough.placer.epochs.size_limits import check_message_sizes
 from ridethrough.placer.epochs.specification import (
     PipelineVersion,
@@ -16,6 +19,7 @@ from ridethrough.placer.epochs.specification import (
     encode_document,
 )
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.connector_capacity import check_connectors
 from ridethrough.placer.planning.fleet import find_target_slots
 
 _DRAINED = b"drained"
@@ -24,7 +28,7 @@ _DRAINED = b"drained"
 class AdminObject(NamedTuple):
     """What a request changes. Each has its own version."""
 
-    kind: Literal["pipelines", "drains", "inventory"]
+    kind: Literal["pipelines", "drains", "inventory", "connectors"]
     name: str = ""
 
     @property
@@ -44,6 +48,7 @@ class Draft:
         self.inventory_blob = base.specification.inventory_blob
         self.pipelines = base.specification.pipelines
         self.drained = base.specification.drained
+        self.connectors = base.specification.connectors
 
     def copy(self) -> "Draft":
         return copy.copy(self)
@@ -57,12 +62,15 @@ class Draft:
                 return _DRAINED if target.name in self.drained else b""
             case "inventory":
                 return self.inventory_blob.digest
+            case "connectors":
+                return self.connectors.digest
 
     def build_specification(self) -> Specification:
         """An update that another request has staged keeps loading, unless this draft changes its pipeline."""
         base = self.base.specification
         staged = tuple(item for item in base.staged if self.pipelines.get(item.name) is base.pipelines[item.name])
-        return Specification(self.inventory_blob, self.pipelines, self.drained).replace_staged(staged, base.blobs)
+        specification = Specification(self.inventory_blob, self.pipelines, self.drained, self.connectors)
+        return specification.replace_staged(staged, base.blobs)
 
 
 @dataclass(frozen=True)
@@ -167,7 +175,19 @@ def create_inventory_request(inventory: Inventory) -> ChangeRequest:
         for name, version in current.pipelines.items():
             with prefix_errors(f"the inventory does not fit the deployed pipeline {name}"):
                 validate_deployment(version.graph.pipeline, inventory)
+        with prefix_errors("the inventory does not fit the connectors"):
+            validate_allowed_groups(current.connectors.document, inventory)
         _check_drains_kept(draft, inventory)
         draft.inventory_blob = blob
 
     return ChangeRequest("inventory", AdminObject("inventory"), blob.digest, apply)
+
+
+def create_connectors_request(document: ConnectorDocument) -> ChangeRequest:
+    version = encode_connectors(document)
+
+    def apply(draft: Draft, is_retry: bool) -> None:
+        check_connectors(version, draft.base)
+        draft.connectors = version
+
+    return ChangeRequest("connectors", AdminObject("connectors"), version.digest, apply)

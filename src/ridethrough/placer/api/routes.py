@@ -14,7 +14,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from ridethrough.model.config import Role
-from ridethrough.model.documents.loading import parse_inventory
+from ridethrough.model.documents.loading import parse_connectors, parse_inventory
 from ridethrough.model.encoding import decompress
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.inventory import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT
@@ -29,6 +29,7 @@ from ridethrough.model.reports.status import (
 )
 from ridethrough.placer.api import requests
 from ridethrough.placer.api.changes import ChangeApplier, Submission
+from ridethrough.placer.api.connectors import build_connector_statuses
 from ridethrough.placer.api.queue import ChangeQueue, StallDetector, StateReader
 from ridethrough.placer.api.status import build_health, build_pipeline_statuses, build_status
 from ridethrough.placer.core import PlacerCore
@@ -71,7 +72,7 @@ def _parse_object(request: web.Request) -> requests.AdminObject:
         return requests.AdminObject("pipelines", request.match_info["name"])
     if "target" in request.match_info:
         return requests.AdminObject("drains", request.match_info["target"])
-    return requests.AdminObject("inventory")
+    return requests.AdminObject("connectors" if request.path.endswith("/connectors") else "inventory")
 
 
 def _parse_dry_run(request: web.Request) -> bool:
@@ -127,6 +128,9 @@ class AdminApi:
             ("GET", "/v1/shortfall", Role.READER, self._get_shortfalls),
             ("GET", "/v1/inventory", Role.READER, self._get_inventory),
             ("GET", "/v1/pipelines/{name}", Role.READER, self._get_pipeline),
+            ("GET", "/v1/connectors", Role.ADMIN, self._get_connectors),  # they have the devices' addresses
+            ("PUT", "/v1/connectors", Role.ADMIN, partial(self._serve_change, self._parse_connectors)),
+            ("GET", "/v1/versions/connectors", Role.ADMIN, self._get_version),
             ("GET", "/v1/versions/inventory", Role.ADMIN, self._get_version),
             ("GET", "/v1/versions/pipelines/{name}", Role.ADMIN, self._get_version),
             ("GET", "/v1/versions/drains/{target:.+}", Role.ADMIN, self._get_version),
@@ -166,6 +170,10 @@ class AdminApi:
         state = self._controller.get_state()
         pipelines = await self._runtime.compute(partial(_get_pipeline_statuses, state))
         status = replace(build_status(self._core, state, pipelines, time.monotonic()), change_refusal=refusal)
+        if state.epoch.connector_digest:
+            reports = self._core.reconciler.gateways.input_reports
+            connectors = await self._runtime.compute(partial(build_connector_statuses, state, reports))
+            status = replace(status, connectors=connectors)
         return create_json_response(replace(status, certificate_expiry=self._find_first_expiry(), is_stale=is_stale))
 
     async def _get_history(self, request: web.Request) -> web.Response:
@@ -218,6 +226,16 @@ class AdminApi:
         version = requests.get_pipeline_version(state.specification, request.match_info["name"])
         body = await self._runtime.compute(partial(decompress, version.pipeline_blob.data))
         return web.Response(body=body, content_type="application/json", headers=headers)
+
+    async def _get_connectors(self, request: web.Request) -> web.Response:
+        state, headers = await self._read_object(request)
+        body = await self._runtime.compute(partial(msgspec.json.encode, state.specification.connectors.document))
+        return web.Response(body=body, content_type="application/json", headers=headers)
+
+    async def _parse_connectors(self, request: web.Request) -> requests.ChangeRequest:
+        chunks = await _read_chunks(request)
+        document = await self._runtime.compute(lambda: parse_connectors(b"".join(chunks), "connectors"))
+        return await self._runtime.compute(partial(requests.create_connectors_request, document))
 
     async def _parse_inventory(self, request: web.Request) -> requests.ChangeRequest:
         chunks = await _read_chunks(request)

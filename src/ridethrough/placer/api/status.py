@@ -13,6 +13,7 @@ from ridethrough.placer.api.reports import list_assignments
 from ridethrough.placer.api.resources import list_measured_demands, list_resource_loads, list_standbys
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.exposure import compute_ingestion_losses
 
 
 def build_health(core: PlacerCore, now: float) -> Health:
@@ -55,7 +56,7 @@ def _describe_repair_state(state: State, pipeline: str) -> RepairState:
 
 def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
     """Scores the placement, so call it outside the event loop."""
-    epoch = state.epoch
+    epoch, ingestion_losses = state.epoch, compute_ingestion_losses(state)
     return {
         name: PipelineStatus(
             assignments={operator: cluster for operator, cluster in clusters.items() if cluster is not None},
@@ -66,6 +67,7 @@ def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
             standbys=list_standbys(state, name),
             cold_standbys=_list_cold_standbys(state, name),
             repair_state=_describe_repair_state(state, name),
+            ingestion_loss=ingestion_losses[name],
         )
         for name, clusters in list_assignments(state).items()
     }
@@ -135,7 +137,7 @@ def build_status(core: PlacerCore, state: State, pipelines: dict[str, PipelineSt
         liveness=build_liveness_status(core, now),
         clusters=build_cluster_statuses(core, state),
         drained=epoch.drained_targets,
-        gateways=build_gateway_statuses(epoch),
+        gateways=build_gateway_statuses(state, core.reconciler.gateways.input_reports),
         removed_placers=epoch.placers.removed_indices,
         measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
         unreplicated_operators=list_unreplicated_operators(core.controller.reports, state),

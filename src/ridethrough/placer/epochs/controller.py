@@ -22,6 +22,7 @@ from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.evacuation import is_worthwhile
 from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, decode_connectors
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
@@ -398,7 +399,8 @@ class Controller:
 
         staged = epoch.staged_deployments
         staged_blobs = {digest: (await load_blob(digest)).data for item in staged for digest in item.digests}
-        if current and current.version == (epoch.inventory_digest, epoch.deployments, epoch.drained_targets):
+        contents = epoch.inventory_digest, epoch.deployments, epoch.drained_targets, epoch.connector_digest
+        if current and current.version == contents:
             return current.replace_staged(staged, staged_blobs)
         pipelines = {}
         for deployment in epoch.deployments:
@@ -408,5 +410,9 @@ class Controller:
                 version = await self._runtime.compute(partial(decode_pipeline, *blobs))
             pipelines[deployment.name] = version
         inventory_blob = await load_blob(epoch.inventory_digest)
-        build_specification = partial(Specification, inventory_blob, pipelines, epoch.drained_targets)
+        connectors = current.connectors if current and epoch.connector_digest else NO_CONNECTORS
+        if connectors.digest != epoch.connector_digest:
+            connector_blob = await load_blob(epoch.connector_digest)
+            connectors = await self._runtime.compute(partial(decode_connectors, connector_blob.data))
+        build_specification = partial(Specification, inventory_blob, pipelines, epoch.drained_targets, connectors)
         return (await self._runtime.compute(build_specification)).replace_staged(staged, staged_blobs)

@@ -157,6 +157,7 @@ class EpochLog:
         epoch = decode_epoch(data)
         deployments = (*epoch.deployments, *epoch.staged_deployments)
         digests = [epoch.inventory_digest, *(digest for deployment in deployments for digest in deployment.digests)]
+        digests += [epoch.connector_digest] if epoch.connector_digest else []
         return decode_record(data, {digest: (await self.read_blob(digest)).data for digest in digests}, None)
 
     async def read_history(self, limit: int) -> list[StoredHistoryEntry]:

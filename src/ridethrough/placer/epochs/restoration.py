@@ -26,6 +26,7 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
     replica_fields = replicas.build_epoch_fields(
         epoch.number if epoch else 0, fleet, replicas.slots, replicas.is_warm, specification.is_aggregate
     )
+    has_same_connectors = epoch is not None and epoch.connector_digest == backup.epoch.connector_digest
     merged = replace(
         backup.epoch,
         **dict.fromkeys(("standby_slots", "learner_slots", "running_replicas")) | replica_fields,
@@ -40,6 +41,7 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
         planned_clusters=backup.clusters.astype(np.int32),
         fallback_slots=None,
         gateways=epoch.gateways if epoch else (),
+        connector_shards=(epoch if has_same_connectors and epoch else backup.epoch).connector_shards,
         ownerships=_select_ownerships(backup.epoch, epoch) if epoch else (),
     )
     return State(dataclasses.replace(backup.record, epoch=merged), specification)

@@ -1,4 +1,4 @@
-"""What the administrator has asked for: the inventory, the pipelines and the drained targets."""
+"""What the administrator has asked for: the inventory, the pipelines, the connectors and the drained targets."""
 
 import copy
 import threading
@@ -18,6 +18,7 @@ from ridethrough.model.epoch import UNASSIGNED, Deployment
 from ridethrough.model.graph import PipelineGraph, build_graph, build_operator_graph
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import AGGREGATE_KIND, Operator, Pipeline
+from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, ConnectorVersion
 from ridethrough.solver.problem import Problem
 
 _SOURCES_KEY, _OPERATORS_KEY = b',"sources":', b',"operators":'
@@ -115,11 +116,18 @@ def _build_version(pipeline_blob: Blob, graph_blob: Blob, catalog_blob: Blob) ->
 class Specification:
     """Immutable. Construction builds the solver's problem, so it belongs outside the event loop."""
 
-    def __init__(self, inventory_blob: Blob, pipelines: dict[str, PipelineVersion], drained: tuple[str, ...]) -> None:
+    def __init__(
+        self,
+        inventory_blob: Blob,
+        pipelines: dict[str, PipelineVersion],
+        drained: tuple[str, ...],
+        connectors: ConnectorVersion = NO_CONNECTORS,
+    ) -> None:
         self.inventory_blob = inventory_blob
         self.inventory = msgspec.json.decode(decompress(inventory_blob.data), type=Inventory)
         self.pipelines = pipelines
         self.drained = drained
+        self.connectors = connectors
         self.problem = Problem([version.graph for version in pipelines.values()], self.inventory)
         self.deployments = tuple(
             Deployment(
@@ -136,7 +144,9 @@ class Specification:
         for version in pipelines.values():
             for blob in version.blobs:
                 self.blobs[blob.digest] = blob.data
-        self.version = (inventory_blob.digest, self.deployments, drained)
+        if connectors.digest:
+            self.blobs[connectors.digest] = connectors.data
+        self.version = (inventory_blob.digest, self.deployments, drained, connectors.digest)
         operators = [operator for version in pipelines.values() for operator in version.graph.pipeline.operators]
         self.kinds = np.array([operator.kind for operator in operators], np.str_)
         self.is_aggregate: BoolArray = self.kinds == AGGREGATE_KIND

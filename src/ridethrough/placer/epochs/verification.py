@@ -50,6 +50,11 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
         for group in ownership.groups:
             require(group.input.is_redundant or len(group.owners) <= 1, f"a source of {name} has two exclusive owners")
 
+    connectors, shards = specification.connectors, epoch.connector_shards
+    require(epoch.connector_digest == connectors.digest, "its connectors differ from the specification's")
+    require(len({shard.id for shard in shards}) == len(shards), "two connector shards have one ID")
+    require(all(len(set(item.owners)) == len(item.owners) for item in shards), "a connector shard lists an owner twice")
+
     sizes = np.diff(epoch.slot_offsets).tolist()
     names = list_machine_resources(cluster.capacity for cluster in clusters)
     require(epoch.resource_names == names, "its resources differ from the inventory's")

@@ -1,11 +1,12 @@
 """Derives an epoch's gateways from the previous epoch's. Performs no I/O and reads no clock."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from ridethrough.model.epoch import CauseKind, Epoch
+from ridethrough.model.epoch.connectors import ShardReport
 from ridethrough.model.epoch.membership import GatewayMember
 
 RETENTION_MS = 3_600_000  # for which a gateway that is down stays listed, and keeps its range of sources
@@ -18,6 +19,9 @@ class GatewayChange:
     failed: frozenset[int] = frozenset()
     reported: tuple[GatewayMember, ...] = ()  # the heartbeats of gateways that join, or whose entry is outdated
     may_move: bool = False  # whether shards also take a step towards their preferred owners
+    shard_reports: Mapping[int, Mapping[int, ShardReport]] | None = (
+        None  # by gateway and connector shard, for that step
+    )
 
 
 NO_GATEWAY_CHANGE = GatewayChange()
@@ -78,4 +82,5 @@ def append_changes(epoch: Epoch, previous: Epoch) -> str:
     if epoch.cause != CauseKind.OWNERSHIP:
         return "; ".join([epoch.cause, *phrases])
     has_moved = any(shard.generation == epoch.number for item in epoch.ownerships for shard in item.shards)
+    has_moved |= [item.owners for item in epoch.connector_shards] != [item.owners for item in previous.connector_shards]
     return "; ".join(phrases) or ("gateway shards moved" if has_moved else epoch.cause)

@@ -1,24 +1,22 @@
-"""Computes an epoch's gateways and HTTP shards from the previous epoch's. Performs no I/O and reads no clock."""
+"""Computes an epoch's gateways and their shards from the previous epoch's. Performs no I/O and reads no clock."""
 
 import math
 import zlib
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
-from weakref import WeakKeyDictionary
 
-import msgspec
-import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
-from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import Epoch
+from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.epoch.membership import LEASE_MS, GatewayMember
 from ridethrough.model.epoch.owners import SHARDED_HTTP, Shard
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
+from ridethrough.placer.gateways.connector_owners import OwnerPlanner, ShardReports
 from ridethrough.placer.gateways.members import RETENTION_MS, GatewayChange, mark_down, remove_expired, update_members
 from ridethrough.placer.gateways.preferences import GatewayPool, Range
+from ridethrough.placer.gateways.rates import get_source_table
 from ridethrough.placer.gateways.shards import ShardPlanner
 
 
@@ -26,31 +24,12 @@ class GatewayPlan(NamedTuple):
     gateways: tuple[GatewayMember, ...]
     shards: dict[str, tuple[Shard, ...]]  # by pipeline
     undeployed_shards: tuple[tuple[str, int], ...] = ()  # as in `Epoch`
-
-
-class _CatalogCounts(msgspec.Struct):
-    declared_counts: IntArray
-    has_metrics: BoolArray | None = None
-
-
-_midpoints: WeakKeyDictionary[PipelineVersion, FloatArray] = WeakKeyDictionary()
-
-
-def _compute_midpoints(version: PipelineVersion) -> FloatArray:
-    """Return the share of all readings that precedes each source's middle. One without a rate counts as the mean."""
-    if version not in _midpoints:
-        catalog = decode_blob(version.catalog_blob.data, _CatalogCounts)
-        counts = catalog.declared_counts
-        weights = np.where(counts > 0, counts, counts[counts > 0].mean() if counts.any() else 1.0)
-        if catalog.has_metrics is not None:
-            weights *= np.maximum(catalog.has_metrics.reshape(len(counts), -1).sum(axis=1), 1)
-        _midpoints[version] = (weights.cumsum() - weights / 2) / weights.sum()
-    return _midpoints[version]
+    connector_shards: tuple[ConnectorShard, ...] = ()
 
 
 def _divide_sources(pool: GatewayPool, version: PipelineVersion) -> list[Range]:
     """The name rotates the gateways, or every pipeline with few sources would prefer the same ones."""
-    return pool.divide_items(_compute_midpoints(version), zlib.crc32(version.name.encode()))
+    return pool.divide_items(get_source_table(version).midpoints, zlib.crc32(version.name.encode()))
 
 
 def _get_open_ms(version: PipelineVersion) -> int:
@@ -83,11 +62,15 @@ def plan_gateways(
     now_ms: int,
     map_sources: Callable[[str, BitMap], BitMap] = lambda _, sources: sources,
     is_restore: bool = False,
+    connector_shards: tuple[ConnectorShard, ...] = (),
 ) -> GatewayPlan:
-    """`map_sources(pipeline, sources)` converts indices from the catalogs of `previous` to those of `specification`."""
+    """`map_sources(pipeline, sources)` converts indices from the catalogs of `previous` to those of `specification`.
+
+    `connector_shards` are those of `specification`, with their owners in `previous`.
+    """
     inventory, pipelines = specification.inventory, specification.pipelines
     if not (previous.gateways or change.reported):
-        return GatewayPlan((), dict.fromkeys(pipelines, ()))
+        return GatewayPlan((), dict.fromkeys(pipelines, ()), (), connector_shards)
     shards = {
         name: tuple(
             replace(shard, sources=map_sources(name, shard.sources)) for shard in previous.find_ownership(name).shards
@@ -117,11 +100,13 @@ def plan_gateways(
                 undeployed.get(name, 0),
             )
             shards[name] = planner.plan_shards(shards[name], _divide_sources(pool, version))
-    owners = _list_owners(shards) | {0}
+    reports = change.shard_reports if change.may_move else None
+    connector_shards = OwnerPlanner(pool, specification.connectors, now_ms).plan_owners(connector_shards, reports)
+    owners = _list_owners(shards).union([0], *(shard.owners for shard in connector_shards))
     members = [
         mark_down(item, now_ms) if item.is_leaving and item.incarnation not in owners else item for item in members
     ]
-    return GatewayPlan(tuple(members), shards, tuple(undeployed.items()))
+    return GatewayPlan(tuple(members), shards, tuple(undeployed.items()), connector_shards)
 
 
 def find_step_time(epoch: Epoch, specification: Specification) -> float:
@@ -136,3 +121,10 @@ def find_step_time(epoch: Epoch, specification: Specification) -> float:
             planner = ShardPlanner(pool, former, epoch.number + 1, 0, _get_open_ms(version), may_move=True)
             times.append(planner.find_step_time(shards[name], _divide_sources(pool, version)))
     return min(times, default=math.inf)
+
+
+def has_connector_step(epoch: Epoch, specification: Specification, reports: ShardReports, now_ms: int) -> bool:
+    """Whether a change with `may_move` and these `reports` would give a connector shard other owners."""
+    planner = OwnerPlanner(GatewayPool(epoch.gateways, specification.inventory), specification.connectors, now_ms)
+    planned = planner.plan_owners(epoch.connector_shards, reports)
+    return any(new.owners != old.owners for new, old in zip(planned, epoch.connector_shards, strict=True))

@@ -5,24 +5,32 @@ import math
 from ridethrough.model.epoch import CauseKind
 from ridethrough.placer.detection.membership import FAILURE_QUIET_PERIOD, MembershipChange
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.connector_owners import ShardReports
 from ridethrough.placer.gateways.detector import CONNECTION_TIMEOUT, GatewayDetector
 from ridethrough.placer.gateways.members import GatewayChange
-from ridethrough.placer.gateways.planning import find_step_time
-from ridethrough.transport.messages import Votes
+from ridethrough.placer.gateways.planning import find_step_time, has_connector_step
+from ridethrough.transport.messages import InputReport, Votes
 from ridethrough.transport.node import Instant
 
 MAX_FAILURE_DELAY = 0.1  # while further gateways, or workers, are suspected
 MIN_CHANGE_INTERVAL = 0.1  # between two epochs that remove no failed gateway
+CONNECTOR_CHECK_INTERVAL = 0.25
 
 
 class GatewayPolicy:
     def __init__(self, detector: GatewayDetector) -> None:
         self.failed: frozenset[int] = frozenset()  # the members whose failure a majority has agreed on
+        self.input_reports: dict[int, InputReport] = {}  # the latest of each member, by incarnation
         self._detector = detector
+        self._next_connector_check_time = -math.inf
         self._detection = Instant(math.inf, math.inf)  # of the first of them
         self._join_time = math.inf  # since which a gateway has waited to join
         self._next_change_time = -math.inf
         self._step_time = (0, math.inf)  # an epoch's number, and its `find_step_time`
+
+    def record_input_report(self, report: InputReport) -> None:
+        reports = self.input_reports | {report.incarnation: report}
+        self.input_reports = {key: item for key, item in reports.items() if key in self._detector.members}
 
     def update_failures(self, agreed: Votes, now: Instant) -> None:
         previous, self.failed = self.failed, agreed.failed_gateways.intersection(self._detector.members)
@@ -58,8 +66,22 @@ class GatewayPolicy:
             self._step_time = (epoch.number, find_step_time(epoch, state.specification))
         # A step would leave a shard with one owner that has its open windows, which may be the one that is failing.
         may_move = not detector.is_undecided
-        if not reported and not (may_move and now.wall * 1000 >= self._step_time[1] + 1):
+        is_step_due = may_move and (now.wall * 1000 >= self._step_time[1] + 1 or self._has_connector_step(state, now))
+        if not (reported or is_step_due):
             return None
         self._next_change_time = now.monotonic + MIN_CHANGE_INTERVAL
-        change = GatewayChange(reported=tuple(reported), may_move=may_move)
+        change = GatewayChange(
+            reported=tuple(reported), may_move=may_move, shard_reports=self._list_shard_reports(state)
+        )
         return MembershipChange(cause=CauseKind.OWNERSHIP, gateways=change)
+
+    def _list_shard_reports(self, state: State) -> ShardReports:
+        digest = state.epoch.connector_digest
+        return {key: item.shards for key, item in self.input_reports.items() if item.connector_digest == digest}
+
+    def _has_connector_step(self, state: State, now: Instant) -> bool:
+        if not state.epoch.connector_shards or now.monotonic < self._next_connector_check_time:
+            return False
+        self._next_connector_check_time = now.monotonic + CONNECTOR_CHECK_INTERVAL
+        reports = self._list_shard_reports(state)
+        return has_connector_step(state.epoch, state.specification, reports, int(now.wall * 1000))

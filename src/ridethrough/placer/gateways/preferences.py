@@ -52,6 +52,10 @@ class GatewayPool:
         """A shared cluster counts as one more."""
         return len(self._groups[first.cluster] & self._groups[second.cluster])
 
+    def is_allowed(self, member: GatewayMember, allowed: Sequence[str] | None) -> bool:
+        """Whether `member` is in one of the clusters or domains `allowed`."""
+        return allowed is None or not self._groups[member.cluster].isdisjoint(allowed)
+
     def select_first(self, order: Sequence[GatewayMember]) -> int:
         """Return the preferred first owner. Some gateway must be live and not leaving."""
         return order[0].incarnation if order[0].incarnation in self._usable else self._select_peer(order[0], order)

@@ -165,7 +165,7 @@ class ClaimCoordinator:
         if (deployment := state.epoch.find_deployment(pipeline)) is None:
             return None
         graph, ownership = state.record.graphs[deployment.graph_digest], state.epoch.find_ownership(pipeline)
-        draft = OwnershipDraft(ownership, graph.window_ms, now.wall)
+        draft = OwnershipDraft(ownership, graph.window_ms, now.wall, state.epoch.connector_shards)
         releases = [item for item in releases if item.catalog_digest == deployment.catalog_digest]
         for release in releases:
             foreign = (group.sources for group in ownership.groups if release.owner not in group.owners)

@@ -1,12 +1,13 @@
 """Computes a pipeline's owners and fences from a round's releases, claims and answers. Reads no clock."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from functools import reduce
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
+from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.epoch.membership import LEASE_MS
 from ridethrough.model.epoch.owners import SHARDED_HTTP, Fence, InputKey, InputKind, OwnerGroup, Ownership
 from ridethrough.transport.messages import Claim
@@ -30,12 +31,12 @@ def list_group_owners(ownership: Ownership, group: OwnerGroup, sources: BitMap) 
 
 
 def _merge_groups(groups: Iterable[OwnerGroup]) -> tuple[OwnerGroup, ...]:
-    merged: dict[tuple[InputKey, tuple[int, ...]], OwnerGroup] = {}
+    merged: dict[tuple[InputKey, tuple[int, ...], tuple[int, ...]], OwnerGroup] = {}
     for group in groups:
         if group.sources and (group.owners or group.input == SHARDED_HTTP):
-            other = merged.get(key := (group.input, group.owners), group)
+            other = merged.get(key := (group.input, group.owners, group.shards), group)
             (sources := group.sources | other.sources).run_optimize()
-            merged[key] = OwnerGroup(group.input, sources, group.owners, max(group.max_lead_ms, other.max_lead_ms))
+            merged[key] = replace(group, sources=sources, max_lead_ms=max(group.max_lead_ms, other.max_lead_ms))
     return tuple(merged.values())
 
 
@@ -61,8 +62,11 @@ def _merge_fences(fences: Iterable[Fence]) -> tuple[Fence, ...]:
 class OwnershipDraft:
     """`ownership` is the result of the calls so far."""
 
-    def __init__(self, ownership: Ownership, window_ms: int, wall_time: float) -> None:
+    def __init__(
+        self, ownership: Ownership, window_ms: int, wall_time: float, shards: Sequence[ConnectorShard] = ()
+    ) -> None:
         self.ownership = ownership
+        self._shards = shards
         self._now_ns = int(wall_time * 1e9)
         self._max_sealed_ns = self._now_ns + (MAX_LEAD_MS + window_ms) * 10**6  # a leaf refuses later windows
 
@@ -81,13 +85,16 @@ class OwnershipDraft:
 
     def prune_replicas(self, dead: Collection[int]) -> None:
         """Remove the `dead` owners from each group that has another one."""
-        groups, fences = [], []
-        for group in self.ownership.groups:
-            owners = tuple(owner for owner in group.owners if owner not in dead) or group.owners
-            groups.append(replace(group, owners=owners))
-            if owners != group.owners:
-                fences.append(self._create_silent_fence(group, group.sources))
-        self._update(groups, fences)
+        self.replace_groups(
+            replace(group, owners=tuple(owner for owner in group.owners if owner not in dead) or group.owners)
+            for group in self.ownership.groups
+        )
+
+    def replace_groups(self, groups: Iterable[OwnerGroup]) -> None:
+        """Adopt a successor of each group that has the same sources. An owner that it lacks counts as silent."""
+        pairs = list(zip(self.ownership.groups, groups, strict=True))
+        reduced = (old for old, new in pairs if not set(old.owners) <= set(new.owners))
+        self._update((new for _, new in pairs), [self._create_silent_fence(group, group.sources) for group in reduced])
 
     def grant_claim(self, claim: Claim, silent: Collection[int]) -> None:
         """The `silent` owners have not answered. One that was a group's only owner loses all of that group."""
@@ -97,7 +104,8 @@ class OwnershipDraft:
             taken = group.sources & claim.sources
             if is_compatible(group, claim):
                 joined = tuple(sorted({*group.owners, *owners}))
-                groups.append(OwnerGroup(claim.input, taken, joined, max(group.max_lead_ms, claim.max_lead_ms)))
+                max_lead_ms = max(group.max_lead_ms, claim.max_lead_ms)
+                groups += self._bind_shards(OwnerGroup(claim.input, taken, joined, max_lead_ms, group.shards), claim)
                 remaining = remaining - taken
             elif any(owner in silent for owner in list_group_owners(self.ownership, group, taken)):
                 taken = taken if group.input.is_shared else group.sources
@@ -105,7 +113,21 @@ class OwnershipDraft:
             if not (group.owners or is_compatible(group, claim)):
                 fences += [Fence(shard.sources & taken, 0, shard.start_ns) for shard in self.ownership.shards]
             groups.append(replace(group, sources=group.sources - taken))
-        self._update((*groups, OwnerGroup(claim.input, remaining, owners, claim.max_lead_ms)), fences)
+        groups += self._bind_shards(OwnerGroup(claim.input, remaining, owners, claim.max_lead_ms), claim)
+        self._update(groups, fences)
+
+    def _bind_shards(self, group: OwnerGroup, claim: Claim) -> list[OwnerGroup]:
+        """Split `group` by the shards that `claim` names. The claimant's other shards no longer carry those sources."""
+        if not (group.sources and claim.shards and claim.input.is_redundant):
+            return [group]
+        own = {shard.id for shard in self._shards if claim.owner in shard.owners}
+        parts, remainder = [], group.sources
+        for key, sources in claim.shards.items():
+            if remainder.intersect(sources):
+                shards = tuple(sorted({key, *(other for other in group.shards if other not in own)}))
+                parts.append(replace(group, sources=remainder & sources, shards=shards))
+                remainder = remainder - sources
+        return [*parts, replace(group, sources=remainder)]
 
     def _create_silent_fence(self, group: OwnerGroup, sources: BitMap) -> Fence:
         """An HTTP sender does not repeat what a gateway has acknowledged, unless it sends everything to each."""

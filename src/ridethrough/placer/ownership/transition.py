@@ -3,29 +3,23 @@
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
-from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import CauseKind
 from ridethrough.model.epoch.owners import SHARDED_HTTP, Fence, Ownership
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.placer.detection.membership import MembershipChange
-from ridethrough.placer.epochs.specification import PipelineVersion, Specification
+from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
+from ridethrough.placer.gateways.connector_division import divide_connectors
 from ridethrough.placer.gateways.planning import plan_gateways
-
-
-class _CatalogNames(msgspec.Struct):
-    source_names: list[str]
-
-
-def _decode_source_names(version: PipelineVersion) -> list[str]:
-    return decode_blob(version.catalog_blob.data, _CatalogNames).source_names
+from ridethrough.placer.gateways.rates import get_source_table
+from ridethrough.placer.ownership.grants import OwnershipDraft
+from ridethrough.placer.ownership.shard_groups import follow_shards
 
 
 class SourceMapper:
@@ -43,8 +37,10 @@ class SourceMapper:
         if not self.has_changed(pipeline):
             return sources
         if pipeline not in self._indices:
-            indices = {name: index for index, name in enumerate(_decode_source_names(self._current[pipeline]))}
-            names = _decode_source_names(self._previous[pipeline])
+            indices = {
+                name: index for index, name in enumerate(get_source_table(self._current[pipeline]).decode_names())
+            }
+            names = get_source_table(self._previous[pipeline]).decode_names()
             self._indices[pipeline] = np.array([indices.get(name, -1) for name in names], np.int64)
         mapped = self._indices[pipeline][convert_bitmap(sources)]
         return BitMap(convert_sources(mapped[mapped >= 0]))
@@ -81,7 +77,12 @@ def build_ownership_fields(
         return {}
     mapper, ownerships = SourceMapper(previous.specification, specification), {}
     now_ms, is_restore = int(wall_time * 1000), change.cause is CauseKind.RESTORE
-    plan = plan_gateways(previous.epoch, specification, change.gateways, number, now_ms, mapper.map_sources, is_restore)
+    shards = previous_shards = previous.epoch.connector_shards
+    if (connectors := specification.connectors).digest != previous.epoch.connector_digest:
+        shards = divide_connectors(connectors, specification.pipelines, previous.specification.connectors, shards)
+    plan = plan_gateways(
+        previous.epoch, specification, change.gateways, number, now_ms, mapper.map_sources, is_restore, shards
+    )
     for name, version in specification.pipelines.items():
         ownership = previous.epoch.find_ownership(name)
         if name in updated:
@@ -90,6 +91,10 @@ def build_ownership_fields(
             ownership = _remap_ownership(ownership, mapper, number)
         if ownership.shards != plan.shards[name] and any(group.input == SHARDED_HTTP for group in ownership.groups):
             ownership = replace(ownership, generation=number)  # a fence round must ask the new owners
+        if (groups := follow_shards(ownership.groups, previous_shards, plan.connector_shards)) != [*ownership.groups]:
+            draft = OwnershipDraft(ownership, version.graph.pipeline.window_ms, wall_time)
+            draft.replace_groups(groups)
+            ownership = replace(draft.ownership, generation=number)
         ownerships[name] = replace(
             ownership,
             fences=_remove_expired(ownership.fences, version.graph.pipeline, wall_time),
@@ -97,6 +102,8 @@ def build_ownership_fields(
         )
     return {
         "gateways": plan.gateways,
+        "connector_digest": connectors.digest,
+        "connector_shards": plan.connector_shards,
         "undeployed_shards": plan.undeployed_shards,
         "ownerships": tuple(item for item in ownerships.values() if item.generation or item.shards),
     }

@@ -1,6 +1,8 @@
 """The share of the sources' value that loses its gateways in an outage."""
 
 from collections.abc import Sequence
+from heapq import nlargest
+from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -10,18 +12,39 @@ from scipy.sparse import csr_array
 from ridethrough.model.arrays import FloatArray
 from ridethrough.model.inventory import Inventory
 
+_MAX_OUTAGE_COUNT = 1024
+
 
 class GatewayShard(msgspec.Struct, frozen=True):
     """Sources that enter through the same gateways. A gateway outside the inventory never fails."""
 
     owners: tuple[str, ...]  # the cluster of each
     shares: tuple[float, ...]  # of the value of each pipeline's sources
-    # If the placers replace lost owners: the clusters of all gateways. Until they do, any lost owner stops the shard.
-    replacements: tuple[str, ...] = ()
+    replacements: tuple[str, ...] = ()  # if the placers replace lost owners: the clusters of all possible ones
+    is_forwarded: bool = False  # until the placers replace a lost owner, the shard stops
 
 
 def create_equal_shards(clusters: Sequence[Sequence[str]], pipeline_count: int = 1) -> tuple[GatewayShard, ...]:
     return tuple(GatewayShard(tuple(item), (1 / len(clusters),) * pipeline_count) for item in clusters)
+
+
+def compute_outage_probability(inventory: Inventory, cluster_names: Sequence[str]) -> float:
+    """Return the probability that all of these clusters are down."""
+    clusters = [cluster for cluster in inventory.clusters if cluster.name in cluster_names]
+    if len(clusters) < len(set(cluster_names)):
+        return 0.0
+    risks = [(cluster.failure_probability, frozenset([cluster.name])) for cluster in clusters]
+    for domain in inventory.failure_domains:
+        if members := frozenset(cluster.name for cluster in clusters if domain.name in cluster.domains):
+            risks.append((domain.failure_probability, members))
+    outages = {frozenset[str](): 1.0}  # the probability of each set of clusters that are down
+    for probability, members in risks:
+        previous, outages = outages, {down: weight * (1 - probability) for down, weight in outages.items()}
+        for down, weight in previous.items():
+            outages[down | members] = outages.get(down | members, 0.0) + weight * probability
+        if len(outages) > _MAX_OUTAGE_COUNT:  # many pinned replicas; the rarest outages are neglected
+            outages = dict(nlargest(_MAX_OUTAGE_COUNT, outages.items(), key=itemgetter(1)))
+    return outages.get(frozenset(cluster_names), 0.0)
 
 
 class _HostSets(NamedTuple):
@@ -37,7 +60,7 @@ class GatewayLosses:
         self._shares = np.array([np.dot(shard.shares, pipeline_weights) for shard in shards]) / pipeline_weights.sum()
         self._owners = self._index_hosts([shard.owners for shard in shards])
         self._replacements = self._index_hosts([shard.replacements or shard.owners for shard in shards])
-        is_forwarded = np.array([bool(shard.replacements) for shard in shards], np.bool_)
+        is_forwarded = np.array([shard.is_forwarded for shard in shards], np.bool_)
         self._unreplaced = self._owners._replace(fatal_counts=np.where(is_forwarded, 1, self._owners.fatal_counts))
 
     def select_owner_columns(self, clusters: csr_array) -> csr_array:

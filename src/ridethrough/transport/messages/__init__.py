@@ -47,12 +47,15 @@ from ridethrough.transport.messages.delivery import (
 from ridethrough.transport.messages.epochs import CatalogReply, CatalogRequest, EpochUpdate, Watch
 from ridethrough.transport.messages.fleet_time import Bounds, TimeReply, TimeRequest
 from ridethrough.transport.messages.gateways import (
+    ConnectorReply,
+    ConnectorRequest,
     Forward,
     ForwardedReadings,
     ForwardReply,
     GatewayHeartbeat,
     GatewayProbe,
     GatewayRefusal,
+    InputReport,
     PartitionReport,
     SeenSources,
 )
@@ -98,6 +101,8 @@ __all__ = [
     "ClaimAcknowledgement",
     "ClaimRefusal",
     "Compressed",
+    "ConnectorReply",
+    "ConnectorRequest",
     "DataMessage",
     "DeliveryMessage",
     "Diagnosis",
@@ -114,6 +119,7 @@ __all__ = [
     "Grant",
     "Heartbeat",
     "Hello",
+    "InputReport",
     "LeafFenceReply",
     "LeafFenceRequest",
     "Leave",

@@ -22,6 +22,8 @@ class Claim(Message, frozen=True):
     input: InputKey
     sources: BitMap
     max_lead_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_LEAD_MS)] = 0
+    # Those of `sources` that each connector shard carries, by its ID.
+    shards: dict[int, BitMap] = msgspec.field(default_factory=dict)
 
 
 class ClaimAcknowledgement(Message, frozen=True):

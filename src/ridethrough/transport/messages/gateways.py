@@ -3,6 +3,7 @@
 import msgspec
 from pyroaring import BitMap
 
+from ridethrough.model.epoch.connectors import ShardReport
 from ridethrough.model.epoch.membership import GatewayMember
 from ridethrough.model.epoch.owners import Fence
 from ridethrough.transport.messages.base import Message
@@ -16,6 +17,24 @@ class GatewayHeartbeat(Message, frozen=True):
 
 class GatewayRefusal(Message, frozen=True):
     reason: str  # why it cannot become a member
+
+
+class InputReport(Message, frozen=True):
+    """From a member gateway to every placer, periodically. No text has an address."""
+
+    incarnation: int
+    connector_digest: bytes  # of the document that `shards` refers to
+    shards: dict[int, ShardReport]  # by ID
+    connector_problems: dict[str, str]  # by name; only the first ones
+    problems: tuple[str, ...]  # of the gateway's inputs, as in its health check
+
+
+class ConnectorRequest(Message, frozen=True):
+    digest: bytes
+
+
+class ConnectorReply(Message, frozen=True):
+    blob: bytes  # empty if this placer has not loaded that document
 
 
 class GatewayProbe(Message, frozen=True):

@@ -25,11 +25,14 @@ from ridethrough.transport.messages.delivery import (
 from ridethrough.transport.messages.epochs import CatalogReply, CatalogRequest, EpochUpdate, Watch
 from ridethrough.transport.messages.fleet_time import TimeReply, TimeRequest
 from ridethrough.transport.messages.gateways import (
+    ConnectorReply,
+    ConnectorRequest,
     Forward,
     ForwardReply,
     GatewayHeartbeat,
     GatewayProbe,
     GatewayRefusal,
+    InputReport,
     PartitionReport,
 )
 from ridethrough.transport.messages.liveness import (
@@ -64,7 +67,10 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
         *_ENDPOINT_MESSAGES,
     ),
     Role.READER: _SUBSCRIBER_MESSAGES,
-    Role.GATEWAY: (TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward, PartitionReport),
+    Role.GATEWAY: (
+        *(TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward, PartitionReport),
+        *(ConnectorRequest, InputReport),
+    ),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
 SELF_IDENTIFYING_MESSAGES = (Attach, Register, Heartbeat, Partials, StateRecords)
@@ -89,6 +95,7 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     ClaimRefusal,
     FenceRequest,
     LeafFenceReply,
+    ConnectorReply,
     GatewayRefusal,
     GatewayProbe,
     ForwardReply,

@@ -1,0 +1,158 @@
+"""Selects the gateways that own each connector shard. Pure functions.
+
+- A lost owner is replaced at once. A further replica is added only where it fits the capacity.
+- A planned step replaces one owner, once another has read the shard as completely. So it loses no window, and a device
+  never has more connections than `replicas`. A topic with one replica gains its new owner first.
+- A device with one replica loses its open window in any move, so it leaves only a draining or overloaded gateway.
+- While no gateway can reach a shard, it keeps its owners, because one of them may return.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from ridethrough.model.connectors import PmuConnector, ShardedConnector
+from ridethrough.model.epoch.connectors import ConnectorShard, ShardReport
+from ridethrough.model.epoch.membership import GatewayMember
+from ridethrough.placer.epochs.connector_version import ConnectorVersion
+from ridethrough.placer.gateways.preferences import GatewayPool
+
+REPORT_DELAY_MS = 1000  # after a shard's change, within which a report may describe an owner's earlier term
+MIN_IMBALANCE = 1.2  # of two gateways' utilizations, below which no shard moves between them
+
+ShardReports = Mapping[int, Mapping[int, ShardReport]]  # by owner and shard ID
+
+
+def has_one_connection(connector: ShardedConnector) -> bool:
+    return isinstance(connector, PmuConnector) and connector.replicas == 1
+
+
+class OwnerPlanner:
+    def __init__(self, pool: GatewayPool, version: ConnectorVersion, now_ms: int) -> None:
+        self.loads = Counter[int]()  # by incarnation
+        self._pool, self._version, self._now_ms = pool, version, now_ms
+        self._live = {item.incarnation: item for item in pool.members if item.incarnation}
+
+    def plan_owners(
+        self, shards: Sequence[ConnectorShard], reports: ShardReports | None = None
+    ) -> tuple[ConnectorShard, ...]:
+        """Return `shards` with their next owners. Planned steps need `reports`."""
+        planned = [self._remove_lost_owners(_measure_load(shard, reports or {})) for shard in shards]
+        for shard in planned:
+            self._add_load(shard, shard.owners, 1)
+        order = sorted(range(len(planned)), key=lambda index: -planned[index].load)
+        for position in range(max((self._version.get_template(shard).replicas for shard in shards), default=0)):
+            for index in order:  # every shard gets a first owner before a replica takes the capacity
+                if len(planned[index].owners) == position:
+                    planned[index] = self._add_owner(planned[index])
+        if reports is not None:
+            order.sort(key=lambda index: not any(map(self._is_draining, planned[index].owners)))
+            for index in order:
+                planned[index] = self._take_step(planned[index], reports)
+        return tuple(planned)
+
+    def list_candidates(self, shard: ConnectorShard) -> list[GatewayMember]:
+        """Return the gateways that can become owners. Drained ones count only if `shard` would have no owner."""
+        allowed = self._version.get_template(shard).allowed
+        staying = [item for item in self._live.values() if not item.is_leaving and self._pool.is_allowed(item, allowed)]
+        return [item for item in staying if not item.is_draining] or ([] if shard.owners else staying)
+
+    def _is_draining(self, owner: int) -> bool:
+        return owner in self._live and self._live[owner].is_draining
+
+    def _add_load(self, shard: ConnectorShard, owners: Sequence[int], sign: int) -> None:
+        for owner in owners:
+            self.loads[owner] += sign * max(shard.load, 1)
+
+    def _set_owners(self, shard: ConnectorShard, owners: Sequence[int]) -> ConnectorShard:
+        self._add_load(shard, shard.owners, -1)
+        self._add_load(shard, owners, 1)
+        changed_ms = shard.changed_ms if set(owners) <= set(shard.owners) else self._now_ms
+        return replace(shard, owners=tuple(owners), changed_ms=changed_ms)
+
+    def _get_utilization(self, member: GatewayMember, added: ConnectorShard | None = None) -> float:
+        return (self.loads[member.incarnation] + (max(added.load, 1) if added else 0)) / member.capacity
+
+    def _count_shared_domains(self, member: GatewayMember, owners: Sequence[int]) -> int:
+        return sum(self._pool.count_shared_domains(member, self._live[owner]) for owner in owners)
+
+    def _remove_lost_owners(self, shard: ConnectorShard) -> ConnectorShard:
+        connector = self._version.get_template(shard)
+        live = (self._live[owner] for owner in shard.owners if owner in self._live)
+        owners = tuple(item.incarnation for item in live if self._pool.is_allowed(item, connector.allowed))
+        if has_one_connection(connector):  # its `replicas` may have been higher
+            owners = owners[:1]
+        if owners == shard.owners or not (owners or self.list_candidates(replace(shard, owners=()))):
+            return shard
+        return replace(shard, owners=owners)
+
+    def _select_owner(self, shard: ConnectorShard, staying: Sequence[int], must_fit: bool) -> GatewayMember | None:
+        def rank_candidate(item: GatewayMember) -> tuple[bool, int, float]:
+            utilization = self._get_utilization(item, shard)
+            return utilization > 1, self._count_shared_domains(item, staying), utilization
+
+        candidates = (item for item in self.list_candidates(shard) if item.incarnation not in shard.owners)
+        best = min(candidates, key=rank_candidate, default=None)
+        return None if best is None or (must_fit and self._get_utilization(best, shard) > 1) else best
+
+    def _add_owner(self, shard: ConnectorShard) -> ConnectorShard:
+        if len(shard.owners) >= self._version.get_template(shard).replicas or self._has_lost_owner(shard):
+            return shard
+        member = self._select_owner(shard, shard.owners, must_fit=bool(shard.owners))
+        return self._set_owners(shard, (*shard.owners, member.incarnation)) if member else shard
+
+    def _has_lost_owner(self, shard: ConnectorShard) -> bool:
+        return not self._live.keys() >= set(shard.owners)
+
+    def _take_step(self, shard: ConnectorShard, reports: ShardReports) -> ConnectorShard:
+        if self._now_ms < shard.changed_ms + REPORT_DELAY_MS or self._has_lost_owner(shard):
+            return shard
+        connector, members = self._version.get_template(shard), [self._live[owner] for owner in shard.owners]
+        for member in sorted(members, key=lambda item: (not item.is_draining, -self._get_utilization(item))):
+            staying = [owner for owner in shard.owners if owner != member.incarnation]
+            if staying and not _is_dispensable(shard, member.incarnation, reports):
+                if member.is_draining:
+                    break
+                continue
+            if len(staying) >= connector.replicas:
+                return self._set_owners(shard, staying)
+            successor = self._select_owner(shard, staying, must_fit=bool(staying) or not member.is_draining)
+            if successor and (member.is_draining or self._is_improvement(shard, member, successor, staying)):
+                needs_overlap = not staying and not has_one_connection(connector)
+                return self._set_owners(shard, (*(shard.owners if needs_overlap else staying), successor.incarnation))
+            if member.is_leaving or (member.is_draining and not all(map(self._is_draining, staying))):
+                return self._set_owners(shard, staying)
+        return shard
+
+    def _is_improvement(
+        self, shard: ConnectorShard, member: GatewayMember, successor: GatewayMember, staying: Sequence[int]
+    ) -> bool:
+        """`successor` has the capacity for `shard`."""
+        utilization = self._get_utilization(member)
+        if utilization > 1 or has_one_connection(self._version.get_template(shard)):
+            return utilization > 1 and shard.load > 0
+        if gain := self._count_shared_domains(member, staying) - self._count_shared_domains(successor, staying):
+            return gain > 0
+        is_imbalanced = utilization > MIN_IMBALANCE * self._get_utilization(successor)
+        # A move must leave a margin, or the noise in the measured loads would reverse it.
+        margin = max(shard.load, 1) / member.capacity / 4
+        return is_imbalanced and shard.load > 0 and self._get_utilization(successor, shard) < utilization - margin
+
+
+def _list_reports(shard: ConnectorShard, reports: ShardReports) -> dict[int, ShardReport]:
+    return {owner: reports[owner][shard.id] for owner in shard.owners if shard.id in reports.get(owner, ())}
+
+
+def _measure_load(shard: ConnectorShard, reports: ShardReports) -> ConnectorShard:
+    """An owner that lacks a part of the shard gives only a lower bound."""
+    own = _list_reports(shard, reports).values()
+    lower_bounds = [shard.load] if all(item.pending_count for item in own) else []
+    return replace(shard, load=max([*lower_bounds, *(item.load for item in own)]))
+
+
+def _is_dispensable(shard: ConnectorShard, owner: int, reports: ShardReports) -> bool:
+    """Whether another owner has read `shard` at least as completely."""
+    counts = {key: report.pending_count for key, report in _list_reports(shard, reports).items()}
+    own_count = counts.pop(owner, 0)
+    return min(counts.values(), default=own_count + 1) <= own_count
