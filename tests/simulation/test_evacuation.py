@@ -82,7 +82,9 @@ def test_the_smallest_slow_group_leaves_in_one_epoch_and_returns_in_one(prefixes
         assert list_evacuated(cluster) == [expected_target]
         restore_speed(cluster)
         cluster.scheduler.run_for(12.0)
-        assert observation.list_causes() == [CauseKind.EVACUATION, CauseKind.JOIN]
+        causes = observation.list_causes()  # the rebalance after the return may have a preparation
+        assert causes[:2] == [CauseKind.EVACUATION, CauseKind.JOIN] and causes[2:] in ([], [CauseKind.PREPARATION])
+        assert observation.count_epochs() <= 4
         assert not list_evacuated(cluster) and observation.compute_loss() == 0
 
     run_script(slow_group, **FLEET)
@@ -196,7 +198,7 @@ def test_the_rest_of_a_partly_evacuated_domain_does_not_wait_for_the_interval(mo
         report_late_links(cluster, cluster.producers, list_workers(cluster, "c1"), 3.0)
         assert "c1" not in list_evacuated(cluster)
 
-    monkeypatch.setattr("ridethrough.placer.detection.evacuation.EVACUATION_INTERVAL", 30.0)
+    monkeypatch.setattr("ridethrough.placer.detection.eviction.EVICTION_INTERVAL", 30.0)
     run_script(send_reports, producer_mode="split", **FLEET)
 
 

@@ -106,7 +106,6 @@ def test_workers_are_removed_within_10_seconds_while_a_bare_majority_keeps_resta
 
 
 SHORT_DEADLINE_FLEET = FLEET | {"cluster_sizes": (1,) * 6, "deadline_ms": 500, "quantum": 0.005, "utilization": 0.6}
-OPEN_H17 = pytest.mark.xfail(reason="H17: repeated stalls extend the timeout", raises=AssertionError, strict=True)
 
 
 def find_root_worker(cluster):
@@ -114,7 +113,7 @@ def find_root_worker(cluster):
     return cluster.network.hosts[epoch.format_worker_name(epoch.operator_slots[0])]
 
 
-@pytest.mark.parametrize(("stall_seconds", "stall_count"), [(0.0, 1), (0.4, 1), pytest.param(0.4, 2, marks=OPEN_H17)])
+@pytest.mark.parametrize(("stall_seconds", "stall_count"), [(0.0, 1), (0.4, 1), (0.4, 2)])
 def test_the_silent_failure_of_one_worker_loses_no_window_with_a_deadline_of_500_ms(stall_seconds, stall_count):
     losses = []
 

@@ -22,7 +22,9 @@ def test_no_covered_window_lacks_or_repeats_an_acknowledged_reading(first_seed):
 
 
 def expect_failure(seed, retry_timeout, reason):
-    return pytest.param(seed, retry_timeout, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+    """It is not strict: any change in the number of messages changes a seed's events, which can hide an open defect."""
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
+    return pytest.param(seed, retry_timeout, marks=mark)
 
 
 SLOW_FAILOVER = "a partition between two gateways' domains costs coverage for longer than 2 s"

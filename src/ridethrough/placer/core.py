@@ -13,10 +13,10 @@ from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.placers import Placer
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.detection.clock import TICK_INTERVAL, ObserverClock
-from ridethrough.placer.detection.detector import STARTUP_GRACE_PERIOD, FailureDetector
+from ridethrough.placer.detection.detector import FailureDetector
 from ridethrough.placer.detection.detours import DetourTable
 from ridethrough.placer.detection.membership import MembershipChange
-from ridethrough.placer.detection.startup import StartupGuard
+from ridethrough.placer.detection.startup import STARTUP_GRACE_PERIOD, StartupGuard
 from ridethrough.placer.election.elector import Election
 from ridethrough.placer.election.heartbeats import HeartbeatSender
 from ridethrough.placer.election.leadership import Leadership
@@ -215,7 +215,7 @@ class PlacerCore:
             case messages.LinkReport():
                 sender = self.detector.get_incarnation(link) or link
                 self.detours.record_report(sender, message, now.monotonic)
-                self.reconciler.late_links.record_report(sender, message, now.monotonic)
+                self.reconciler.eviction.late_links.record_report(sender, message, now.monotonic)
             case messages.PathProbeResult():
                 self.reconciler.verifier.record_result(link, message)
             case messages.Watch():
@@ -291,7 +291,8 @@ class PlacerCore:
         if self._clock.is_slow:  # a commit takes many iterations of the event loop
             self._leadership.record_impairment(now.monotonic)
             self._leadership.resign_if_exposed(self.feed.number)
-            self.detector.end_grace_period(now.monotonic)
+            # On its clock the grace period takes minutes, and its vote may be needed.
+            self.detector.shorten_grace_period(math.inf, now.monotonic)
         is_busy = self._tasks.is_running("load") or self._tasks.is_running("prepare")
         self._leadership.can_repair = number > 0 and self._startup.permits_repairs and self.evidence.report.has_quorum
         self._leadership.update_leader(number, self.detector.probe_timeout, is_busy, now.monotonic)

@@ -1,6 +1,6 @@
 """Decides which epoch the leader commits next, or why it withholds one. Performs no I/O and reads no clock.
 
-In order of urgency: a repair, the supersession of an epoch that the store lacks, an evacuation, a join, an adjustment
+In order of urgency: a repair, the supersession of an epoch that the store lacks, an eviction, a join, an adjustment
 of standbys and measured demands, a rebalance. Times are on the observer clock.
 """
 
@@ -14,12 +14,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.model.arrays import IntArray
-from ridethrough.model.epoch import CauseKind, Epoch, Symptom
+from ridethrough.model.epoch import CauseKind, Epoch
 from ridethrough.model.reports.operator_report import REPORT_INTERVAL
-from ridethrough.placer.detection.admission import EVACUATED, Admission
+from ridethrough.placer.detection.admission import EVICTED, Admission
 from ridethrough.placer.detection.data_paths import LateLinks, PathVerifier
 from ridethrough.placer.detection.detector import FailureDetector
-from ridethrough.placer.detection.evacuation import EvacuationPolicy, explain_lateness
+from ridethrough.placer.detection.eviction import EvictionPolicy
+from ridethrough.placer.detection.groups import explain_lateness
 from ridethrough.placer.detection.membership import MembershipChange, MembershipPolicy
 from ridethrough.placer.election.leadership import Leadership
 from ridethrough.placer.epochs.controller import Controller
@@ -38,7 +39,6 @@ FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch 
 REGISTRATION_TIMEOUT = 2.0  # a placer that a joining worker has not reached by then cannot admit it
 OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded workers have no CPU time for
 MAX_REBALANCE_DELAY = 60.0  # by an overload, a slow worker or a detoured link
-REFUSED_EVACUATION_INTERVAL = 2.0
 WITHHOLDING_REPORT_DELAY = 0.5
 STANDBY_CHECK_DELAY = 1.5  # after an epoch, so that copying states does not compete with its replay
 DEMAND_CHECK_INTERVAL = REPORT_INTERVAL
@@ -86,25 +86,24 @@ class Reconciler:
         self.membership = MembershipPolicy()
         self.gateways = GatewayPolicy(gateway_detector)
         self.verifier = PathVerifier(detector)
-        self.late_links = LateLinks()
+        self.eviction = EvictionPolicy(detector, self.verifier)
         self.admission = Admission(detector, self.verifier, self.membership.was_removed)
         self._controller = controller
         self._detector = detector
         self._leadership = leadership
         self._tasks = tasks
-        self._evacuation = EvacuationPolicy()
-        self._withheld_repair, self._withheld_evacuation = Withholding("a repair"), Withholding("an evacuation")
+        self._withheld_repair, self._withheld_eviction = Withholding("a repair"), Withholding("an evacuation")
         self._rebalance_stop = np.zeros(1, dtype=np.uint8)
         self._rebalance_time = math.inf
-        self._overload_time = self._refusal_time = -math.inf
+        self._overload_time = -math.inf
         self._registered_time = 0.0
         self._state: State | None = None
         self._placement: tuple[IntArray, IntArray] | None = None  # the clusters and demands of the last state
         self._standby_check_time = self._demand_check_time = math.inf
 
     def create_diagnosis(self) -> Diagnosis:
-        withheld = (item.description for item in (self._withheld_repair, self._withheld_evacuation))
-        refusals = ((key.name, reason) for key, reason in self.admission.refusals.items() if reason != EVACUATED)
+        withheld = (item.description for item in (self._withheld_repair, self._withheld_eviction))
+        refusals = ((key.name, reason) for key, reason in self.admission.refusals.items() if reason != EVICTED)
         return Diagnosis(tuple(filter(None, withheld)), dict(islice(refusals, MAX_LISTED_REFUSALS)))
 
     def record_epoch(self, epoch: Epoch, now: Instant) -> None:
@@ -117,7 +116,7 @@ class Reconciler:
         self.verifier.discard_results(previous_members ^ self._detector.members)
         if epoch.cause_kind is not CauseKind.OWNERSHIP:  # those have their own pacing, and must not delay a repair
             self.membership.record_epoch(len(self._detector.members), now.monotonic)
-        self._evacuation.record_epoch(epoch, now.monotonic)
+        self.eviction.record_epoch(epoch, now.monotonic)
 
     def record_state(self, state: State, now: float) -> None:
         previous, self._state = self._state, state
@@ -157,7 +156,7 @@ class Reconciler:
         """Start the most urgent epoch that is no repair. `blocking_reason` is why this placer may commit none."""
         members = self._detector.members
         self.verifier.remove_expired(now.monotonic)
-        self.late_links.remove_expired(now.monotonic)
+        self.eviction.late_links.remove_expired(now.monotonic)
         self.membership.update_joins(agreed.joined, self._detector.get_identity, state.shed_count > 0, now.monotonic)
         if not self.membership.has_unknown_candidates:
             self._registered_time = now.monotonic
@@ -165,16 +164,16 @@ class Reconciler:
             self._leadership.record_impairment(now.monotonic)
         if blocking_reason is not None:
             self.admission.refusals = {}
-            self.late_links = LateLinks()  # the reports may be of an outage that this placer has missed
-            self._withheld_evacuation.set_reason(None, now.monotonic)
+            self.eviction.late_links = LateLinks()  # the reports may be of an outage that this placer has missed
+            self._withheld_eviction.set_reason(None, now.monotonic)
             return
         candidates = [item for item in self.membership.list_candidates() if item.incarnation not in members]
-        self.verifier.lacks_coverage = state.shed_count > 0 or self.late_links.has_isolated_client
+        self.verifier.lacks_coverage = state.shed_count > 0 or self.eviction.late_links.has_isolated_client
         self.admission.review_candidates(candidates, state, self._controller.settings.workers_per_cluster, agreed, now)
         if self._tasks.is_ready("commit", now) and (change := self.gateways.select_change(state, agreed, now)):
             self._start_commit(change, now)
         is_busy = not self._tasks.is_ready("commit", now) or self.membership.is_rate_limited(now.monotonic)
-        if is_busy or self._evacuate_slow_members(state, agreed, now) or not agreed.failed.isdisjoint(members):
+        if is_busy or self._evict_slow_members(state, agreed, now) or not agreed.failed.isdisjoint(members):
             return
         admissible = [item for item in candidates if item not in self.admission.refusals]
         if join := self.membership.select_joins(
@@ -216,30 +215,13 @@ class Reconciler:
             return change
         if self._detector.leaving_members.issuperset(change.failed):
             return replace(change, cause=CauseKind.LEAVE)
-        if is_prepared or now.monotonic < self._refusal_time + REFUSED_EVACUATION_INTERVAL:
-            return change
-        return self._evacuation.extend_repair(state, change, late, members, now)
+        return change if is_prepared else self.eviction.extend_repair(state, change, late, now)
 
-    def _evacuate_slow_members(self, state: State, agreed: Votes, now: Instant) -> bool:
+    def _evict_slow_members(self, state: State, agreed: Votes, now: Instant) -> bool:
         """Return whether a commit has started."""
-        detector, members = self._detector, self._detector.members
-        ends = self.late_links.list_ends(members, now.monotonic) - agreed.failed
-        unreachable = {
-            identity.incarnation
-            for identity in filter(None, map(detector.get_identity, sorted(ends)))
-            if self.verifier.check_unreachable(identity, now.monotonic)
-        }
-        culprits = self.late_links.find_culprits(members, unreachable)
-        symptoms = {key: Symptom.STALLED if detector.is_stalled(key) else Symptom.SLOW for key in agreed.slow & members}
-        for incarnation in (key for key, is_confirmed in culprits.items() if is_confirmed):
-            symptoms[incarnation] = Symptom.UNREACHABLE if incarnation in unreachable else Symptom.LATE_LINKS
-        reason = None
-        if symptoms and now.monotonic >= self._refusal_time + REFUSED_EVACUATION_INTERVAL:
-            late = (agreed.late & members).union(culprits)
-            reason = self._start_commit(self._evacuation.select_evacuation(state, symptoms, late, members, now), now)
-        if symptoms and now.monotonic < self._refusal_time + 2 * REFUSED_EVACUATION_INTERVAL:
-            reason = "it would shed more value than it saves"
-        self._withheld_evacuation.set_reason(reason, now.monotonic)
+        change = self.eviction.select_eviction(state, agreed, now)
+        reason = None if change is None else self._start_commit(change, now)
+        self._withheld_eviction.set_reason(reason, now.monotonic)
         return self._tasks.is_running("commit")
 
     def _is_adjustment_due(self, state: State, now: float) -> bool:
@@ -263,10 +245,10 @@ class Reconciler:
             self._rebalance_time = math.inf
 
     def _is_rebalance_due(self, agreed: Votes, now: float) -> bool:
-        if self._detector.latency.is_overloaded or agreed.slow:  # the return of a slow worker would undo the rebalance
+        if self._detector.timeouts.is_overloaded or agreed.slow or self.admission.expects_join:  # which would undo it
             self._overload_time = now
         # Each new link across a partial partition would need a timeout to find its detour.
-        overload_end_time = max(self._overload_time, self.late_links.detour_time) + OVERLOAD_QUIET_PERIOD
+        overload_end_time = max(self._overload_time, self.eviction.late_links.detour_time) + OVERLOAD_QUIET_PERIOD
         return now >= self._rebalance_time and now >= min(overload_end_time, self._rebalance_time + MAX_REBALANCE_DELAY)
 
     def _start_commit(self, change: MembershipChange | str, now: Instant) -> str:
@@ -279,8 +261,8 @@ class Reconciler:
         async def commit_change() -> None:
             if not change.evacuations:
                 await self._controller.apply_membership(change)
-            elif not await self._controller.evacuate_workers(change):
-                self._refusal_time = now.monotonic
+            elif not await self._controller.evict_workers(change):
+                self.eviction.record_refusal(now.monotonic)
 
         if change.cause is not CauseKind.OWNERSHIP:
             self._rebalance_stop[0] = 1

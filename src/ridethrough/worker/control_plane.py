@@ -15,7 +15,7 @@ from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Instant, Link, Network, NodeFailure
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker.catalogs import CatalogProxy
-from ridethrough.worker.path_probe import PathProber, TrafficMeter
+from ridethrough.worker.path_probe import CpuMeter, PathProber, TrafficMeter
 from ridethrough.worker.relay import Relay
 
 logger = logging.getLogger(__name__)
@@ -42,6 +42,7 @@ class ControlPlane:
         self.feed = EpochFeed()
         self.placer_links = LinkPool(network, self._register_worker)
         self.next_heartbeat_time = -math.inf  # other periodic work can share this wake-up
+        self.cpu_meter = CpuMeter()
         self._identity = identity
         self._placer_addresses, self._keychain = placer_addresses, network.keychain
         self._activate_epoch, self._is_idle = activate_epoch, is_idle
@@ -74,6 +75,7 @@ class ControlPlane:
         if operator_reports and not self._relay_links.send(self._heartbeat_address, operator_reports):
             self.placer_links.broadcast(operator_reports)
         self._traffic.record_total(byte_count, self._is_idle(), now.monotonic)
+        self.cpu_meter.measure_cores(now.monotonic)
 
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
         match message:
@@ -86,8 +88,7 @@ class ControlPlane:
             case messages.OperatorReports() if message.incarnation == self._relay.get_incarnation(link):
                 self.placer_links.broadcast(message)
             case messages.Probe():
-                timer_delay = median_low(self._timer_delays)
-                link.send(messages.ProbeReply(message.sequence, self.feed.number, timer_delay, self._traffic.byte_rate))
+                self._answer_probe(link, message, now)
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.PathProbeRequest() if self.placer_links.get_address(link):
                 self._prober.start_probe(link, message, now.monotonic)
@@ -132,6 +133,10 @@ class ControlPlane:
         self.next_heartbeat_time = now.find_next_multiple(interval, self._heartbeat_offset)
         self._relay_links.send(self._heartbeat_address, messages.Heartbeat(self._identity.incarnation, interval))
         self._timer_delays.append(timer_delay)
+
+    def _answer_probe(self, link: Link, probe: messages.Probe, now: Instant) -> None:
+        load = self._traffic.byte_rate, self.cpu_meter.measure_cores(now.monotonic), self.cpu_meter.core_count
+        link.send(messages.ProbeReply(probe.sequence, self.feed.number, median_low(self._timer_delays), *load))
 
     def _register_worker(self, address: str, link: Link) -> None:
         link.send(self._identity)

@@ -1,6 +1,7 @@
-"""Probes another worker's data path for a placer, and measures this worker's own traffic. Performs no I/O."""
+"""Probes another worker's data path for a placer, and measures this worker's own load. Performs no I/O."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ridethrough.model.decay import DecayingValue
@@ -8,6 +9,7 @@ from ridethrough.transport.messages import PATH_PROBE_TIMEOUT, PathProbe, PathPr
 from ridethrough.transport.node import Link, Network
 
 TRAFFIC_HALF_LIFE = 15.0
+CPU_HALF_LIFE = 0.5  # an overload must show before it makes this worker slow
 
 
 @dataclass(frozen=True)
@@ -67,3 +69,21 @@ class TrafficMeter:
             self._bytes.add_amount(byte_count - self._previous[0], now)
             self._seconds.add_amount(now - self._previous[1], now)
         self._previous = (byte_count, now)
+
+
+class CpuMeter:
+    """The recent mean of this process's CPU time per second. The driver sets the public attributes."""
+
+    def __init__(self) -> None:
+        self.read_cpu_seconds: Callable[[], float] = float
+        self.core_count = 1
+        self._cores = 0.0
+        self._previous: tuple[float, float] | None = None  # CPU seconds and time
+
+    def measure_cores(self, now: float) -> float:
+        cpu_seconds = self.read_cpu_seconds()
+        if self._previous is not None and (elapsed := now - self._previous[1]) > 0:
+            weight = 1 - math.pow(0.5, elapsed / CPU_HALF_LIFE)
+            self._cores += weight * ((cpu_seconds - self._previous[0]) / elapsed - self._cores)
+        self._previous = (cpu_seconds, now)
+        return self._cores

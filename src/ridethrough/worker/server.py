@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import time
 
 from ridethrough.model.config import split_address
@@ -50,6 +51,8 @@ def run_worker(config: WorkerConfig) -> None:
         launcher = ForkLauncher(network.schedule_advance)
         core = WorkerCore(identity, [placer.address for placer in config.placers], network, launcher)
         core.count_bytes = lambda: network.byte_count
+        core.control.cpu_meter.read_cpu_seconds = time.process_time
+        core.control.cpu_meter.core_count = len(os.sched_getaffinity(0))
         network.start(core)
         logger.info("started", extra={"address": identity.address, "incarnation": identity.incarnation})
         async with contextlib.AsyncExitStack() as stack:

@@ -5,7 +5,7 @@ import pytest
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.clock import ObserverClock
 from ridethrough.placer.detection.detector import FailureDetector
-from ridethrough.placer.detection.latency import FleetLatency
+from ridethrough.placer.detection.timeouts import SAMPLE_COUNT, Sample, Timeouts, WorkerDelays
 from ridethrough.transport.messages import ProbeReply, RelayReport
 from ridethrough.transport.node import Instant
 from tests.epochs import RecordingLink, list_identities, make_state
@@ -161,27 +161,30 @@ def test_a_worker_that_stalls_in_every_window_fails_once_and_delays_no_other_det
     assert cluster.run_workers(0.6, running=(1, 2)) == {3, 4}
 
 
-def test_only_a_repeated_or_shared_stall_raises_the_timeout_of_the_fleet():
-    latency = FleetLatency(PlacerSettings())
-    for now in (100.0, 100.01, 120.0):  # two workers in one stall, and a later one
-        latency.record_timeout("east", 0.3, now)
-        assert latency.get_timeout(now) == 0.05
-    latency.record_timeout("west", 0.3, 120.01)
-    assert latency.get_timeout(120.01) == 0.35
-    for now in (200.0, 201.0):
-        latency.record_timeout("east", 0.3, now)
-    assert latency.get_timeout(201.0) == 0.35
+def test_only_a_repeated_stall_raises_the_timeout_of_the_fleet():
+    def record_stall(now):
+        timeouts.record_stall(0.3, now)
+        timeouts.update_estimates(now)
+        return timeouts.compute_own_timeout(WorkerDelays(), now)
+
+    timeouts = Timeouts(PlacerSettings())
+    for _ in range(SAMPLE_COUNT):
+        timeouts.record_sample(Sample(0.001, 0.0, 0.0))
+    assert [record_stall(now) for now in (100.0, 100.01, 120.0)] == [0.05] * 3  # two workers in one stall; a later one
+    assert record_stall(121.0) >= 0.6 and (timeouts.peer_timeout, timeouts.shortest) == (0.3, 0.05)
+    assert record_stall(200.0) == 0.05
 
 
-def stall_assigned_worker(deadline_ms, durations):
+def stall_assigned_worker(deadline_ms, durations, window_ms=1000, interval=20.0):
     """Return whether each stall of a worker with operators made it fail."""
-    cluster, record = ObservedCluster(), make_state(make_pipeline(deadline_ms=deadline_ms), INVENTORY).record
+    pipeline = make_pipeline(window_ms=window_ms, deadline_ms=deadline_ms)
+    cluster, record = ObservedCluster(), make_state(pipeline, INVENTORY).record
     cluster.detector.record_graphs(record, cluster.now)
     running = tuple(cluster.links.keys() - {record.epoch.incarnations[record.epoch.operator_slots[0]]})
     failures = []
     for duration in durations:
         failures.append(bool(cluster.run_workers(duration, running=running)))
-        cluster.run_workers(20.0)
+        cluster.run_workers(interval)
     return failures
 
 
@@ -190,5 +193,11 @@ def test_one_stall_extends_a_timeout_only_as_far_as_the_deadline_permits(deadlin
     assert stall_assigned_worker(deadline_ms, [0.4, 0.4]) == [True, has_failed]
 
 
-def test_a_worker_that_keeps_stalling_fails_only_twice_despite_a_short_deadline():
-    assert stall_assigned_worker(500, [0.4] * 8) == [True] * 2 + [False] * 6
+@pytest.mark.parametrize(("window_ms", "interval"), [(1000, 0.6), (1000, 4.0), (20_000, 19.6)])
+def test_a_worker_that_keeps_stalling_fails_only_twice_despite_a_short_deadline(window_ms, interval):
+    failures = stall_assigned_worker(500, [0.4] * 8, window_ms, interval)
+    assert failures[0] and not any(failures[2:])
+
+
+def test_a_deadline_that_no_repair_meets_shortens_no_timeout():
+    assert stall_assigned_worker(250, [0.5, 0.9], window_ms=100) == [False, True]

@@ -20,6 +20,8 @@ from ridethrough.transport.node import Instant, Link, Network
 
 
 class SubscriberCore:
+    reports_links = True
+
     def __init__(self, placer_addresses: Sequence[str], pipeline: str, network: Network) -> None:
         self.pipeline = pipeline
         self.follower = EpochFollower(placer_addresses, pipeline, network)
@@ -69,7 +71,7 @@ class SubscriberCore:
         self._release_results(now.wall)
         if now.monotonic >= self._link_update_time:
             self._update_links(now.monotonic)
-        if report := self._endpoint.collect_report(now.monotonic):
+        if (report := self._endpoint.collect_report(now.monotonic)) and self.reports_links:
             self.follower.placer_links.broadcast(replace(report, client_kind="subscriber"))
         return min(
             now.monotonic + min(max(self._next_release_time - now.wall, 1e-4), LINK_REPORT_INTERVAL),

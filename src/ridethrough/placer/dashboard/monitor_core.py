@@ -35,6 +35,8 @@ def select_outputs(record: EpochRecord) -> dict[str, dict[str, int]]:
 
 
 class PipelineMonitor(SubscriberCore):
+    reports_links = False  # the placers' dashboards would be witnesses enough to evict a worker
+
     def __init__(
         self, placer_address: str, pipeline: str, trackers: Mapping[str, OutputTracker], network: Network
     ) -> None:

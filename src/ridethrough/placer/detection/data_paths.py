@@ -8,15 +8,13 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from ridethrough.placer.detection.detector import FailureDetector
+from ridethrough.placer.detection.suspicion import Suspicion
 from ridethrough.transport.messages import PATH_PROBE_TIMEOUT, LinkReport, PathProbeRequest, PathProbeResult, Register
 from ridethrough.transport.node import Link
 
-RESULT_LIFETIME = 5.0
-PROBER_SAMPLE_SIZE = 16
-MIN_LINK_DELAY = 0.25  # longer than a detour takes
-MIN_LASTING_DELAY = 0.45  # longer than a lost packet takes
-REPORT_LIFETIME = 1.2  # a link may carry frames only once per window
-MIN_LATE_SECONDS = 1.7  # so a link must have that delay in three windows in a row
+RESULT_LIFETIME = 5.0  # of a path probe, which loads two workers
+PROBER_SAMPLE_SIZE = 16  # almost surely includes a third cluster
+MIN_LINK_DELAY = 0.25  # longer than an alternate route takes
 
 
 class PathState(Enum):
@@ -108,45 +106,48 @@ class LateLinks:
 
     def __init__(self) -> None:
         self.detour_time = -math.inf  # of the latest report of a detoured link
-        self._reports: dict[int | Link, tuple[Collection[int], int, float]] = {}  # targets, peer count and time
-        self._periods: dict[tuple[int | Link, int], tuple[float, float]] = {}  # of MIN_LASTING_DELAY, by link
+        self._links: dict[int | Link, dict[int, Suspicion]] = {}  # the late ones, by witness and target
+        self._peer_counts: dict[int | Link, int] = {}
 
     def record_report(self, witness: int | Link, report: LinkReport, now: float) -> None:
         if report.detoured:
             self.detour_time = now
-        if targets := [target for target, delay in report.delays.items() if delay >= MIN_LINK_DELAY]:
-            self._reports[witness] = (targets, report.peer_count, now)
-        for target in targets:
-            if report.delays[target] >= MIN_LASTING_DELAY:
-                self._periods[witness, target] = (self._periods.get((witness, target), (now, now))[0], now)
+        for target, delay in report.delays.items():
+            if delay >= MIN_LINK_DELAY:
+                self._links.setdefault(witness, {}).setdefault(target, Suspicion()).record_lateness(delay, now)
+                self._peer_counts[witness] = report.peer_count
 
     def remove_expired(self, now: float) -> None:
-        self._reports = {key: report for key, report in self._reports.items() if now < report[2] + REPORT_LIFETIME}
-        self._periods = {key: period for key, period in self._periods.items() if now < period[1] + REPORT_LIFETIME}
+        for witness, links in list(self._links.items()):
+            self._links[witness] = {target: item for target, item in links.items() if item.get_score(now)}
+            if not self._links[witness]:
+                del self._links[witness], self._peer_counts[witness]
 
     @property
     def has_isolated_client(self) -> bool:
         """Whether a client finds all of its peers late."""
-        reports = (report for witness, report in self._reports.items() if not isinstance(witness, int))
-        return any(len(targets) >= peer_count for targets, peer_count, _ in reports)
+        return any(
+            not isinstance(key, int) and len(self._links[key]) >= count for key, count in self._peer_counts.items()
+        )
 
-    def list_ends(self, members: frozenset[int], now: float) -> frozenset[int]:
+    def list_ends(self, members: frozenset[int]) -> frozenset[int]:
         """Return the members at either end of a late link."""
         ends: set[int | Link] = set()
-        for witness, (targets, _, _) in self._reports.items():
+        for witness, targets in self._links.items():
             if (witness in members or not isinstance(witness, int)) and not members.isdisjoint(targets):
                 ends.update(targets, [witness])
         return members.intersection(ends)
 
-    def find_culprits(self, members: frozenset[int], unreachable: Collection[int]) -> Mapping[int, bool]:
+    def find_culprits(self, members: frozenset[int], unreachable: Collection[int], now: float) -> Mapping[int, bool]:
         """Return the members at which two or more late links meet, and whether that is confirmed.
 
-        Failed path probes, of one of `unreachable`, count as a link and confirm it. So do two links that have each
-        lasted MIN_LATE_SECONDS. A client that finds most of its peers late is no witness: the fault may be its own.
+        Failed path probes, of one of `unreachable`, count as a link and confirm it. So do two slow links.
+        A client that finds most of its peers late is no witness: the fault may be its own.
         """
         links: list[tuple[int, ...]] = [(target,) for target in unreachable]
-        lasting_links = []
-        for witness, (targets, peer_count, _) in self._reports.items():
+        slow_links = []
+        for witness, targets in self._links.items():
+            peer_count = self._peer_counts[witness]
             for target in filter(members.__contains__, targets):
                 if isinstance(witness, int) and witness in members:
                     links.append((target, witness))
@@ -154,10 +155,9 @@ class LateLinks:
                     links.append((target,))
                 else:
                     continue
-                start_time, end_time = self._periods.get((witness, target), (0.0, 0.0))
-                if end_time - start_time >= MIN_LATE_SECONDS:
-                    lasting_links.append(links[-1])
-        confirmed = {*unreachable, *_find_common_ends(lasting_links)}
+                if targets[target].is_slow(now):
+                    slow_links.append(links[-1])
+        confirmed = {*unreachable, *_find_common_ends(slow_links)}
         return {key: key in confirmed for key in _find_common_ends(links)}
 
 

@@ -1,8 +1,8 @@
 """One placer's view of which workers are alive. Performs no I/O and reads no clock.
 
 A worker is alive while a relay's recent report names it. Once none does, the placer probes it on its own idle link.
-It has failed if that link is closed, or if the probe times out. A closed link needs no timeout, and dead relays
-are not a dead cluster. A report counts only for the members of its sender's cluster.
+It has failed if that link is closed, or if the probe times out, alone or with its group. A closed link needs no
+timeout, and dead relays are not a dead cluster. A report counts only for the members of its sender's cluster.
 """
 
 import heapq
@@ -10,30 +10,23 @@ import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
-from ridethrough.model.epoch import CauseKind, Epoch, EpochRecord
+from ridethrough.model.epoch import Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.detection.deadlines import compute_timeout_limit
-from ridethrough.placer.detection.groups import list_failure_groups, select_failed_with_group
-from ridethrough.placer.detection.latency import OUTAGE_ROUND_TRIP, STALL_FACTOR, FleetLatency, WorkerLatency
+from ridethrough.placer.detection.cpu_load import CpuLoads
+from ridethrough.placer.detection.groups import FailureGroups, Silence
 from ridethrough.placer.detection.loading import MAX_LOADING_SECONDS, LoadingPeriods
+from ridethrough.placer.detection.startup import GracePeriod
+from ridethrough.placer.detection.suspicion import Suspicion
+from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, SAFETY_FACTOR, Timeouts, WorkerDelays
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Probe, ProbeReply, Register, RelayReport, Votes
-from ridethrough.transport.node import Instant, Link
+from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Link
 
-STARTUP_GRACE_PERIOD = 5.0  # for workers to reconnect to a placer that has just started
-GRACE_EXTENSION = 1.0  # after each of them, because thousands of handshakes take longer than the period
-MAJORITY_GRACE_PERIOD = 1.25  # replaces both once most have connected; it exceeds the longest reconnection backoff
-MEMBER_POLL_INTERVAL = 0.1
-CANDIDATE_POLL_INTERVAL = 0.25  # for workers that the epoch does not name
-MAX_POLL_RATE = 1000  # probes per second
+POLL_INTERVAL = 0.1  # between probes of an unreported or late worker; about a heartbeat's interval
+MAX_POLL_RATE = 1000  # probes per second, which cost a tenth of a core
+SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the fleet
 # Sending and counting votes takes time in proportion to their number, so many votes are updated less often.
-MAX_UNDELAYED_VOTES = 250
-DELAY_PER_VOTE = 25e-6
-PROBE_RETRY_INTERVAL = 2.5
-SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the round trip
-STALLED_DELAY = 0.15  # of a slow worker whose results would be late too
-LATENESS_VOTE_INTERVAL = 0.2
-MISSED_REPORT_FACTOR = 1.6
-MAX_REPORT_EXTENSION = 0.1  # of the report timeout, just after an epoch
+MAX_UNDELAYED_VOTES, DELAY_PER_VOTE = 250, 25e-6
+MISSED_REPORT_FACTOR = 1.6  # of a report's timeout over its interval; an expired report only starts probes
 
 
 class Liveness(Enum):
@@ -49,13 +42,15 @@ class _Worker:
     identity: Register | None = None
     link: Link | None = None
     liveness: Liveness = Liveness.FAILED
-    latency: WorkerLatency = field(default_factory=WorkerLatency)
+    delays: WorkerDelays = field(default_factory=WorkerDelays)
+    suspicion: Suspicion = field(default_factory=Suspicion)
     byte_rate: int = 0
     report_count: int = 0  # of the current reports that name it
     probe: tuple[int, float] | None = None  # the unanswered probe's sequence number and time
     is_outage_probe: bool = False  # `probe` was sent after its failure, so the reply measures only the outage
     has_timed_out: bool = False  # `probe` has caused its failure
     is_sampled: bool = False  # its next reply counts towards the fleet's median
+    is_stalled: bool = False  # its latest late reply had twice the limit's delay
     check_time: float = math.inf
 
     @property
@@ -70,11 +65,11 @@ class FailureDetector:
         self.members: frozenset[int] = frozenset()
         self.suspects: set[int] = set()  # of the members, as is the next
         self.leaving_members: set[int] = set()
-        self.latency = FleetLatency(settings)
+        self.timeouts = Timeouts(settings)
         self.report_time = 0.0  # of the latest report
         self._epoch: Epoch | None = None
-        self._record: EpochRecord | None = None
-        self._timeout_limits: dict[int, float] = {}  # by incarnation; filled on demand
+        self._grace = GracePeriod()
+        self._cpu_loads = CpuLoads()
         self._loading = LoadingPeriods()
         self._workers: dict[int, _Worker] = {}
         self._workers_by_link: dict[Link, _Worker] = {}
@@ -87,25 +82,21 @@ class FailureDetector:
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
         self._failed: set[int] = set()
-        self._overdue: set[int] = set()  # the suspects that only their own earlier stalls keep from having failed
-        self._groups: list[frozenset[int]] = []  # filled on demand
+        self._overdue: dict[int, Silence] = {}  # the suspects that have passed the shortest timeout
+        self._groups: FailureGroups | None = None  # of `_epoch`; built on demand
         self._joined: set[int] = set()
         self._votes = Votes()
         self._are_votes_stale = False
         self._time = self._next_vote_time = self._next_lateness_time = 0.0
         self._relay_addresses: dict[str, tuple[str, ...]] = {}
-        self._cluster_members: dict[int, frozenset[int]] = {}  # by the incarnation of one of them; filled on demand
         self._probe_count = 0
-        self._grace_end_time = STARTUP_GRACE_PERIOD
-        self._is_grace_shortened = False
-        self._registration_time = 0.0  # when the latest worker first connected to this process
         self._sample_queue: list[int] = []
         self._next_sample_time = 0.0
         self._silent_clusters: dict[str, int] = {}  # nothing has arrived from them since this member went unreported
 
     @property
     def probe_timeout(self) -> float:
-        return self.latency.get_timeout(self._time)
+        return self.timeouts.peer_timeout
 
     @property
     def next_report_deadline(self) -> float:
@@ -148,17 +139,33 @@ class FailureDetector:
         return self._workers[incarnation].byte_rate if incarnation in self._workers else 0
 
     def is_stalled(self, incarnation: int) -> bool:
+        """Whether it keeps answering so late that its results would be late too."""
         worker = self._late_workers.get(incarnation)
-        return worker is not None and worker.latency.score > 1 and worker.latency.mean_delay >= STALLED_DELAY
+        return worker is not None and worker.suspicion.is_repeated and worker.is_stalled
+
+    def is_busy(self, incarnation: int) -> bool:
+        """Whether the workers' own CPU use on its host explains any lateness."""
+        identity = self.get_identity(incarnation)
+        return identity is not None and self._cpu_loads.is_busy(identity)
+
+    def list_overdue_workers(self) -> frozenset[int]:
+        """Return the late members that are silent past their shortest timeout, unless an epoch explains that."""
+        overdue = (key for key, item in self._overdue.items() if not self._is_activating(item.start_time))
+        return frozenset(filter(self._late_workers.__contains__, overdue))
 
     def list_responsive_workers(self) -> list[Register]:
         """Return the connected workers that are neither suspect nor late."""
         workers = (item for item in self._workers_by_link.values() if item.liveness is Liveness.ALIVE)
-        return [item.identity for item in workers if item.identity and not item.latency.score]
+        return [item.identity for item in workers if item.identity and item.incarnation not in self._late_workers]
+
+    def sample_worker(self, incarnation: int, now: Instant) -> None:
+        """Probe a reported worker, to learn its present delay and load."""
+        if (worker := self._workers.get(incarnation)) and worker.report_count and worker.probe is None:
+            self._send_probe(worker, now)
 
     def record_graphs(self, record: EpochRecord, now: Instant) -> None:
         """Call this before `set_epoch`."""
-        self._record, self._timeout_limits = record, {}
+        self.timeouts.set_graphs(record.graphs.values())
         self._loading.record_epoch(record, self.members, now.monotonic)
 
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
@@ -166,19 +173,18 @@ class FailureDetector:
         self.members = previous if members == previous else members  # caches compare an identical set in constant time
         if self._epoch is None or self._epoch.placement != epoch.placement:  # otherwise no worker has work to do
             self._epoch_time = now.monotonic
-        self._epoch, self._relay_addresses, self._cluster_members, self._groups = epoch, {}, {}, []
+        self._epoch, self._relay_addresses, self._groups = epoch, {}, None
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
         self._next_vote_time = 0.0
-        if not previous and now.monotonic < self._grace_end_time:
-            self._extend_grace_period()
+        if not previous:
+            self._grace.extend_period(len(self.members), len(self._workers_by_link), now.monotonic)
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
         for incarnation in previous ^ self.members:
             if incarnation not in self._workers:
                 self._workers[incarnation] = _Worker(incarnation, liveness=Liveness.ALIVE)
                 self._unreported.add(incarnation)
             worker = self._workers[incarnation]
-            worker.latency.is_evacuated = incarnation in previous and epoch.cause_kind is CauseKind.EVACUATION
             self._set_alive(worker, worker.is_alive)
         for incarnation in self._unreported & self.members:  # the next probe tells them their new relays
             self._schedule_check(self._workers[incarnation], now.monotonic)
@@ -189,23 +195,17 @@ class FailureDetector:
             self._workers_by_link.pop(worker.link, None)
         self._workers_by_link[link] = worker
         may_be_member = self._epoch is None or worker.incarnation in self.members
-        if worker.identity is None and may_be_member and now.monotonic < self._grace_end_time:
-            self._registration_time = now.monotonic
-            self._extend_grace_period()
+        if worker.identity is None and may_be_member:
+            self._grace.record_registration(len(self.members), len(self._workers_by_link), now.monotonic)
         worker.identity, worker.link, worker.probe = worker.identity or identity, link, None
         if not worker.report_count:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
 
-    def end_grace_period(self, now: float) -> None:
-        """For a placer that keeps stalling: on its clock the period takes minutes, and its vote may be needed."""
-        self.shorten_grace_period(math.inf, now)
-
     def shorten_grace_period(self, seconds: float, now: float) -> None:
-        if seconds > 0 and now < self._grace_end_time:
-            self._registration_time -= seconds
-            self._grace_end_time = max(self._grace_end_time - seconds, now)
-            self._is_grace_shortened = True
+        if self._grace.shorten_period(seconds, now):
+            for incarnation in self._unreported:
+                self._schedule_check(self._workers[incarnation], now)
 
     def record_leave(self, link: Link) -> None:
         if worker := self._workers_by_link.get(link):
@@ -215,7 +215,7 @@ class FailureDetector:
 
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
         is_activating = self._is_activating(now.monotonic)  # probes would add to the workers' load
-        extension = min(self._report_timeout, MAX_REPORT_EXTENSION) if is_activating else 0
+        extension = min(self._report_timeout, POLL_INTERVAL) if is_activating else 0
         self.report_time = now.monotonic
         self._report_deadlines.pop(link, None)
         self._report_deadlines[link] = now.monotonic + self._report_timeout + extension
@@ -230,30 +230,26 @@ class FailureDetector:
         if worker is None or worker.probe is None or worker.probe[0] != reply.sequence:
             return
         sent_time, worker.probe, worker.byte_rate = worker.probe[1], None, reply.byte_rate
-        if now.monotonic - sent_time < OUTAGE_ROUND_TRIP and sent_time >= self._loading.get_end_time(
-            worker.incarnation
-        ):
-            self._record_round_trip(worker, sent_time, reply.timer_delay, now.monotonic)
+        if worker.identity is not None:
+            self._cpu_loads.record_reply(worker.identity, reply)
+        if now.monotonic - sent_time < MAX_TIMEOUT and sent_time >= self._loading.get_end_time(worker.incarnation):
+            self._record_round_trip(worker, now.monotonic - sent_time, reply.timer_delay, now.monotonic)
         self._set_cluster_silent(worker, False)
-        if not worker.report_count or worker.latency.score:
+        if not worker.report_count or worker.incarnation in self._late_workers:
             self._set_alive(worker, True)
-            interval = MEMBER_POLL_INTERVAL if worker.incarnation in self.members else CANDIDATE_POLL_INTERVAL
-            polled_count = max(len(self._unreported) - len(self._failed), len(self._late_workers))
-            self._schedule_check(worker, now.monotonic + max(interval, polled_count / MAX_POLL_RATE))
+            self._schedule_check(worker, now.monotonic + self._compute_poll_interval(worker))
 
     def handle_close(self, link: Link, now: Instant) -> None:
         if self._report_deadlines.pop(link, None) is not None:
             self._replace_report(link, frozenset(), now)
         if worker := self._workers_by_link.pop(link, None):
             worker.link = worker.probe = None
+            if worker.identity is not None:
+                self._cpu_loads.remove_worker(worker.identity)
             self._check_worker(worker, now)
 
     def advance(self, now: Instant) -> None:
         self._time = now.monotonic
-        if self._is_grace_shortened and now.monotonic >= self._grace_end_time:  # before the scheduled checks
-            self._is_grace_shortened = False
-            for incarnation in self._unreported:
-                self._schedule_check(self._workers[incarnation], now.monotonic)
         while self.next_report_deadline <= now.monotonic:
             link = next(iter(self._report_deadlines))
             del self._report_deadlines[link]
@@ -264,68 +260,57 @@ class FailureDetector:
             if worker is not None and worker.check_time == check_time:
                 worker.check_time = math.inf
                 self._check_worker(worker, now)
-        if self._overdue and self._failed:
-            self._fail_silent_groups(now)
+        if self._overdue:
+            groups, ceiling = self._get_groups(), self.timeouts.ceiling
+            for incarnation in sorted(groups.select_silent(self._failed, self._overdue, ceiling, now.monotonic)):
+                self._fail_worker(self._workers[incarnation], now.monotonic)
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
         if now.monotonic >= self._next_lateness_time:
-            self._next_lateness_time = now.monotonic + LATENESS_VOTE_INTERVAL
-            self._update_lateness_votes()
+            self._next_lateness_time = now.monotonic + POLL_INTERVAL
+            self.timeouts.update_estimates(now.monotonic)
+            self._update_lateness_votes(now.monotonic)
+
+    def _get_groups(self) -> FailureGroups:
+        assert self._epoch is not None
+        self._groups = self._groups or FailureGroups(self._epoch)
+        return self._groups
 
     def _list_neighbors(self, incarnation: int) -> frozenset[int]:
         """Return the members of the cluster of which `incarnation` is a member."""
-        if (epoch := self._epoch) and incarnation in self.members and incarnation not in self._cluster_members:
-            slots = epoch.get_cluster_slots(epoch.find_cluster(epoch.find_slot(incarnation) or 0))
-            members = frozenset(epoch.incarnations[slots].tolist()) - {0}
-            self._cluster_members |= dict.fromkeys(members, members)
-        return self._cluster_members.get(incarnation, frozenset())
+        return self._get_groups().clusters[incarnation] if incarnation in self.members else frozenset()
 
-    def _fail_silent_groups(self, now: Instant) -> None:
-        """A worker's own stalls do not explain the silence of its whole cluster or domain."""
-        assert self._epoch is not None
-        self._groups = self._groups or list_failure_groups(self._epoch)
-        for incarnation in sorted(select_failed_with_group(self._groups, self._failed, self._overdue)):
-            self._set_alive(self._workers[incarnation], False)
+    def _compute_poll_interval(self, worker: _Worker) -> float:
+        polled_count = max(len(self._unreported) - len(self._failed), len(self._late_workers))
+        interval = POLL_INTERVAL if worker.incarnation in self.members else 2 * POLL_INTERVAL
+        return max(interval, polled_count / MAX_POLL_RATE)
 
-    def _record_round_trip(self, worker: _Worker, sent_time: float, timer_delay: float, now: float) -> None:
-        self._record_stall(worker, now - sent_time, now)
-        sample = worker.latency.measure_delay(now - sent_time, timer_delay)
+    def _record_round_trip(self, worker: _Worker, round_trip: float, timer_delay: float, now: float) -> None:
+        sample = worker.delays.record_reply(round_trip, timer_delay, now)
         if worker.is_sampled:
             worker.is_sampled = False
-            self.latency.record_sample(sample)
-        if not (worker.latency.score or worker.is_outage_probe or self._is_activating(sent_time)):
-            if worker.has_timed_out and worker.identity is not None:
-                self.latency.record_timeout(worker.identity.cluster, now - sent_time, now)
-            else:
-                self.latency.record_round_trip(now - sent_time, now)
-        worker.latency.record_delay(sample.delay, self.latency.get_delay_limit(), now)
-        if worker.latency.score:
+            self.timeouts.record_sample(sample)
+        # The stalls of a worker that is known to be late say nothing about the others, unless they made it fail.
+        is_typical = worker.incarnation in self.members and worker.incarnation not in self._late_workers
+        if worker.has_timed_out or (is_typical and not worker.is_outage_probe):
+            self.timeouts.record_stall(sample.delay, now)
+            if worker.has_timed_out:
+                self._next_lateness_time = now
+        # A late worker must meet half of the limit, or a delay near it would flap.
+        if sample.delay > (limit := self.timeouts.delay_limit) / (2 if worker.incarnation in self._late_workers else 1):
+            worker.suspicion.record_lateness(sample.delay + self._compute_poll_interval(worker), now)
+            worker.is_stalled = sample.delay > SAFETY_FACTOR * limit
             self._late_workers[worker.incarnation] = worker
             if not worker.is_alive:  # the vote for its return must not precede the vote that it is late
                 self._next_lateness_time = now
 
-    def _record_stall(self, worker: _Worker, round_trip: float, now: float) -> None:
-        """A worker that stalls briefly in every window would otherwise be removed and readmitted each time."""
-        min_timeout, limit = worker.latency.min_timeout, 2 * self.latency.max_timeout
-        is_repeated = self.probe_timeout < min(round_trip, min_timeout.get_value(now))
-        if worker.has_timed_out and round_trip < limit:
-            worker.latency.keeps_stalling = round_trip < min_timeout.get_value(now)
-        if (worker.has_timed_out or is_repeated) and round_trip < limit:
-            min_timeout.record_peak(min(STALL_FACTOR * round_trip, limit), now)
-
-    def _update_lateness_votes(self) -> None:
+    def _update_lateness_votes(self, now: float) -> None:
         workers = self._late_workers = {
-            key: item for key, item in self._late_workers.items() if item.latency.score and item.link
+            key: item for key, item in self._late_workers.items() if item.suspicion.get_score(now) and item.link
         }
-        votes = frozenset(workers), frozenset(key for key, item in workers.items() if item.latency.is_slow)
+        votes = frozenset(workers), frozenset(key for key, item in workers.items() if item.suspicion.is_slow(now))
         if votes != self._lateness_votes:
             self._lateness_votes, self._are_votes_stale = votes, True
-
-    def _extend_grace_period(self) -> None:
-        if 0 < len(self.members) < 2 * len(self._workers_by_link):
-            self._grace_end_time = self._registration_time + MAJORITY_GRACE_PERIOD
-        else:
-            self._grace_end_time = max(self._grace_end_time, self._registration_time + GRACE_EXTENSION)
 
     def _set_cluster_silent(self, worker: _Worker, is_silent: bool) -> None:
         if worker.identity is not None and is_silent:
@@ -338,8 +323,7 @@ class FailureDetector:
         self._sample_queue = self._sample_queue or sorted(self.members or self._workers)
         if self._sample_queue and (worker := self._workers.get(self._sample_queue.pop())):
             worker.is_sampled = True
-            if worker.report_count and worker.probe is None:
-                self._send_probe(worker, now)
+            self.sample_worker(worker.incarnation, now)
 
     def _replace_report(self, link: Link, current: frozenset[int], now: Instant) -> None:
         previous = self._reports.pop(link, frozenset())
@@ -360,53 +344,52 @@ class FailureDetector:
 
     def _check_worker(self, worker: _Worker, now: Instant) -> None:
         if worker.report_count:
-            if worker.latency.score and worker.probe is None:
+            if worker.incarnation in self._late_workers and worker.probe is None:
                 self._send_probe(worker, now)
             return
         if worker.link is None:
-            if worker.identity is None and now.monotonic < self._grace_end_time:
-                self._schedule_check(worker, min(self._grace_end_time, now.monotonic + GRACE_EXTENSION))
+            if worker.identity is None and now.monotonic < self._grace.end_time:
+                self._schedule_check(worker, self._grace.find_check_time(now.monotonic))
             else:
                 self._set_alive(worker, False)
             return
         sent_time = worker.probe[1] if worker.probe else now.monotonic
-        if worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + PROBE_RETRY_INTERVAL):
+        if worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + CONNECT_TIMEOUT):
             self._send_probe(worker, now)
             sent_time = now.monotonic
-        loading_end_time = min(self._loading.get_end_time(worker.incarnation), sent_time + MAX_LOADING_SECONDS)
-        deadline = max(sent_time + self._compute_timeout(worker, sent_time), loading_end_time)
-        if worker.is_alive and now.monotonic < deadline:
-            worker.liveness = Liveness.SUSPECT
-            if worker.incarnation in self.members:
-                self.suspects.add(worker.incarnation)
-                fleet_deadline = max(sent_time + self._compute_fleet_timeout(sent_time), loading_end_time)
-                if now.monotonic < fleet_deadline:
-                    deadline = min(deadline, fleet_deadline)
-                elif worker.latency.score <= 1:
-                    self._overdue.add(worker.incarnation)
-            self._schedule_check(worker, deadline)
-        else:
-            worker.has_timed_out |= worker.is_alive
-            self._set_alive(worker, False)
-            self._schedule_check(worker, max(sent_time + PROBE_RETRY_INTERVAL, now.monotonic))
+        shortest, timeout = self._compute_timeouts(worker, sent_time)
+        if not worker.is_alive or now.monotonic >= sent_time + timeout:
+            self._fail_worker(worker, now.monotonic)
+            return
+        worker.liveness = Liveness.SUSPECT
+        is_overdue = now.monotonic >= sent_time + shortest
+        if worker.incarnation in self.members:
+            self.suspects.add(worker.incarnation)
+            if is_overdue:
+                self._overdue[worker.incarnation] = Silence(sent_time, timeout)
+        self._schedule_check(worker, sent_time + (timeout if is_overdue else shortest))
+
+    def _fail_worker(self, worker: _Worker, now: float) -> None:
+        """The probe is repeated in case it was lost, once its reply would show no more than an outage."""
+        worker.has_timed_out |= worker.is_alive
+        self._set_alive(worker, False)
+        self._schedule_check(worker, max(worker.probe[1] + CONNECT_TIMEOUT, now) if worker.probe else now)
 
     def _is_activating(self, time: float) -> bool:
         return 0 <= time - self._epoch_time < ACTIVATION_PERIOD
 
-    def _compute_fleet_timeout(self, sent_time: float) -> float:
-        return self.latency.max_timeout if self._is_activating(sent_time) else self.probe_timeout
-
-    def _compute_timeout(self, worker: _Worker, sent_time: float) -> float:
-        if worker.latency.score > 1:  # an evacuation removes its whole group, whereas timeouts would take many epochs
-            return 2 * self.latency.max_timeout
-        is_urgent = worker.incarnation in self.members and not worker.latency.score
-        timeout = self._compute_fleet_timeout(sent_time) if is_urgent else self.latency.max_timeout
-        own_timeout = worker.latency.min_timeout.get_value(self._time)
-        if own_timeout > timeout and self._record is not None and not worker.latency.keeps_stalling:
-            if worker.incarnation not in self._timeout_limits:
-                self._timeout_limits[worker.incarnation] = compute_timeout_limit(self._record, worker.incarnation)
-            own_timeout = min(own_timeout, self._timeout_limits[worker.incarnation])
-        return max(timeout, own_timeout)
+    def _compute_timeouts(self, worker: _Worker, sent_time: float) -> tuple[float, float]:
+        """Return the least silence with which `worker` can fail together with its group, and alone."""
+        timeouts, is_late = self.timeouts, worker.incarnation in self._late_workers
+        shortest = timeouts.shortest
+        if is_late and worker.suspicion.is_repeated:
+            shortest = timeouts.late_timeout
+        elif is_late or worker.incarnation not in self.members or self._is_activating(sent_time):
+            shortest = timeouts.ceiling
+        shortest = max(shortest, min(self._loading.get_end_time(worker.incarnation) - sent_time, MAX_LOADING_SECONDS))
+        if self.is_busy(worker.incarnation):  # its removal would only move the overload
+            return shortest, max(shortest, MAX_TIMEOUT)
+        return shortest, max(shortest, timeouts.compute_own_timeout(worker.delays, self._time))
 
     def _send_probe(self, worker: _Worker, now: Instant) -> None:
         if worker.link is None or worker.identity is None:
@@ -432,7 +415,7 @@ class FailureDetector:
         if not is_alive and self.suspects == {incarnation}:  # no further vote is expected, so none is worth a delay
             self._next_vote_time = 0.0
         self.suspects.discard(incarnation)
-        self._overdue.discard(incarnation)
+        self._overdue.pop(incarnation, None)
         for votes, is_voted in ((self._failed, is_member and not is_alive), (self._joined, is_alive and not is_member)):
             if (incarnation in votes) != is_voted:
                 votes.symmetric_difference_update((incarnation,))

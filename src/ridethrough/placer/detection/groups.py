@@ -1,24 +1,88 @@
-"""The members of an epoch that fail together: those of one cluster, or of one failure domain."""
+"""Selects the workers, clusters and domains that have failed, from the suspicion of their members. Performs no I/O.
+
+Machines often stall alone, and rarely together. So the clusters of a silent group add up their evidence: each
+contributes its silence as a share of its own timeout, and the group has failed at a sum of 1. A single cluster
+therefore gets its whole timeout, and a domain of twelve fails at the shortest one. See journal/detection.md.
+"""
 
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Mapping, Set
+from itertools import pairwise
+from typing import NamedTuple
 
-import numpy as np
-
+from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import Epoch
+from ridethrough.placer.epochs.state import State
+from ridethrough.placer.planning.fleet import find_target_slots
+
+MAX_UNEXPLAINED_SHARE = 0.25  # of a domain's clusters that are not late, or of the other workers that are
 
 
-def list_failure_groups(epoch: Epoch) -> list[frozenset[int]]:
-    """Return the incarnations of each cluster and of each domain."""
-    clusters = [frozenset(part.tolist()) - {0} for part in np.split(epoch.incarnations, epoch.slot_offsets[1:-1])]
-    domains: dict[int, set[int]] = defaultdict(set)
-    for members, indices in zip(clusters, epoch.cluster_domains, strict=False):  # empty in an epoch of release 0.1
-        for index in indices:
-            domains[index] |= members
-    return [*clusters, *map(frozenset, domains.values())]
+class Silence(NamedTuple):
+    """Of a worker whose probe has been unanswered for the shortest timeout."""
+
+    start_time: float
+    timeout: float  # its own
 
 
-def select_failed_with_group(groups: list[frozenset[int]], failed: Set[int], overdue: Set[int]) -> set[int]:
-    """Return those of `overdue` that are in a group with `failed` members, all of whose others are `overdue` too."""
-    silent = failed | overdue
-    return {key for group in groups if group <= silent and not group.isdisjoint(failed) for key in group & overdue}
+def split_clusters(epoch: Epoch, keys: IntArray) -> list[frozenset[int]]:
+    """Return the nonzero `keys` of each cluster's slots."""
+    values, offsets = keys.tolist(), epoch.slot_offsets.tolist()
+    return [frozenset(filter(None, values[start:stop])) for start, stop in pairwise(offsets)]
+
+
+class FailureGroups:
+    """The incarnations of an epoch's clusters and domains."""
+
+    def __init__(self, epoch: Epoch) -> None:
+        clusters = split_clusters(epoch, epoch.incarnations)
+        self.clusters = {key: members for members in clusters for key in members}  # by any of their members
+        self._domains: dict[int, list[frozenset[int]]] = defaultdict(list)
+        for members, indices in zip(clusters, epoch.cluster_domains, strict=False):  # empty in an epoch of release 0.1
+            for index in indices if members else ():
+                self._domains[index].append(members)
+
+    def select_silent(self, failed: Set[int], overdue: Mapping[int, Silence], ceiling: float, now: float) -> set[int]:
+        """Return those of `overdue` whose whole group has failed. No domain waits for longer than `ceiling`."""
+
+        def is_silent(members: frozenset[int]) -> bool:
+            return all(key in overdue or key in failed for key in members)
+
+        def compute_score(members: frozenset[int], max_timeout: float) -> float:
+            silences = (overdue.get(key) for key in members)
+            return max((now - item.start_time) / min(item.timeout, max_timeout) if item else 1.0 for item in silences)
+
+        silent = set(filter(is_silent, {self.clusters[key] for key in overdue}))
+        selected = {members for members in silent if not members.isdisjoint(failed)}
+        for clusters in self._domains.values() if silent else ():
+            if len(clusters) > 1 and all(members in silent or members <= failed for members in clusters):
+                scores = (compute_score(members, len(clusters) * ceiling) for members in clusters)
+                selected.update(clusters if sum(scores) >= 1 else ())
+        return {key for members in selected for key in members if key in overdue}
+
+
+def explain_lateness(state: State, slow: frozenset[int], late: frozenset[int]) -> dict[str, frozenset[int]]:
+    """Return the members of the smallest groups that together contain the `slow` members, by target.
+
+    A cluster or domain is chosen only if some of its members are `late`, and most are `late` or `slow`. A domain's
+    must be spread over its clusters. Evicted workers count as `late`, so a group does not leave piece by piece.
+    """
+    epoch, groups = state.epoch, {}
+    keys = epoch.incarnations.copy()  # an evicted slot gets a negative one
+    for item in epoch.evacuations:
+        for slot in find_target_slots(item.target, state.specification.inventory, epoch):
+            keys[slot] = keys[slot] or -1 - slot
+    evicted, clusters = frozenset(keys[keys < 0].tolist()), split_clusters(epoch, keys)
+    late, affected = late | evicted, late | evicted | slow
+    candidates: list[tuple[str, frozenset[int]]] = list(zip(epoch.cluster_names, clusters, strict=True))
+    for name, indices in state.domain_clusters.items():
+        live = [clusters[index] for index in indices if clusters[index]]
+        if sum(not affected.isdisjoint(members) for members in live) >= max((1 - MAX_UNEXPLAINED_SHARE) * len(live), 2):
+            candidates.append((name, frozenset().union(*live)))
+    for name, members in sorted(candidates, key=lambda item: (-len(item[1] & affected), len(item[1]))):
+        if 2 * len(members & affected) > len(members) and not (slow.isdisjoint(members) or late.isdisjoint(members)):
+            groups[name], slow, affected = members - evicted, slow - members, affected - members
+    for incarnation in sorted(slow):
+        slot = epoch.find_slot(incarnation) or 0
+        groups[f"worker:{epoch.format_worker_name(slot)}"] = frozenset({incarnation})
+    return groups

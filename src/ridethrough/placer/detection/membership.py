@@ -9,6 +9,7 @@ from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import CauseKind, Evacuation, RunningReplicas
 from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.detection.startup import RECONNECTION_PERIOD
+from ridethrough.placer.detection.timeouts import HISTORY_HALF_LIFE
 from ridethrough.placer.gateways.members import NO_GATEWAY_CHANGE, GatewayChange
 from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
@@ -30,7 +31,6 @@ JOIN_QUIET_PERIOD = 0.2
 MAX_JOIN_DELAY = 1.0
 BASE_READMISSION_BACKOFF = 0.5
 MAX_READMISSION_BACKOFF = 30.0
-FAILURE_SCORE_HALF_LIFE = 60.0
 BRIEF_OUTAGE = 1.0  # a process that answers again within this time was probably never down, and may end a shedding
 
 _Machine = tuple[str, int]  # cluster name and index
@@ -50,7 +50,7 @@ class MembershipChange:
 
 @dataclass(slots=True)
 class _FailureHistory:
-    count: DecayingValue = field(default_factory=lambda: DecayingValue(FAILURE_SCORE_HALF_LIFE))
+    count: DecayingValue = field(default_factory=lambda: DecayingValue(HISTORY_HALF_LIFE))
     incarnation: int = 0
 
 

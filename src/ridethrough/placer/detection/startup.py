@@ -1,4 +1,4 @@
-"""Decides when a started placer has heard enough workers to trust its store. Performs no I/O and reads no clock.
+"""Decides when a started placer may vote absent workers failed, and trust its store. Performs no I/O.
 
 The store may have been restored or rolled back, and only a worker that kept running holds a later epoch. A worker
 may report any number, so that epoch counts only once it has arrived with a placer's signature.
@@ -7,13 +7,44 @@ may report any number, so that epoch counts only once it has arrived with a plac
 import math
 from collections.abc import Iterable
 
-from ridethrough.placer.detection.detector import MAJORITY_GRACE_PERIOD, STARTUP_GRACE_PERIOD
 from ridethrough.transport.node import CONNECT_TIMEOUT, Link
 from ridethrough.transport.pool import MAX_BACKOFF
 
-REGISTRATION_ALLOWANCE = 0.25
+STARTUP_GRACE_PERIOD = 5.0  # for workers to reconnect to a placer that has just started
+MAJORITY_GRACE_PERIOD = MAX_BACKOFF + 0.25  # replaces it once most have: the longest backoff, and a handshake
 # Once one worker has reconnected after an outage, every running worker has within this time.
-RECONNECTION_PERIOD = CONNECT_TIMEOUT + MAX_BACKOFF + REGISTRATION_ALLOWANCE
+RECONNECTION_PERIOD = CONNECT_TIMEOUT + MAJORITY_GRACE_PERIOD
+
+
+class GracePeriod:
+    """While it lasts, a member that has not connected to this process is not voted failed."""
+
+    def __init__(self) -> None:
+        self.end_time = STARTUP_GRACE_PERIOD
+        self._registration_time = 0.0  # when the latest worker first connected
+
+    def find_check_time(self, now: float) -> float:
+        """Return a time before which only `shorten_period` can end the period."""
+        return min(self.end_time, now + MAX_BACKOFF)
+
+    def record_registration(self, member_count: int, connected_count: int, now: float) -> None:
+        self._registration_time = now
+        self.extend_period(member_count, connected_count, now)
+
+    def extend_period(self, member_count: int, connected_count: int, now: float) -> None:
+        """Thousands of handshakes take longer than the period, so it continues while workers keep connecting."""
+        if now < self.end_time and 0 < member_count < 2 * connected_count:
+            self.end_time = self._registration_time + MAJORITY_GRACE_PERIOD
+        elif now < self.end_time:
+            self.end_time = max(self.end_time, self._registration_time + MAX_BACKOFF)
+
+    def shorten_period(self, seconds: float, now: float) -> bool:
+        """Count `seconds` that the observer clock has omitted. Return whether that ends the period."""
+        if seconds <= 0 or now >= self.end_time:
+            return False
+        self._registration_time -= seconds
+        self.end_time = max(self.end_time - seconds, now)
+        return now >= self.end_time
 
 
 class StartupGuard:

@@ -20,7 +20,7 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.placers import PlacerSet
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.detection.evacuation import is_worthwhile
+from ridethrough.placer.detection.eviction import is_worthwhile
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, decode_connectors
 from ridethrough.placer.epochs.evidence import StoreEvidence
@@ -203,7 +203,7 @@ class Controller:
         wall_time = self._runtime.read_clock().wall
         await self._commit_state(base, partial(build_ownership_state, base, change, updated, wall_time=wall_time))
 
-    async def evacuate_workers(self, change: MembershipChange) -> bool:
+    async def evict_workers(self, change: MembershipChange) -> bool:
         """Return False, and commit nothing, if `change` would shed more value than it saves."""
         base = self.get_state()
         proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self.settings))

@@ -24,6 +24,10 @@ class Register(Message, frozen=True):
     def name(self) -> str:
         return f"{self.cluster}/{self.index}"
 
+    @property
+    def host(self) -> str:
+        return self.address.rpartition(":")[0]
+
 
 class Leave(Message, frozen=True):
     """A worker is shutting down and asks for its operators to be moved."""
@@ -61,6 +65,8 @@ class ProbeReply(Message, frozen=True):
     epoch: int
     timer_delay: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0  # the median of the worker's last timers
     byte_rate: Annotated[int, msgspec.Meta(ge=0)] = 0  # per second, sent and received, when it last had operators
+    cpu_cores: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0  # the process's recent CPU seconds per second
+    core_count: Annotated[int, msgspec.Meta(ge=1)] = 1  # on which it may run
 
 
 class PathProbeRequest(Message, frozen=True):
