@@ -44,6 +44,9 @@ class PlainKeychain:
         role, incarnation = proof.public_key.decode().split()
         return frozenset({Role(role)} if self.role == Role.WORKER else ()), int(incarnation)
 
+    def verify_client(self, proof, audience, payload):
+        return PlainKeychain().verify_proof(proof, audience, payload)
+
 
 class RecordingNetwork:
     def __init__(self):

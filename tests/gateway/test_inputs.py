@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -56,7 +56,7 @@ async def test_a_configured_input_is_a_problem_until_it_runs(monkeypatch, fault,
         placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:0", token_digests={}, pmus=pmus
     )
     client = SimpleNamespace(read_time=time.time, producer=open_producer, subscribe=None)
-    membership = SimpleNamespace(is_enabled=False, owner=1, probe=None)
+    membership = Mock(is_enabled=False, owner=1)
     registry = InputRegistry(client, config, GatewayMetrics(), membership, None)
     assert registry.list_problems() == []  # the pipeline is not deployed
     registry.update_pipelines({"grid"})

@@ -141,7 +141,6 @@ async def test_without_placers_a_lost_owner_stops_answers_but_not_a_redundant_se
         assert (status, report["accepted"]) == (200, len(SOURCES))
 
 
-@pytest.mark.xfail(reason="W4: only members unite the parts of a source", raises=AssertionError, strict=True)
 async def test_gateways_that_are_no_members_cover_no_part_of_a_balanced_source(cluster, tmp_path_factory):
     await deploy_pipeline(cluster, replace(make_pipeline("split", "ab"), deadline_ms=10_000))
     async with contextlib.AsyncExitStack() as stack:
@@ -153,7 +152,7 @@ async def test_gateways_that_are_no_members_cover_no_part_of_a_balanced_source(c
             await gateway.send_request("POST", path, encode_json(make_rows(start_ns + index, {"a": 1, "b": 1})))
         await post_window(first, "split", start_ns, {"a": 1, "b": 1})
         result = (await anext(events))[2]
-    assert summarize_metric(result)[0] == 2 * result["covered_count"]
+    assert (result["covered_count"], summarize_metric(result)[0]) == (2, 4)
 
 
 async def test_a_source_with_readings_of_one_input_refuses_the_others(cluster, gateways, tmp_path):

@@ -24,7 +24,6 @@ from ridethrough.gateway.config import (
     ArchiveConfig,
     GatewayConfig,
     IngestLimits,
-    PmuChannel,
     PmuConfig,
 )
 from ridethrough.gateway.connectors.c37118.frames import FrameType
@@ -35,6 +34,7 @@ from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.config import ClientConfig, load_config, write_config
+from ridethrough.model.connectors import PmuChannel
 from ridethrough.model.epoch.membership import LEASE_MS
 from ridethrough.model.pipeline import Source
 from ridethrough.testbed.hosting.ports import PortAllocator

@@ -48,19 +48,20 @@ class GatewayApplication:
         self._core = self._http = self._start_ns = None  # None while the pipeline is not deployed
         self._needs_advance = False
         network.keychain.placer_addresses = set(cluster.placer_addresses)
+        if not config.joins_cluster:
+            network.keychain.incarnation = derive_owner(process.host.name)
         self.membership = self._cores[network.keychain] = Membership(config, self._wrap_network(network.keychain))
-        self.membership.forwarder = Forwarder(self.membership) if config.joins_cluster else None
+        self.membership.forwarder = Forwarder(self.membership)
         self.membership.on_epoch.append(self._adopt_epoch)
         if config.joins_cluster:
             self.membership.join_cluster(f"{process.host.name}:80", process.host.address)
-        self._owner = self.membership.owner if config.joins_cluster else derive_owner(process.host.name)
         self._context = IngestContext(
             config, GatewayMetrics(), lambda: process.read_clock().wall, early_readings, OverloadController(0, 0)
         )
 
     @property
     def is_partitioned(self):
-        return self.membership.forwarder is not None and self.membership.forwarder.is_partitioned()
+        return self.membership.forwarder.is_partitioned()
 
     def handle_message(self, link, message, now):
         self._find_core(link).handle_message(link, message, now)
@@ -111,7 +112,7 @@ class GatewayApplication:
             self._process.start_task(self._close_input())
         elif self._core is None:
             keychain = PlainKeychain(Role.PRODUCER, self._cluster.scheduler.random.getrandbits(62) + 1)
-            arguments = self._wrap_network(keychain), 0, self._config.max_lead_ms, self._owner
+            arguments = self._wrap_network(keychain), 0, self._config.max_lead_ms, self.membership.owner
             self._core = ProducerCore(self._cluster.placer_addresses, MAIN_PIPELINE, *arguments)
             self._core.follower.request_confirmation()
             self._cores[keychain], self._start_ns = self._core, int(self._process.read_clock().wall * 1e9)

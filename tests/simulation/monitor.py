@@ -57,6 +57,11 @@ def _describe_ownership(ownership):
     return f"{ownership.pipeline}: {', '.join(parts)}"
 
 
+def _is_from_worker(envelope):
+    """A worker also passes on the envelopes of producers and gateways."""
+    return envelope.proof.public_key.startswith(f"{Role.WORKER} ".encode())
+
+
 class Monitor(logging.Handler):
     def __init__(self, scheduler):
         super().__init__()
@@ -133,7 +138,7 @@ class Monitor(logging.Handler):
             if message.digest not in self.epochs:
                 description = f"epoch {message.epoch} was distributed before its commit"
                 self.report_violation(Promise.EPOCH_DURABILITY, description)
-        elif type(message) is Envelope and process.host.role == Role.WORKER:
+        elif type(message) is Envelope and process.host.role == Role.WORKER and _is_from_worker(message):
             try:
                 sender, contents = open_envelope(PlainKeychain(Role.WORKER, message.receiver), message)
             except ProtocolError:  # only a producer accepts a `LeafFenceReply`

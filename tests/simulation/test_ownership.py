@@ -25,18 +25,14 @@ def expect_failure(seed, retry_timeout, reason):
     return pytest.param(seed, retry_timeout, marks=pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
 
 
-SLOW_FAILOVER = "a partition between two gateways' domains costs coverage for longer than 2 s"
 UNOWNED_ACCEPTANCE = "a Python producer that is cut off accepts a source that the placers grant to another"
 
 
 @pytest.mark.parametrize(
     ("seed", "retry_timeout"),
     [
-        *((seed, 0.1) for seed in (14, 18, 40, 113, 128, 143, 147, 261)),
-        *((seed, 0.04) for seed in (40, 59, 113, 143, 147, 301, 411, 421)),
-        expect_failure(59, 0.1, SLOW_FAILOVER),
-        expect_failure(261, 0.04, SLOW_FAILOVER),
-        expect_failure(301, 0.1, f"{SLOW_FAILOVER}, when a rebalance swaps a shard's owners"),
+        *((seed, 0.1) for seed in (14, 18, 40, 59, 113, 128, 143, 147, 261, 301)),
+        *((seed, 0.04) for seed in (40, 59, 113, 143, 147, 261, 301, 411, 421)),
         expect_failure(411, 0.1, UNOWNED_ACCEPTANCE),
         expect_failure(421, 0.1, UNOWNED_ACCEPTANCE),
     ],
@@ -55,7 +51,11 @@ def test_the_first_40_schedules_have_every_mode_and_every_fault_of_a_receiver():
 
 
 @pytest.mark.parametrize(
-    "mode", ["single", "split", "redundant", "gateway", "redundant_gateways", "balanced_gateways", "three_gateways"]
+    "mode",
+    [
+        *("single", "split", "redundant"),
+        *("gateway", "redundant_gateways", "balanced_gateways", "three_gateways", "standalone_gateways"),
+    ],
 )
 def test_without_a_fault_every_source_is_covered_that_has_one_producer_or_is_split_over_http(mode):
     def measure_loss(cluster):
@@ -76,6 +76,23 @@ def test_the_failure_and_return_of_a_domain_with_its_gateway_lose_no_coverage(ac
     fields = {"cluster_sizes": (1, 1, 1), "window_ms": 1000, "deadline_ms": 1000, "producer_mode": "three_gateways"}
     for seed in range(3):
         check_schedule(Schedule(seed, **fields), fail_domain)
+
+
+@pytest.mark.parametrize("mode", ["balanced_gateways", "three_gateways"])
+def test_a_partition_between_two_members_loses_no_coverage_and_needs_no_epoch(mode):
+    def cut_gateways(cluster):
+        cluster.scheduler.run_for(8.0 + seed / 3)
+        first, second = cluster.receivers[:2]
+        epoch_number, routes = cluster.monitor.head.number, [(first, second), (second, first)]
+        cluster.network.block_routes(routes)
+        assert measure_lost_coverage(cluster, 4.0) == 0
+        cluster.network.unblock_routes(routes)
+        assert measure_lost_coverage(cluster, 4.0) == 0
+        assert cluster.monitor.head.number == epoch_number
+
+    for seed in range(2):
+        fields = {"cluster_sizes": (1, 1, 1), "window_ms": 1000, "deadline_ms": 1000, "producer_mode": mode}
+        check_schedule(Schedule(seed, **fields), cut_gateways)
 
 
 def test_a_source_whose_claim_was_pending_when_an_update_removed_it_is_claimed_once_it_returns():

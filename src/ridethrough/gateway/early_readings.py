@@ -20,6 +20,7 @@ import numpy as np
 
 from ridethrough.client.producer.core import MAX_CLOCK_STEP
 from ridethrough.model.arrays import IntArray
+from ridethrough.model.config import split_address
 
 _SLOT_COUNT = 2**16  # sources that share a slot lose each other's windows after a restart, and nothing else
 _IDENTITY_BYTES = 16
@@ -36,6 +37,12 @@ def find_default_path(listen_address: str) -> Path:
     directory = os.environ.get("STATE_DIRECTORY", "").partition(":")[0]
     name = f"early-readings-{hashlib.sha256(listen_address.encode()).hexdigest()[:16]}"
     return Path(directory or Path(tempfile.gettempdir(), f"ridethrough-gateway-{os.getuid()}"), name)
+
+
+def read_identity(listen_address: str) -> str | None:
+    """Return the secret that the successive gateways at `listen_address` share, or None if they cannot."""
+    has_fixed_port = split_address(listen_address)[1] != 0
+    return EarlyReadingRecord(find_default_path(listen_address)).read_identity() if has_fixed_port else None
 
 
 def _find_latest_time(timestamps: IntArray, now_ns: int) -> int:
@@ -66,6 +73,7 @@ class EarlyReadingRecord:
             self._path.parent.mkdir(mode=0o700, exist_ok=True)
             self._check_directory()
             if not path.exists():
+                path.touch(mode=0o600)
                 path.write_text(secrets.token_hex(_IDENTITY_BYTES))
             identity = path.read_text(errors="replace")
         except OSError:

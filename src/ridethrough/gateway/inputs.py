@@ -21,10 +21,8 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_busy_seconds
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.shedding import Shedder
-from ridethrough.model.config import split_address
 from ridethrough.model.connectors import KafkaConnector
 from ridethrough.model.documents.messages import quote_value
-from ridethrough.model.epoch.owners import derive_owner
 from ridethrough.transport.tcp import TcpNetwork
 
 OPEN_TIMEOUT_S = 5.0
@@ -63,15 +61,11 @@ class InputRegistry:
         """`network` drives `membership`."""
         self._client = client
         self._membership, self._network = membership, network
-        membership.forwarder = self._forwarder = Forwarder(membership) if membership.is_enabled else None
+        membership.forwarder = self._forwarder = Forwarder(membership)
         self._config = config
         self._metrics = metrics
         self._start_times: dict[str, int] = {}  # of the deployed pipelines; see `PipelineInput.start_ns`
         early_readings = EarlyReadingRecord(find_default_path(config.listen))
-        self._owner = membership.owner
-        has_fixed_port = split_address(config.listen)[1] != 0
-        if not membership.is_enabled and has_fixed_port and (identity := early_readings.read_identity()):
-            self._owner = derive_owner(identity)  # so that a restart keeps the sources, and needs no placer
         overload = OverloadController(read_busy_seconds(), time.monotonic())
         self._context = IngestContext(config, metrics, client.read_time, early_readings, overload)
         self._entries: dict[str, _Entry] = {}
@@ -114,7 +108,7 @@ class InputRegistry:
     def list_problems(self) -> list[str]:
         """Describe each input that is blocked, cannot open or keeps failing."""
         problems, limit = [], time.monotonic() - OPEN_TIMEOUT_S
-        if self._forwarder is not None and self._forwarder.is_partitioned():
+        if self._forwarder.is_partitioned():
             problems.append("HTTP: the gateway cannot reach the owners of the sources")
         for name, entry in self._entries.items():
             if entry.http is not None:
@@ -136,7 +130,9 @@ class InputRegistry:
 
     async def _run_input(self, name: str) -> None:
         config, entry = self._config, self._entries[name]
-        opening = self._client.producer(name, config.allowed_lateness_ms, config.max_lead_ms, owner=self._owner)
+        opening = self._client.producer(
+            name, config.allowed_lateness_ms, config.max_lead_ms, owner=self._membership.owner
+        )
         entry.attempt_count += 1
         async with opening as producer, asyncio.TaskGroup() as tasks:
             for _ in range(_MAX_REGISTRATION_POLL_COUNT):  # until then, first readings would be `not_owner`

@@ -17,6 +17,7 @@ from ridethrough.gateway.config import GatewayConfig
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, LEASE_MS, GatewayMember
 from ridethrough.transport.messages import (
+    Envelope,
     Forward,
     ForwardReply,
     GatewayHeartbeat,
@@ -109,7 +110,7 @@ class Membership:
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
-            case Forward() | ForwardReply() | GatewayProbe():
+            case Forward() | ForwardReply() | GatewayProbe() | Envelope():
                 if self.forwarder is not None:
                     self.forwarder.handle_message(link, message, now)
             case PartitionReport():

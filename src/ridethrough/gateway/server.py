@@ -12,6 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from ridethrough.client.connection import Client, connect
 from ridethrough.gateway.config import MEBIBYTE, GatewayConfig
 from ridethrough.gateway.connectors.http.handlers import IngestHandlers
+from ridethrough.gateway.early_readings import read_identity
 from ridethrough.gateway.http_errors import HttpError, convert_routing_errors
 from ridethrough.gateway.ingest import load_decoder
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S, InputRegistry
@@ -27,6 +28,7 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.process.sidecars import fork_sidecars
 from ridethrough.transport.http import Handler, create_json_response, find_request_roles, require_role, serve_http
+from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.tcp import TcpNetwork
 
 logger = logging.getLogger(__name__)
@@ -190,6 +192,8 @@ def run_gateway(config: GatewayConfig) -> None:
             if config.cluster and not config.joins_cluster:
                 logger.warning("the token lacks the gateway role, so `cluster` is ignored and this is no member")
             network = client.create_network(Role.GATEWAY if config.joins_cluster else None)
+            if not config.joins_cluster:  # so that a restart keeps the sources, and needs no placer
+                network.keychain = Keychain(config, identity=read_identity(config.listen))
             membership = Membership(config, network)
             gateway = Gateway(config, client, metrics, outputs, membership, network)
             driver = client.create_driver(network, membership, membership.probe.follower)

@@ -77,10 +77,13 @@ def get_token_digest(hello: Hello) -> str:
 class Keychain:
     """`role` is the one that this node needs. With `Role.PLACER`, it signs epochs and certificates."""
 
-    def __init__(self, config: ClientConfig, role: Role | None = None) -> None:
+    def __init__(self, config: ClientConfig, role: Role | None = None, identity: str | None = None) -> None:
+        """Keychains with the same secret `identity` have the same incarnation."""
         self._config = config
         self._role = role
         self._private_key = Ed25519PrivateKey.generate()
+        if identity is not None:
+            self._private_key = Ed25519PrivateKey.from_private_bytes(hashlib.sha256(identity.encode()).digest())
         self._public_key = self._private_key.public_key().public_bytes_raw()
         self._signing_key = _derive_signing_key(config.token) if role is Role.PLACER else None
         self._configured_keys = config.placer_keys if isinstance(config, ServerConfig) else ()
@@ -116,6 +119,17 @@ class Keychain:
         roles = self._config.find_digest_roles(certificate.token_digest)
         is_server = Role.WORKER in roles and self._role in (Role.PRODUCER, Role.READER, Role.GATEWAY)  # on a gateway
         return Sender(frozenset() if is_server else roles, incarnation)
+
+    def verify_client(self, proof: Proof, audience: str, payload: bytes) -> Sender:
+        """A gateway's file may list only the tokens of its own clients, so most of the grants decide the roles."""
+        incarnation = self.verify_proof(proof, audience, payload).incarnation
+        if proof.certificate is None or not isinstance(self._config, ServerConfig):
+            return Sender(frozenset(), incarnation)
+        configs = (replace(self._config, token_digests=grant.token_digests or {}) for grant in self._grants.values())
+        counts = Counter(
+            role for config in configs for role in config.find_digest_roles(proof.certificate.token_digest)
+        )
+        return Sender(frozenset(role for role, count in counts.items() if 2 * count > len(self._grants)), incarnation)
 
     def create_hello(self, address: str) -> Hello:
         is_placer = address in self.placer_addresses

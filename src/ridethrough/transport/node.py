@@ -58,6 +58,9 @@ class Signer(Protocol):
     def verify_proof(self, proof: Proof, audience: str, payload: bytes) -> tuple[frozenset[Role], int]:
         """Return the signer's roles and incarnation, or raise `ProtocolError`. A client learns no roles."""
 
+    def verify_client(self, proof: Proof, audience: str, payload: bytes) -> tuple[frozenset[Role], int]:
+        """Like `verify_proof`, for a gateway: the roles are those that the placers give the signer's token."""
+
 
 class Network(Protocol):
     @property

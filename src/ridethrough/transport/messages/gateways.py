@@ -80,3 +80,6 @@ class ForwardReply(Message, frozen=True):
     pipeline: str
     outcomes: bytes = b""  # uint8 for each reading, or empty if all were accepted
     refusal_epoch: int = 0  # the receiver's epoch, if the frame's owners or pipeline version are outdated in it
+
+
+PeerMessage = GatewayProbe | Forward | ForwardReply | PartitionReport  # between two gateways, directly or in a tunnel

@@ -14,16 +14,16 @@ from ridethrough.model.config import Role
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.model.epoch.membership import LEASE_MS
 from ridethrough.model.epoch.owners import SHARDED_HTTP, OwnerGroup
-from ridethrough.operators.moments import INCOMPLETE, SUM, get_row_type
+from ridethrough.operators import table_format as wire
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.messages import (
     Acknowledgement,
     AcknowledgementRequest,
-    Batch,
     CatalogReply,
     Forward,
     ForwardReply,
     GatewayProbe,
+    RowFrame,
 )
 from ridethrough.transport.node import Instant
 from tests.epochs import PlainKeychain, RecordingLink, replace_epoch_fields
@@ -68,14 +68,16 @@ class WorkerLink(RecordingLink):
         self._cluster, self._gateway = cluster, gateway
 
     def send(self, message):
-        if isinstance(message, Batch):
-            self._cluster.record_batch(message)
+        if isinstance(message, RowFrame):
+            self._cluster.record_rows(message)
         elif isinstance(message, AcknowledgementRequest):
             self._gateway.worker_replies.append((self, Acknowledgement(message.sequence)))
 
 
 class Gateway:
     """Also the `Membership` and the `Network` of its forwarder."""
+
+    is_enabled = True
 
     def __init__(self, cluster, member):
         self.member, self.owner, self.network, self.record = member, member.incarnation, self, None
@@ -94,6 +96,12 @@ class Gateway:
         link.reverse, reverse.reverse = reverse, link
         self._cluster.links += [link, reverse]
         return link
+
+    def handle_message(self, link, message, now):
+        self.forwarder.handle_message(link, message, now)
+
+    def handle_close(self, link, now):
+        self.forwarder.handle_close(link, now)
 
     def has_lease(self, now):
         return now < self.lease_time + LEASE_MS / 1000
@@ -167,14 +175,15 @@ class Cluster:
     def crash_gateway(self, gateway):
         gateway.is_running, gateway.is_crashed = False, True
 
-    def record_batch(self, batch):
+    def record_rows(self, frame):
         views = [gateway.core.view for gateway in self.gateways if gateway.core.view]
         self._versions |= {view.graph.schema_digest: view for view in views}
-        view = self._versions[batch.schema_digest]
-        for row in np.frombuffer(batch.rows, get_row_type(len(view.graph.metrics), False)):
-            if not row["flags"] & INCOMPLETE:
-                key = batch.window - START_MS // 1000, view.catalog.source_names[row["source"]]
-                self.rows[key].add((int(row["counts"].sum()), int(row["moments"][:, SUM].sum())))
+        view = self._versions[frame.schema_digest]
+        metric_count = len(view.graph.metrics)
+        for row in np.frombuffer(frame.rows, np.int64).reshape(-1, wire.compute_row_width(metric_count, False)):
+            totals = row[1:].view(np.float64).reshape(metric_count, -1).sum(axis=0)
+            key = frame.window - START_MS // 1000, view.catalog.source_names[row[0] & wire.INDEX_MASK]
+            self.rows[key].add((int(totals[wire.ROW_COUNT]), int(totals[wire.ROW_SUM])))
 
     def run_for(self, duration_ms):
         for _ in range(duration_ms // STEP_MS):

@@ -35,6 +35,7 @@ class _Request:
     part_count: int = 0  # without an answer
     outcomes: OutcomeArray = field(default_factory=lambda: NO_OUTCOMES)
     was_sent: bool = False
+    error: str | None = None  # the outcomes are unknown, although every part was answered
 
 
 @dataclass(eq=False, slots=True)
@@ -107,6 +108,8 @@ class Dispatcher:
             return
         if len(outcomes) and part.is_repeat:  # the sender knows of no earlier attempt
             outcomes = np.where(outcomes == REPLAYED, np.uint8(Outcome.ACCEPTED), outcomes)
+            if not self._map.is_member and np.isin(outcomes, (Outcome.LATE, Outcome.NOT_OWNER)).any():
+                part.request.error = UNREACHABLE_REASON  # the former owner, which had no backup, may have accepted them
         self._record_outcomes(part.request, part.rows, outcomes)
         del self._attempts[sequence], self._parts[part]
         part.request.part_count -= 1
@@ -165,7 +168,7 @@ class Dispatcher:
     def _complete_if_answered(self, request: _Request) -> None:
         if not request.part_count:
             self._reading_count -= request.row_count
-            request.on_done(Completion(request.outcomes))
+            request.on_done(Completion(request.outcomes, request.error, is_uncertain=request.error is not None))
 
     def _fail_request(self, request: _Request, reason: str) -> None:
         """`request` is the oldest, so its parts are the first."""

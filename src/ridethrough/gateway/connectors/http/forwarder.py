@@ -2,6 +2,7 @@
 
 Any gateway dispatches a request to the *primaries*, the shards' first owners. A primary decides the outcomes and seals
 the windows. Its *backup*, the second owner, logs the accepted readings, and replays them if an epoch promotes it.
+A gateway that is no member is the primary of the sources that it has claimed, and has no backup.
 """
 
 import logging
@@ -19,13 +20,13 @@ from ridethrough.gateway.connectors.http.operations import NO_READINGS, REPLAYED
 from ridethrough.gateway.connectors.http.peers import PeerLinks
 from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.reordering import ReorderBuffer
-from ridethrough.gateway.connectors.http.shard_map import ShardMap
+from ridethrough.gateway.connectors.http.shard_map import ShardMap, list_shards
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
 from ridethrough.gateway.membership import Membership
 from ridethrough.model.arrays import BoolArray, IndexArray
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import LEASE_MS
-from ridethrough.transport.messages import Forward, ForwardReply, GatewayProbe, Message
+from ridethrough.transport.messages import Envelope, Forward, ForwardReply, GatewayProbe, Message
 from ridethrough.transport.node import Instant, Link, ProtocolError
 
 logger = logging.getLogger(__name__)
@@ -34,6 +35,7 @@ CUT_OFF_REASON = "the gateway is cut off: neither most placers nor most relays h
 HOLD_TIMEOUT = 2.0  # seconds for which a frame may wait for an epoch or a lease; this bounds their memory
 LEASE_GRACE_PERIOD = 0.5  # seconds for which requests wait for a lease that a stall has let expire
 BACKLOG_END = 0  # the `sequence` of an empty frame that follows the operations that waited for an epoch
+CLAIM_POLL_INTERVAL = 0.005
 CLOCK_SEAL_INTERVAL = 0.005  # between the checks for windows that the producer's timer has sealed
 
 
@@ -46,8 +48,11 @@ class PipelineForwarder:
         sequences: "count[int]",
         now: Instant,
     ) -> None:
-        self.map = producer.create_map()
-        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, peers.unreachable)
+        # A member waits for an epoch to replace an unreachable owner. Any other gateway claims that owner's sources.
+        self._replaced_owners = set[int]() if membership.is_enabled else peers.unreachable
+        self.map = producer.create_map(self._replaced_owners)
+        awaited_owners = peers.unreachable if membership.is_enabled else set[int]()
+        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, awaited_owners)
         self.primary = Primary(producer, self.map, sequences)
         self.backup = Backup()
         self._producer = producer
@@ -63,11 +68,12 @@ class PipelineForwarder:
 
     def update_map(self, now: Instant) -> None:
         """Follow the producer's view. Every entry point calls this first."""
-        if self._producer.view is not self.map.view or self._producer.core.format_version != self._format_version:
+        is_current = self._producer.view is self.map.view and self._replaced_owners == self.map.unreachable
+        if not is_current or self._producer.core.format_version != self._format_version:
             if self._producer.core.format_version != self._format_version:
                 self._format_version = self._producer.core.format_version
                 self.primary.restart_sessions()
-            previous, self.map = self.map, self._producer.create_map()
+            previous, self.map = self.map, self._producer.create_map(self._replaced_owners)
             self._adopt_map(previous, now)
 
     def may_accept(self, now: float) -> bool:
@@ -78,7 +84,7 @@ class PipelineForwarder:
         if record.epoch.number <= self.map.epoch_number:
             return True
         if self._compared[0] is not record or self._compared[1] is not self.map:
-            shards = record.epoch.find_ownership(self.map.view.deployment.name).shards
+            shards = list_shards(record.epoch.find_ownership(self.map.view.deployment.name), self._producer.input)
             self._compared = record, self.map, shards == self.map.shards
         return self._compared[2]
 
@@ -105,18 +111,20 @@ class PipelineForwarder:
             while self._logged_parts:
                 sequence, row_count = self._logged_parts.pop()
                 self._record_local_reply(sequence, np.full(row_count, REPLAYED, np.uint8))
-            if self._has_new_primaries:
+            if self._has_new_primaries and self._membership.is_enabled:
                 self._has_new_primaries = False
                 for link in filter(None, map(self._find_link, self.map.peers)):
                     link.send(self.map.create_frame(BACKLOG_END, NO_READINGS))
-            for operation, reply in self._incoming.take_operations(now.monotonic):
+            for operation, reply in self._incoming.take_operations(now.monotonic, partial(self._is_claimed, now)):
                 self.primary.apply_operation(operation, reply, now)
         self.primary.send_frames(self._find_link)
         self.primary.collect_commits(now.monotonic)
         next_time = self.dispatcher.expire_requests(now.monotonic)
         if self._incoming.timeout_time > now.monotonic:  # otherwise it waits for the lease
             next_time = min(next_time, self._incoming.timeout_time)
-        if self.map.peers:
+        if self._incoming.has_operations and not self._membership.is_enabled:
+            next_time = min(next_time, now.monotonic + CLAIM_POLL_INTERVAL)
+        if self.map.peers and self._membership.is_enabled:
             seal_delay = max(self._producer.sealer.clock_seal_time - now.wall, CLOCK_SEAL_INTERVAL)
             next_time = min(next_time, now.monotonic + seal_delay)
         graph = self.map.view.graph
@@ -124,6 +132,19 @@ class PipelineForwarder:
         self.primary.log.remove_expired(expiry_ns)
         self.backup.log.remove_expired(expiry_ns)
         return next_time
+
+    def claim_sources(self, sources: IndexArray, now: Instant) -> bool:
+        """Claim those of `sources` that are not forwarded, and return False while that is undecided.
+
+        Without placers no claim is granted, and a wait would make the other readings late.
+        """
+        if self.map.peers:
+            sources = sources[self.map.is_primary.take(sources, mode="clip")]
+        return self._producer.claim_sources(sources, now) or not self._membership.hears_placers(now.monotonic)
+
+    def _is_claimed(self, now: Instant, operation: Operation) -> bool:
+        """A member needs no grant."""
+        return self._membership.is_enabled or self.claim_sources(operation.sources, now)
 
     def _send_part(self, primary: int, sequence: int, operation: Operation) -> bool:
         if primary == self._producer.core.owner:
@@ -166,7 +187,7 @@ class PipelineForwarder:
         if (is_gained := shard_map.is_primary & ~is_kept).any():
             self._take_over_sources(is_gained & shard_map.is_forwarded, now)
             backup.log.remove_sources(is_gained)
-            if previous is not None and previous.shards != shard_map.shards:
+            if previous is not None and previous.shards != shard_map.shards and self._membership.is_enabled:
                 self._incoming.wait_for_backlogs(shard_map.epoch_number, len(shard_map.peers), now.monotonic)
         self._has_new_primaries |= previous is None or previous.shards != shard_map.shards
         backup.synced_epochs[shard_map.is_primary] = shard_map.epoch_number
@@ -238,6 +259,8 @@ class Forwarder:
             frames = self._held.setdefault(key := (link, message.pipeline, message.generation > 0), deque())
             frames.append((now.monotonic + HOLD_TIMEOUT, message))
             self._handle_frames(key, now)
+        elif isinstance(message, Envelope):
+            self._peers.tunnels.handle_envelope(link, message, now)
         elif isinstance(message, GatewayProbe):
             self._peers.handle_probe(link, message)
         elif isinstance(message, ForwardReply) and (pipeline := self._pipelines.get(message.pipeline)):
@@ -248,10 +271,10 @@ class Forwarder:
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._held = {key: frames for key, frames in self._held.items() if key[0] is not link}
-        self._peers.handle_close(link, now.monotonic)
+        self._peers.handle_close(link, now)
 
     def advance(self, now: Instant) -> float:
-        next_time = self._peers.advance(now)
+        next_time = self._peers.advance(now, needs_hubs=self._membership.is_enabled or bool(self._pipelines))
         for key in list(self._held):
             try:
                 self._handle_frames(key, now)
@@ -263,7 +286,7 @@ class Forwarder:
         for pipeline in self._pipelines.values():
             pipeline.update_map(now)
             next_time = min(next_time, pipeline.advance(now))
-        return next_time
+        return min(next_time, self._peers.next_probe_time)
 
     def _handle_frames(self, key: tuple[Link, str, bool], now: Instant) -> None:
         link, name, is_from_primary = key

@@ -4,7 +4,8 @@ Each gateway sends its backlog when it gets the epoch, so the first backlog woul
 """
 
 import math
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -25,7 +26,7 @@ def _find_typical_time(operation: Operation) -> float:
 class ReorderBuffer:
     def __init__(self) -> None:
         self.timeout_time = math.inf
-        self._entries: list[tuple[Operation, Reply]] = []
+        self._entries: deque[tuple[Operation, Reply]] = deque()
         self._epoch_number = self._peer_count = 0
         self._finished_peers: set[Link] = set()
 
@@ -40,13 +41,19 @@ class ReorderBuffer:
     def add_operation(self, operation: Operation, reply: Reply) -> None:
         self._entries.append((operation, reply))
 
-    def take_operations(self, now: float) -> list[tuple[Operation, Reply]]:
+    def take_operations(self, now: float, is_ready: Callable[[Operation], bool]) -> Iterator[tuple[Operation, Reply]]:
+        """Yield them in order, until one is not ready."""
         if self.timeout_time < math.inf:
             if len(self._finished_peers) < self._peer_count and now < self.timeout_time:
-                return []
-            self._entries.sort(key=lambda entry: _find_typical_time(entry[0]))
-        entries, self._entries, self.timeout_time = self._entries, [], math.inf
-        return entries
+                return
+            self._entries = deque(sorted(self._entries, key=lambda entry: _find_typical_time(entry[0])))
+        self.timeout_time = math.inf
+        while self._entries and is_ready(self._entries[0][0]):
+            yield self._entries.popleft()
+
+    @property
+    def has_operations(self) -> bool:
+        return bool(self._entries)
 
     def remap_metrics(self, new_indices: IndexArray) -> None:
-        self._entries = [(operation.remap_metrics(new_indices), reply) for operation, reply in self._entries]
+        self._entries = deque((operation.remap_metrics(new_indices), reply) for operation, reply in self._entries)

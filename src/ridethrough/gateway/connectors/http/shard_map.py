@@ -1,5 +1,6 @@
 """One epoch's shards of one pipeline as arrays, and the conversion between a producer's indices and a frame's."""
 
+from collections.abc import Set
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +9,7 @@ from pyroaring import BitMap
 from ridethrough.gateway.connectors.http.operations import Operation
 from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
-from ridethrough.model.epoch.owners import Fence
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, SHARDED_HTTP, Fence, InputKey, Ownership, Shard
 from ridethrough.transport.messages import Forward, ForwardedReadings
 from ridethrough.transport.node import ProtocolError
 
@@ -24,29 +25,44 @@ class Route(NamedTuple):
     generation: int
 
 
+def list_shards(ownership: Ownership, input: InputKey) -> tuple[Shard, ...]:
+    """The sources of a gateway that is no member are like a shard without a backup, whose claims do the fencing."""
+    if input == SHARDED_HTTP:
+        return ownership.shards
+    groups = (group for group in ownership.groups if group.input == EXCLUSIVE_HTTP)
+    return tuple(Shard(group.sources, group.owners, 0, join_epochs=(0,)) for group in groups)
+
+
 class ShardMap:
     """Arrays are by the producer's own source index. A label array has a last entry for the index -1."""
 
-    def __init__(self, view: PipelineView, catalog_indices: IntArray, owner: int) -> None:
-        """`catalog_indices` has each source's index in the catalog of `view`, or -1."""
+    def __init__(
+        self, view: PipelineView, catalog_indices: IntArray, owner: int, input: InputKey, unreachable: Set[int]
+    ) -> None:
+        """`catalog_indices` has each source's index in the catalog of `view`, or -1.
+
+        With EXCLUSIVE_HTTP, `owner` is the primary of the sources that no other gateway has, or an `unreachable` one.
+        """
+        self.is_member = is_member = input == SHARDED_HTTP
+        self.unreachable = frozenset(unreachable)
         self.view, self.epoch_number = view, view.record.epoch.number
         self.schema_digest = view.graph.schema_digest
         ownership = view.record.epoch.find_ownership(view.deployment.name)
-        self.shards = ownership.shards
+        self.shards = list_shards(ownership, input)
         self.source_count = len(catalog_indices)
         self._catalog_indices = catalog_indices.astype(np.int32)
         known = (catalog_indices >= 0).nonzero()[0]
         self._own_indices = np.zeros(len(known), np.int32)
         self._own_indices[catalog_indices[known]] = known
         self._is_identity = np.array_equal(catalog_indices, np.arange(self.source_count))
-        members = {item.incarnation for item in view.record.epoch.gateways}
+        members = {item.incarnation for item in view.record.epoch.gateways if is_member}
         self.peers = sorted(members.union(*(shard.owners for shard in self.shards)) - {NO_OWNER, owner})
 
-        self.routes = [Route(REMOVED, NO_OWNER, 0), Route(NO_OWNER, NO_OWNER, 0)]
+        self.routes = [Route(REMOVED, NO_OWNER, 0), Route(NO_OWNER if is_member else owner, NO_OWNER, 0)]
         self.route_labels = np.append(catalog_indices >= 0, False).astype(np.int16)
         self.start_times = np.zeros(self.source_count, np.int64)
         self.join_epochs = np.zeros(self.source_count, np.int64)  # of the primary
-        for shard in filter(lambda item: item.owners, self.shards):
+        for shard in (item for item in self.shards if item.owners and item.owners[0] not in unreachable):
             route = Route(shard.owners[0], (*shard.owners, NO_OWNER)[1], shard.generation)
             self.routes += [] if route in self.routes else [route]
             sources = self.convert_to_own(shard.sources)
@@ -58,8 +74,8 @@ class ShardMap:
         labels = self.route_labels[:-1]
         self.is_primary, self.is_backup = (primaries == owner)[labels], (backups == owner)[labels]
         self.generations = generations.astype(np.int64)[labels]
-        self.is_forwarded = catalog_indices >= 0  # no other input owns the source
-        for group in ownership.groups:
+        self.is_forwarded = (catalog_indices >= 0) & is_member  # no other input owns the source
+        for group in ownership.groups if is_member else ():
             self.is_forwarded[self.convert_to_own(group.sources)] = not group.owners
 
     def convert_to_own(self, sources: BitMap) -> IntArray:

@@ -1,7 +1,7 @@
 """What a shard's primary needs of its gateway's producer. Performs no I/O and reads no clock."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import cast
 
 import numpy as np
@@ -12,9 +12,9 @@ from ridethrough.client.producer.reports import OutcomeArray
 from ridethrough.gateway.connectors.http.backup import Backup
 from ridethrough.gateway.connectors.http.operations import Operation, concatenate_operations, split_operation
 from ridethrough.gateway.connectors.http.shard_map import ShardMap
-from ridethrough.model.arrays import IntArray
+from ridethrough.model.arrays import IndexArray, IntArray
 from ridethrough.model.data.result import PipelineView
-from ridethrough.model.epoch.owners import SHARDED_HTTP
+from ridethrough.model.epoch.owners import SHARDED_HTTP, InputKey
 from ridethrough.transport.node import Instant
 
 REPLAY_STEP_READINGS = 2**19  # about 50 ms of work
@@ -23,9 +23,10 @@ REPLAY_STEP_READINGS = 2**19  # about 50 ms of work
 class ShardProducer:
     """A gateway overrides the first five methods, to shed readings, to account for them and to send heartbeats."""
 
-    def __init__(self, core: ProducerCore, wake: Callable[[], None]) -> None:
+    def __init__(self, core: ProducerCore, wake: Callable[[], None], input: InputKey = SHARDED_HTTP) -> None:
         """`wake` makes the driver of `core` call its `advance`."""
         self.core = core
+        self.input = input
         self._wake = wake
 
     def admit_readings(self, operation: Operation, is_copy: bool) -> IntArray | None:
@@ -35,11 +36,11 @@ class ShardProducer:
     def add_readings(self, operation: Operation, now: Instant) -> OutcomeArray:
         """Raise `RidethroughError` if none can be applied."""
         self._wake()
-        return self.core.add_readings(*operation[:4], now, SHARDED_HTTP).outcomes
+        return self.core.add_readings(*operation[:4], now, self.input).outcomes
 
     def apply_watermark(self, operation: Operation, now: Instant) -> None:
         self._wake()
-        self.core.set_watermark(self.limit_watermark(operation, now), operation.watermark_sources, now, SHARDED_HTTP)
+        self.core.set_watermark(self.limit_watermark(operation, now), operation.watermark_sources, now, self.input)
 
     def record_map(self, shard_map: ShardMap) -> None:
         """Called once the primary has adopted `shard_map`."""
@@ -59,8 +60,15 @@ class ShardProducer:
         """The gateway that validated the watermark may have another `max_lead_ms`."""
         return min(operation.watermark_ns, self.sealer.find_watermark_limit(now.wall))
 
-    def create_map(self) -> ShardMap:
-        return ShardMap(self.view, self.core.catalog_indices, self.core.owner)
+    def create_map(self, unreachable: Set[int]) -> ShardMap:
+        return ShardMap(self.view, self.core.catalog_indices, self.core.owner, self.input, unreachable)
+
+    def claim_sources(self, sources: IndexArray, now: Instant) -> bool:
+        """Return False while a claim of one of `sources` is undecided."""
+        is_woken, is_decided = self.core.claims.needs_advance, self.core.claim_sources(sources, now, self.input)
+        if self.core.claims.needs_advance and not is_woken:
+            self._wake()
+        return is_decided
 
     def set_release_limits(self, sources: IntArray, limits_ns: IntArray) -> None:
         self.core.set_release_limits(sources, limits_ns)

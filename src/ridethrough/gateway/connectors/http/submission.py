@@ -10,7 +10,11 @@ import numpy as np
 
 from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
-from ridethrough.gateway.connectors.http.forwarder import CUT_OFF_REASON, Forwarder, PipelineForwarder
+from ridethrough.gateway.connectors.http.forwarder import (
+    CLAIM_POLL_INTERVAL,
+    CUT_OFF_REASON,
+    Forwarder,
+)
 from ridethrough.gateway.connectors.http.operations import FAILED, NO_READINGS, REPLAYED, SHED, Completion, Operation
 from ridethrough.gateway.connectors.http.refused_ranges import encode_refused_ranges
 from ridethrough.gateway.connectors.http.request_log import RequestLog
@@ -24,7 +28,7 @@ from ridethrough.gateway.overload import INTERVAL_S
 from ridethrough.gateway.streams import NO_STREAM, InputStream
 from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray
 from ridethrough.model.documents.messages import quote_value
-from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARDED_HTTP
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARDED_HTTP, InputKey
 from ridethrough.transport.node import Instant
 from ridethrough.transport.tcp import TcpNetwork
 
@@ -32,8 +36,8 @@ logger = logging.getLogger(__name__)
 
 PROTOCOL = "http"
 NOT_OWNER_HINT = (
-    "another input or gateway owns these sources; behind a load balancer, make every gateway a member, "
-    "and if each gateway gets every reading, add ?redundant=true"
+    "another input or an unreachable gateway owns these sources; behind a load balancer, make all gateways "
+    "members or none, and if each gateway gets every reading, add ?redundant=true"
 )
 _LOG_INTERVAL_S = 60.0
 _LEASE_POLL_INTERVAL_S, _MAX_LEASE_POLL_COUNT = 0.01, 20  # after a stall, the lease takes a round trip to renew
@@ -49,9 +53,9 @@ def _apply_readings(pipeline: PipelineInput, stream: InputStream, operation: Ope
 class _PrimaryInput(ShardProducer):
     """The readings of all gateways form one stream, unless this is the only gateway."""
 
-    def __init__(self, pipeline: PipelineInput, forwarder: Forwarder, network: TcpNetwork) -> None:
-        super().__init__(pipeline.producer.core, pipeline.producer.schedule_advance)
-        self.shared_stream = pipeline.streams.open_stream(SHARDED_HTTP, pipeline.start_ns, SHARDED_HTTP)
+    def __init__(self, pipeline: PipelineInput, forwarder: Forwarder, network: TcpNetwork, input: InputKey) -> None:
+        super().__init__(pipeline.producer.core, pipeline.producer.schedule_advance, input)
+        self.shared_stream = pipeline.streams.open_stream(input, pipeline.start_ns, input)
         self._pipeline = pipeline
         self._forwarder = forwarder
         self._network = network
@@ -79,7 +83,7 @@ class _PrimaryInput(ShardProducer):
         if previous is not None and previous.shards != shard_map.shards and (previous.peers or shard_map.peers):
             self._pipeline.overload.record_handover()
         is_shed, table = self._pipeline.get_schema().is_shed, self._pipeline.streams
-        streams = [stream for stream in table.streams.values() if stream.input == SHARDED_HTTP]
+        streams = [stream for stream in table.streams.values() if stream.input == self.input]
         is_remote = ~shard_map.is_primary & np.isin(table.source_streams, [stream.index for stream in streams])
         table.source_streams[is_remote] = NO_STREAM
         if len(is_shed):
@@ -95,9 +99,9 @@ class _PrimaryInput(ShardProducer):
 
 class HttpInput:
     def __init__(
-        self, pipeline: PipelineInput, membership: Membership, forwarder: Forwarder | None, network: TcpNetwork
+        self, pipeline: PipelineInput, membership: Membership, forwarder: Forwarder, network: TcpNetwork
     ) -> None:
-        """Only a member has a `forwarder`. `network` drives it and `membership`."""
+        """`network` drives `forwarder` and `membership`."""
         self.pipeline = pipeline
         self.request_log = RequestLog()
         self._producer: Producer = pipeline.producer
@@ -106,27 +110,25 @@ class HttpInput:
         self._network = network
         self._is_closed = False
         self._next_log_time = -math.inf
-        self._shards: PipelineForwarder | None = None
-        if forwarder is not None:
-            self._primary_input = _PrimaryInput(pipeline, forwarder, network)
-            self._shards = forwarder.open_pipeline(pipeline.name, self._primary_input, self._network.read_clock())
-            self._producer.core.on_view, pipeline.on_shed = network.schedule_advance, self._record_shed_sources
-            network.schedule_advance()
+        key = SHARDED_HTTP if membership.is_enabled else EXCLUSIVE_HTTP
+        self._primary_input = _PrimaryInput(pipeline, forwarder, network, key)
+        self._shards = forwarder.open_pipeline(pipeline.name, self._primary_input, self._network.read_clock())
+        self._producer.core.on_view, pipeline.on_shed = network.schedule_advance, self._record_shed_sources
+        network.schedule_advance()
 
     def close(self) -> None:
         self._is_closed = True
-        if self._forwarder is not None and self._shards is not None:
-            self._forwarder.close_pipeline(self.pipeline.name, self._shards)
+        self._forwarder.close_pipeline(self.pipeline.name, self._shards)
 
     def open_stream(self, client_key: Hashable, is_redundant: bool) -> InputStream:
-        if not is_redundant and self._shards is not None and self._shards.map.peers:
+        if not is_redundant and self._membership.is_enabled and self._shards.map.peers:
             return self._primary_input.shared_stream
-        key = REDUNDANT_HTTP if is_redundant else EXCLUSIVE_HTTP if self._shards is None else SHARDED_HTTP
+        key = REDUNDANT_HTTP if is_redundant else self._primary_input.input
         return self.pipeline.streams.open_stream((client_key, key), self.pipeline.start_ns, key)
 
     def is_client_shed(self, stream: InputStream) -> bool:
         """The shared stream also has the sources of other primaries."""
-        return stream.is_shed and (self._shards is None or stream is not self._primary_input.shared_stream)
+        return stream.is_shed and stream is not self._primary_input.shared_stream
 
     async def submit_readings(
         self, readings: Readings, watermark_ns: int | None, stream: InputStream, body_digest: bytes
@@ -140,7 +142,7 @@ class HttpInput:
         report, operation = IngestReport(), NO_READINGS
         is_new = first is None or first.future or first.shed or first.unknown or first.not_owner  # may be valid by now
         if is_new:
-            is_copy = self._shards is not None and stream.input == SHARDED_HTTP and self._shards.has_digest(body_digest)
+            is_copy = not stream.input.is_redundant and self._shards.has_digest(body_digest)
             kept = pipeline.prepare_readings(stream, readings, report, is_copy)
             operation = Operation(*kept[:4])
         watermark_sources = NO_INDICES if watermark_ns is None else pipeline.list_distinct_sources(readings.sources)
@@ -174,16 +176,19 @@ class HttpInput:
     async def _acquire_sources(self, sources: IndexArray, stream: InputStream) -> None:
         """A gateway that is no member must not accept a source that the placers may have given to another."""
         self._check_open()
-        now = self._network.read_clock().monotonic
-        # With a lease from the relays alone, no claim is granted, and a wait would make the other readings late.
-        if stream.input != EXCLUSIVE_HTTP or self._membership.hears_placers(now) or not self._has_lease():
+        if stream.input.is_redundant:
             await self._producer.acquire_sources(sources, stream.input)
-        if stream.input == EXCLUSIVE_HTTP:
-            for _ in range(_MAX_LEASE_POLL_COUNT):
-                if self._has_lease():
-                    return
-                await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
-            raise HttpError(503, f"{CUT_OFF_REASON}; the request was not applied")
+            return
+        while not self._is_closed:  # the wait is here, so that it delays no other request
+            self._shards.update_map(now := self._network.read_clock())
+            if self._shards.claim_sources(sources, now):
+                break
+            await asyncio.sleep(CLAIM_POLL_INTERVAL)
+        for _ in range(_MAX_LEASE_POLL_COUNT):
+            if self._has_lease():
+                return
+            await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
+        raise HttpError(503, f"{CUT_OFF_REASON}; the request was not applied")
 
     def _explain_refusal(self, report: IngestReport) -> None:
         """A sender that ignores its reports would otherwise not notice that results lack these readings."""
@@ -202,12 +207,11 @@ class HttpInput:
 
     async def _apply_operation(self, operation: Operation, stream: InputStream) -> OutcomeArray:
         self._check_open()
-        if stream.input != SHARDED_HTTP:
+        if stream.input.is_redundant:
             outcomes = _apply_readings(self.pipeline, stream, operation) if len(operation.sources) else NO_OUTCOMES
             if len(operation.watermark_sources):
                 self.pipeline.advance_watermark(operation.watermark_ns, operation.watermark_sources, stream)
             return outcomes
-        assert self._forwarder is not None
         future: asyncio.Future[Completion] = asyncio.get_running_loop().create_future()
         self._forwarder.submit_request(self.pipeline.name, operation, self._network.read_clock(), future.set_result)
         if not future.done():
@@ -223,7 +227,6 @@ class HttpInput:
 
     def _record_shed_sources(self, sources: IntArray) -> None:
         """A backup does not learn when shedding ends, nor how far the shed readings led the clock."""
-        assert self._shards is not None
         until_ns = self.pipeline.read_time_ns() + int(2 * INTERVAL_S * 1e9) + self.pipeline.max_lead_ns
         self._shards.update_map(self._network.read_clock())
         self._shards.primary.record_backup_gap(until_ns, sources)
