@@ -125,13 +125,22 @@ def test_outcomes_rows_and_raw_readings_equal_a_dictionary_of_readings(seed):
             assert item.raw.tolist() == raw
 
 
-def test_a_long_regular_series_stores_no_timestamp_and_still_detects_each_duplicate():
-    reducer, seconds = open_reducer(), np.arange(200_000) * 4e-6
-    assert not any(add_readings(reducer, 0, seconds)) and reducer.tables.stored_word_count == 0
-    assert add_readings(reducer, 0, [0.9]) == [Outcome.ACCEPTED]  # closes a run that one word cannot hold
+@pytest.mark.parametrize("order", [slice(None), slice(None, None, -1)])
+def test_a_long_series_detects_each_duplicate_in_either_order(order):
+    reducer, seconds = open_reducer(), np.arange(200_000)[order] * 4e-6
+    assert not any(add_readings(reducer, 0, seconds))
     assert set(add_readings(reducer, 0, seconds)) == {Outcome.DUPLICATE}
-    assert reducer.tables.stored_word_count == 8
-    assert not any(add_readings(reducer, 0, seconds + 1e-6))
+    assert add_readings(reducer, 0, np.tile(seconds + 1e-6, 2)) == [0] * 200_000 + [Outcome.DUPLICATE] * 200_000
+    assert describe_sealed(seal_windows(reducer, START_NS + SECOND, ALL[:1], START_TIME + 1)) == {(0, 0): 400_000}
+
+
+def test_the_point_of_an_angle_is_accurate_for_any_magnitude():
+    generator, reducer = np.random.default_rng(0), open_reducer(angle_metrics=("value",), deadline_ms=10**6)
+    angles = [*(np.arange(-8, 9) * np.pi / 2), *generator.normal(size=400) * 10.0 ** generator.integers(-3, 9, 400)]
+    for window, angle in enumerate(angles):
+        add_readings(reducer, 0, [window], value=angle)
+        [sealed] = seal_windows(reducer, START_NS + (window + 1) * SECOND, ALL[:1], START_TIME + window)
+        assert sealed.rows.view(float)[0, -2:] == pytest.approx([math.cos(angle), math.sin(angle)], abs=1e-15, rel=0)
 
 
 def test_memory_does_not_grow_with_the_number_of_windows():
@@ -140,7 +149,7 @@ def test_memory_does_not_grow_with_the_number_of_windows():
         add_readings(reducer, 0, window + generator.random(100), window + 1)
         seal_windows(reducer, START_NS + (window + 1) * SECOND, ALL, START_TIME + window + 1)
         word_counts.append(reducer.tables.stored_word_count)
-    assert max(word_counts) <= 8
+    assert max(word_counts) == word_counts[0] <= 128
 
 
 def test_each_refusal_has_its_outcome():

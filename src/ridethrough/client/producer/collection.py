@@ -3,10 +3,10 @@
 import numpy as np
 
 from ridethrough.client.producer import layout
-from ridethrough.client.producer.jumps import add_cell, find_omitted_time, load_statistics, store_statistics
+from ridethrough.client.producer.jumps import find_omitted_time, record_timestamps
 from ridethrough.client.producer.layout import NEVER, NO_CELL, State
 from ridethrough.client.producer.sealed_rows import ROW_INSUFFICIENT
-from ridethrough.client.producer.segments import LENGTH_BITS, clear_list, free_segment
+from ridethrough.client.producer.timestamps import free_block
 from ridethrough.model.arrays import FloatArray, IntArray
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators import table_format as wire
@@ -14,25 +14,28 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 
 
 @compile_inline
-def _remove_cell(state: State, index: np.uint64, cell: np.uint64) -> bool:
-    """Free the series' earliest `cell`. Return whether a jump omits a part of its window before its last reading."""
+def _free_cell(cells: IntArray, arena: IntArray, scalars: IntArray, cell: np.uint64) -> None:
+    free_block(cells, arena, cell)
+    cells[cell, layout.LATER_CELL], scalars[layout.FREE_CELL] = scalars[layout.FREE_CELL], cell
+
+
+@compile_inline
+def _remove_cell(state: State, index: np.uint64, cell: np.uint64) -> None:
+    """Free the series' earliest `cell`."""
     series, history, _, cells, arena, _, _, scalars, _ = state
-    has_jump, later = False, cells[cell, layout.LATER_CELL]
-    if cells[cell, layout.COUNT]:
-        statistics, has_jump = add_cell(state, index, load_statistics(history, index), cell)
-        store_statistics(history, index, statistics)
-    cells[cell, layout.RUNS] = clear_list(arena, cells[cell, layout.RUNS])
-    free_segment(arena, cells[cell, layout.RAW], False)
-    free_segment(arena, cells[cell, layout.UNORDERED], True)
+    head, end, later = cells[cell, layout.BLOCK] >> 1, cells[cell, layout.END], cells[cell, layout.LATER_CELL]
+    record_timestamps(state, index, head, end)
     history[index, layout.EARLIEST_CELL], cells[np.uint64(later), layout.EARLIER_CELL] = later, NO_CELL
     if np.uint64(series[index, layout.CURRENT_CELL]) == cell:
         series[index, layout.CURRENT_CELL] = later
-    cells[cell, layout.LATER_CELL], scalars[layout.FREE_CELL] = scalars[layout.FREE_CELL], cell
-    return has_jump
+    if history[index, layout.SPARE_CELL] == NO_CELL and 4 * (end - head) >= cells[cell, layout.LIMIT] - head > 0:
+        history[index, layout.SPARE_CELL] = cell
+    else:
+        _free_cell(cells, arena, scalars, cell)
 
 
 @compile_kernel
-def _discard_cells(state: State, index: np.uint64, end_ns: int) -> None:
+def _discard_cells(state: State, index: np.uint64, end_ns: int | np.int64) -> None:
     history, cells, scalars = state[1], state[3], state[7]
     cell = np.uint64(history[index, layout.EARLIEST_CELL])
     while cell != NO_CELL and cells[cell, layout.START] < end_ns:
@@ -44,7 +47,11 @@ def _discard_cells(state: State, index: np.uint64, end_ns: int) -> None:
 @compile_kernel
 def discard_series(state: State, selected: IntArray) -> None:
     for position in range(len(selected)):
-        _discard_cells(state, np.uint64(selected[position]), NEVER)
+        index = np.uint64(selected[position])
+        _discard_cells(state, index, np.int64(NEVER))
+        if state[1][index, layout.SPARE_CELL] != NO_CELL:
+            _free_cell(state[3], state[4], state[7], np.uint64(state[1][index, layout.SPARE_CELL]))
+            state[1][index, layout.SPARE_CELL] = NO_CELL
 
 
 @compile_inline
@@ -59,9 +66,9 @@ def _write_moments(moments: FloatArray, cell: np.uint64, count: int, is_angle: b
 
 
 @compile_inline
-def _starts_late(cells: IntArray, cell: np.uint64, window_ns: int) -> bool:
+def _starts_late(cells: IntArray, arena: IntArray, cell: np.uint64, window_ns: int) -> bool:
     """Whether the first reading is at least the mean interval into the window, or a single one in its second half."""
-    first, count = cells[cell, layout.FIRST], cells[cell, layout.COUNT]
+    first, count = arena[cells[cell, layout.BLOCK] >> 1], cells[cell, layout.COUNT]
     interval = (cells[cell, layout.LAST] - first) // (count - 1) if count > 1 else window_ns // 2
     return bool(first - cells[cell, layout.START] >= interval)
 
@@ -69,17 +76,19 @@ def _starts_late(cells: IntArray, cell: np.uint64, window_ns: int) -> bool:
 @compile_kernel
 def collect_window(
     state: State, selected: IntArray, window: int, rows: IntArray, reports: IntArray, raw: FloatArray
-) -> tuple[int, int, int, bool, int]:
+) -> tuple[int, int, int, int]:
     """Remove `window` of each of the `selected` sources that has sealed but not reported it. Discard earlier windows.
 
     A whole source-window with readings becomes one of `rows`, and any other a kind and a source in `reports`. Return
-    the lengths of the three outputs, whether `raw` is in order, and the next window to collect or NEVER.
+    the lengths of the three outputs, and the next window to collect or NEVER.
     """
     series, history, sources, cells, arena, _, _, scalars, is_angle = state
     moments, values, arena_values = cells.view(np.float64), rows.view(np.float64), arena.view(np.float64)
     metric_count, window_ns = len(is_angle), scalars[layout.WINDOW_NS]
     start_ns, end_ns, moment_width = window * window_ns, (window + 1) * window_ns, (rows.shape[1] - 1) // metric_count
-    row, report_count, raw_end, is_ordered, next_window = np.uint64(0), 0, 0, True, NEVER
+    row, report_count, raw_end, next_window = np.uint64(0), 0, 0, NEVER
+    if not layout.has_widths(state):
+        return 0, 0, 0, NEVER
     for position in range(len(selected)):
         source, first_time, whole_time, has_cells = np.uint64(selected[position]), NEVER, 0, False
         properties = sources[source]
@@ -123,19 +132,20 @@ def collect_window(
                     output[column] = 0.0
             else:
                 _write_moments(moments, cell, count, is_angle[metric], output)
-                offset, total = cells[cell, layout.RAW] >> LENGTH_BITS, total + count
-                flags &= -1 if offset and total <= MAX_RAW_WINDOW_READINGS else ~wire.ROW_HAS_RAW
-                is_ordered &= not (offset and cells[cell, layout.UNORDERED])
-                for word in range(offset, offset + 2 * count if flags & wire.ROW_HAS_RAW else 0, 2):
-                    raw[raw_end, 0], raw[raw_end, 1] = arena_values[word], arena[word + 1] - start_ns
-                    raw_end += 1
+                block, total = cells[cell, layout.BLOCK], total + count
+                flags &= -1 if block & 1 and total <= MAX_RAW_WINDOW_READINGS else ~wire.ROW_HAS_RAW
+                for offset in range(count if flags & wire.ROW_HAS_RAW else 0):
+                    raw[raw_end, 0] = arena_values[cells[cell, layout.LIMIT] + offset]
+                    raw[raw_end, 1], raw_end = arena[(block >> 1) + offset] - start_ns, raw_end + 1
                 is_whole &= count <= MAX_WINDOW_READINGS
-                if properties[layout.REPLAY_END] > start_ns and _starts_late(cells, cell, window_ns):
+                if properties[layout.REPLAY_END] > start_ns and _starts_late(cells, arena, cell, window_ns):
                     is_whole = False
                 if checks_jumps and find_omitted_time(state, index, end_ns, history[index, layout.EVENT_TIME]):
                     is_whole = False
-            if cells[cell, layout.START] == start_ns and _remove_cell(state, index, cell) and checks_jumps:
-                is_whole &= not properties[layout.SOURCE_FLAGS] & layout.HAS_REPLICAS
+            if cells[cell, layout.START] == start_ns:
+                _remove_cell(state, index, cell)
+                if checks_jumps and properties[layout.SOURCE_FLAGS] & layout.HAS_REPLICAS:
+                    is_whole &= history[index, layout.OMITTED_TIME] < start_ns
         if total and is_whole:
             scalars[layout.INCOMPLETE_COUNT] += flags & ROW_INSUFFICIENT != 0
             rows[row, 0], row = selected[position] | flags, row + np.uint64(1)
@@ -144,4 +154,4 @@ def collect_window(
             scalars[layout.UNSEALED_COUNT] += total
             reports[np.uint64(report_count)] = wire.INCOMPLETE << wire.KIND_SHIFT | selected[position]
             report_count, raw_end = report_count + 1, raw_start
-    return int(np.int64(row)), report_count, raw_end, is_ordered, next_window
+    return int(np.int64(row)), report_count, raw_end, next_window

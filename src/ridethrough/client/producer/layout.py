@@ -7,8 +7,9 @@ doubly linked list in order of time. A cell without readings shows that the wind
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.solver.jit import compile_inline
 
-# The series, their histories, the sources, the cells, the arena of their segments, the queued series, the sources with
+# The series, their histories, the sources, the cells, the arena of their timestamps, the queued series, the sources with
 # uncollected sealed windows, the scalars, and which metrics are angles.
 State = tuple[IntArray, IntArray, IntArray, IntArray, IntArray, IntArray, IntArray, IntArray, BoolArray]
 
@@ -24,8 +25,10 @@ NO_CELL = 0  # that row of the pool stays 0
 ) = range(5)
 (  # of a series' history
     EARLIEST_CELL,
-    LAST_TIME,  # the newest timestamp of a removed cell; this and the next four are the statistics of `jumps`
+    SPARE_CELL,  # a removed cell with its block; reusing it keeps the memory accesses sequential
+    LAST_TIME,  # the newest timestamp that is no longer stored; this and the next five are the statistics of `jumps`
     STEADY_SINCE,
+    OMITTED_TIME,
     INTERVAL_COUNT,
     MEAN_INTERVAL,
     LONGEST_INTERVAL,
@@ -33,9 +36,8 @@ NO_CELL = 0  # that row of the pool stays 0
     IS_QUEUED,
     AHEAD_COUNT,  # of readings ahead of the clock since the series last left the queue
     AHEAD_STATE,
-    FORGOTTEN_TIME,  # timestamps before it are no longer stored
     HISTORY_WIDTH,
-) = range(12)
+) = range(13)
 NOT_AHEAD, WAS_AHEAD, IS_AHEAD = range(3)  # only with IS_AHEAD does the clock advance the event time
 (  # of a source
     SEALED_UNTIL,  # the start of the first open window
@@ -49,39 +51,41 @@ NOT_AHEAD, WAS_AHEAD, IS_AHEAD = range(3)  # only with IS_AHEAD does the clock a
     SOURCE_WIDTH,
 ) = range(9)
 NEEDS_RAW, HAS_REPLICAS, IS_LISTED = 1, 2, 4  # the last: among the sources with uncollected sealed windows
-(  # of a cell
+(  # of a cell, which fills two cache lines
     START,  # of the window
     LAST,  # the newest timestamp
-    STEP,  # of the latest run; 0 while the cell has fewer than two timestamps in order
     COUNT,
+    BLOCK,  # twice the arena index of its first timestamp, plus 1 if each value is stored too; 0 without a block
+    END,  # the arena index after its last timestamp
+    LIMIT,  # the arena index after the room for timestamps; the values follow
     SUM,
     MINIMUM,
     MAXIMUM,
     X_ORIGIN,  # the first point; differences from it are exact where readings are close, so their squares do not cancel
     X_SUM,
     SQUARES,
-    RAW,  # a list: each reading's value and timestamp
-    RUN_START,  # of the latest run, which is also the end of the previous one
-    RUNS,  # a list: the first timestamp and the end of each earlier run, as an offset with a number of steps
-    UNORDERED,  # a set of timestamps
-    LONGEST_STEP,  # before the latest run; with UNORDERED, only an upper bound of those intervals
-    FIRST,  # the oldest timestamp
     Y_ORIGIN,
     Y_SUM,
     EARLIER_CELL,
     LATER_CELL,  # or the next in the free list
     CELL_WIDTH,
-) = range(21)
-STEP_COUNT_BITS = 16  # of a word of RUNS; the other 47 hold an offset in the longest window
-MAX_STEP_COUNT = (1 << STEP_COUNT_BITS) - 1
+) = range(17)
 (  # the scalars
     WINDOW_NS,
     LATENESS_NS,
+    RETENTION_NS,  # for which a timestamp is stored at least; NEVER while the arena is small
     FREE_CELL,
     QUEUE_LENGTH,
     SEALED_LENGTH,
     UNSEALED_COUNT,  # this and the next are added to `ProducerCounters`
     INCOMPLETE_COUNT,
     SCALAR_COUNT,
-) = range(8)
-BUCKET_COUNT = 4096  # `jumps` keeps two words for each after the scalars
+) = range(9)
+
+
+@compile_inline
+def has_widths(state: State) -> bool:
+    """Always true. A kernel that returns otherwise lets LLVM replace each multiplication by a width with a constant."""
+    series, history, sources, cells = state[:4]
+    has_series_widths = series.shape[1] == SERIES_WIDTH and history.shape[1] == HISTORY_WIDTH
+    return has_series_widths and sources.shape[1] == SOURCE_WIDTH and cells.shape[1] == CELL_WIDTH

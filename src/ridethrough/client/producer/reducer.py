@@ -66,7 +66,6 @@ class StreamReducer:
         self.tables = ReadingTables(graph.is_angle, graph.window_ms * 1_000_000)
         self._configured_lateness_ms = allowed_lateness_ms
         self._window_ns, self._lead_ns = graph.window_ms * 1_000_000, int(max_lead_ms * 1e6)
-        self._retention_ns = REORDER_LIMIT_NS
         self._refusals = RefusalTable(self._window_ns)
         self._collected: list[SealedRows] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, np.bool_)
@@ -104,7 +103,7 @@ class StreamReducer:
             self._select_metrics(graph)
         self.graph, self.schedule, self._is_removed = graph, WindowSchedule.from_graph(graph), pipeline_indices < 0
         lateness_ns = tables.scalars[layout.LATENESS_NS] = min(int(self.allowed_lateness_ms * 1e6), NEVER // 4)
-        self._retention_ns = max(REORDER_LIMIT_NS, lateness_ns)
+        tables.retention_ns = max(REORDER_LIMIT_NS, lateness_ns)
         tables.extend_sources(len(pipeline_indices))
         is_expected = mark_expected_metrics(catalog, pipeline_indices, len(graph.metrics))
         open_times = tables.view_by_source(tables.series, layout.OPEN_TIME)
@@ -154,10 +153,10 @@ class StreamReducer:
         # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
         observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
-        outcomes = tables.insert_readings(readings, time_limits, self._retention_ns)
+        outcomes = tables.insert_readings(readings, time_limits)
         if queue_length := tables.scalars.item(layout.QUEUE_LENGTH):
             self._advance_event_times(tables.queue[:queue_length], now_ns)
-        if not np.count_nonzero(outcomes):
+        if outcomes is None:
             self.counters.accepted += row_count
             return SendReport(row_count, 0, 0, 0, NO_INDICES)
         if is_refused is not None:
@@ -264,15 +263,12 @@ class StreamReducer:
             self._invalidate_truncated(window, wall_time)
             rows, reports = self._allocate_rows(len(selected)), np.empty(len(selected), np.int64)
             raw = np.empty((tables.stored_word_count // 2, 2)) if self._has_raw else NO_RAW
-            *lengths, is_ordered, next_window = collection.collect_window(
+            *lengths, next_window = collection.collect_window(
                 tables.state, selected, window, rows, reports, raw
             )
             if any(lengths):
-                sealed = SealedRows(window, len(self.graph.metrics), *map(_trim_array, (rows, reports, raw), lengths))
-                if not is_ordered:
-                    counts = sealed.list_raw_counts().ravel()
-                    sealed.raw[:] = sealed.raw[np.lexsort((sealed.raw[:, 1], np.arange(len(counts)).repeat(counts)))]
-                collected.append(sealed)
+                arrays = map(_trim_array, (rows, reports, raw), lengths)
+                collected.append(SealedRows(window, len(self.graph.metrics), *arrays))
             window = next_window
         self._update_counters()
         return collected
@@ -360,7 +356,7 @@ class StreamReducer:
                 self._refusals.record_readings(series, times[rows], is_distant)
         if (is_late := outcomes == Outcome.LATE.value).any():
             hint = describe_timestamp_unit(int(times.min(initial=NEVER, where=is_late)), now_ns)
-            self.fence_version += 1  # a reading before its series' FORGOTTEN_TIME leaves a gap
+            self.fence_version += 1  # a reading among forgotten timestamps leaves a gap
         report = create_report(outcomes, hint)
         for name in _OUTCOME_NAMES:
             setattr(self.counters, name, getattr(self.counters, name) + getattr(report, name))

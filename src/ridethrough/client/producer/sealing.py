@@ -35,6 +35,8 @@ def _seal_source(state: State, source: np.uint64, open_time: int) -> None:
 def apply_times(state: State, selected: IntArray, timestamps: IntArray, effects: int) -> None:
     """Observe each of the `selected` sources at its timestamp, or at the only one, or seal the windows before it."""
     series, sources, window_ns, open_time = state[0], state[2], state[7][layout.WINDOW_NS], 0
+    if not layout.has_widths(state):
+        return
     for row in range(len(selected)):
         source, time = np.uint64(selected[row]), timestamps[np.uint64(min(row, len(timestamps) - 1))]
         for index in list_series(source, len(state[8])):
@@ -76,7 +78,7 @@ def _update_event_time(state: State, index: np.uint64, now: int) -> int:
     history[index, layout.AHEAD_STATE] = layout.WAS_AHEAD if is_stray or lead <= 0 else layout.IS_AHEAD
     while cell != NO_CELL and not is_stray:
         count = cells[cell, layout.COUNT]
-        if cells[cell, layout.START] <= now and (count > 1 or (count and cells[cell, layout.FIRST] <= now)):
+        if cells[cell, layout.START] <= now and (count > 1 or 0 < cells[cell, layout.LAST] <= now):
             return int(max(event_time, min(cells[cell, layout.LAST], now)))
         cell = np.uint64(cells[cell, layout.EARLIER_CELL])
     return int(event_time)
@@ -91,6 +93,8 @@ def advance_event_times(state: State, changed: IntArray, now: int) -> int:
     series, history, sources, _, _, _, _, scalars, is_angle = state
     window_ns, lateness_ns, clock_seal_time = scalars[layout.WINDOW_NS], scalars[layout.LATENESS_NS], NEVER
     metric_count, end_ns = np.uint64(len(is_angle)), 0
+    if not layout.has_widths(state):
+        return NEVER
     for position in range(len(changed)):
         index = np.uint64(changed[position])
         source, event_time = index // metric_count, _update_event_time(state, index, now)

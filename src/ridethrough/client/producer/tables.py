@@ -4,15 +4,15 @@ from typing import Any
 
 import numpy as np
 
-from ridethrough.client.producer import cells, collection, layout, segments, timestamps
+from ridethrough.client.producer import cells, collection, layout, timestamps
 from ridethrough.client.producer.layout import NEVER, State
-from ridethrough.client.producer.reports import OutcomeArray
+from ridethrough.client.producer.reports import Outcome, OutcomeArray
 from ridethrough.model.arrays import BoolArray, IntArray, extend_array
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS
 from ridethrough.operators import table_format as wire
 
-MAX_STORED_WORDS = 2 * MAX_BUFFERED_READINGS  # in the arena, and in the cells
+MAX_STORED_WORDS = 2 * MAX_BUFFERED_READINGS
 MIN_FORGETTING_WORDS = 1 << 24  # a smaller arena keeps every timestamp until its window is sealed
 MIN_POOL_SIZE = 64
 CACHE_LINE_WORDS = 8
@@ -34,12 +34,12 @@ class ReadingTables:
         self.sources = np.zeros((0, layout.SOURCE_WIDTH), np.int64)
         self.cells = np.zeros((1, layout.CELL_WIDTH), np.int64)
         self.queue, self.sealed = np.zeros(0, np.int64), np.zeros(0, np.int64)
-        self.scalars = np.zeros(layout.SCALAR_COUNT + 2 * layout.BUCKET_COUNT, np.int64)
+        self.scalars = np.zeros(layout.SCALAR_COUNT, np.int64)
         self.scalars[layout.WINDOW_NS] = window_ns
-        self._arena = np.zeros(segments.HEADER_WIDTH, np.int64)
-        self._arena[segments.ARENA_END] = segments.HEADER_WIDTH
+        self._arena = np.zeros(timestamps.HEADER_WIDTH, np.int64)
+        self._arena[timestamps.ARENA_END] = timestamps.HEADER_WIDTH
         self._is_angle = np.array(is_angle)
-        self._retained_word_count = 0  # after timestamps were last forgotten
+        self.retention_ns = 0  # for which a large arena keeps a timestamp
 
     @property
     def state(self) -> State:
@@ -48,8 +48,8 @@ class ReadingTables:
 
     @property
     def stored_word_count(self) -> int:
-        """The capacity for timestamps and values outside the cells. It is 0 if all series are evenly spaced."""
-        return int(self._arena.item(segments.USED_WORD_COUNT))
+        """The capacity of all cells for timestamps and values."""
+        return int(self._arena.item(timestamps.USED_WORD_COUNT))
 
     def view_by_source(self, table: IntArray, column: int) -> IntArray:
         """Return a column of `series` or `history` as a writable array of source by metric."""
@@ -80,35 +80,40 @@ class ReadingTables:
         self.queue, self._is_angle = np.zeros(len(previous), np.int64), np.array(is_angle)
         return indices
 
-    def insert_readings(
-        self, readings: tuple[Any, ...], time_limits: tuple[int, ...], retention_ns: int
-    ) -> OutcomeArray:
-        """See `cells.insert_readings`. A large arena forgets the timestamps that are older than `retention_ns`."""
-        row_count, row = len(readings[0]), 0
-        if self.stored_word_count > MIN_FORGETTING_WORDS + self._retained_word_count * 3 // 2:
-            self._forget_timestamps(retention_ns)
-        if self.stored_word_count + row_count > MAX_STORED_WORDS:
+    def insert_readings(self, readings: cells.Readings, time_limits: tuple[int, int, int, int]) -> OutcomeArray | None:
+        """See `cells.insert_readings`. Return None if all readings are accepted."""
+        row_count, row, word_count = len(readings[0]), 0, self.stored_word_count
+        if word_count + row_count > MAX_STORED_WORDS:
             raise RidethroughError(
-                f"{self.stored_word_count} stored timestamps and values plus {row_count} readings exceed the limit of "
+                f"{word_count} stored timestamps and values plus {row_count} readings exceed the limit of "
                 f"{MAX_STORED_WORDS}"
             )
+        self.scalars[layout.RETENTION_NS] = self.retention_ns if word_count > MIN_FORGETTING_WORDS else NEVER
         outcomes = np.zeros(row_count, np.uint8)
-        while True:
-            row, needed_word_count = cells.insert_readings(self.state, readings, time_limits, outcomes, row)  # type: ignore[arg-type]
-            if row == row_count:
-                return outcomes
+        while row < row_count:
+            row, needed_word_count = cells.insert_readings(self.state, readings, time_limits, outcomes, row)
             if needed_word_count:
                 self._grow_arena(needed_word_count)
-            else:
+            elif row < row_count:
                 self._grow_cells()
+        if not np.count_nonzero(outcomes):
+            return None
+        if len(deferred := np.flatnonzero(outcomes == cells.DEFERRED)):
+            self._merge_readings(readings, deferred, outcomes)
+        return outcomes if np.count_nonzero(outcomes) else None
 
-    def _forget_timestamps(self, retention_ns: int) -> None:
-        index = 0
-        while index < len(self.series):
-            index, needed_word_count = timestamps.forget_timestamps(self.state, retention_ns, index)
+    def _merge_readings(self, readings: cells.Readings, rows: IntArray, outcomes: OutcomeArray) -> None:
+        sources, metrics, times, values = readings
+        indices = sources[rows] * len(self._is_angle) + metrics.take(rows, mode="clip")
+        order = np.lexsort((times[rows], indices))
+        rows, indices = rows[order], indices[order]
+        is_first = (np.diff(indices, prepend=-1) | np.diff(times[rows], prepend=0)) != 0
+        outcomes[rows] = np.where(is_first, Outcome.ACCEPTED, Outcome.DUPLICATE)
+        columns, position = (indices[is_first], times[rows[is_first]], values[rows[is_first]]), 0
+        while position < len(columns[0]):
+            position, needed_word_count = cells.merge_readings(self.state, *columns, position)
             if needed_word_count:
                 self._grow_arena(needed_word_count)
-        self._retained_word_count = self.stored_word_count
 
     def _grow_cells(self) -> None:
         size = self.scalars[layout.FREE_CELL] = len(self.cells)
@@ -117,6 +122,4 @@ class ReadingTables:
 
     def _grow_arena(self, word_count: int) -> None:
         size = len(self._arena) + max(len(self._arena) // 2, word_count)
-        if size > segments.MAX_ARENA_WORDS:
-            raise MemoryError(f"the timestamps need {size} words; an offset holds {segments.MAX_ARENA_WORDS}")
         self._arena = _extend_rows(self._arena[:, None], size).reshape(-1)

@@ -1,65 +1,100 @@
-"""The timestamps of a cell, by which a producer detects duplicates. Compiled with Numba.
+"""The timestamps of a cell, by which a producer detects duplicates and jumps. Compiled with Numba.
 
-Evenly spaced timestamps form a *run*. The cell holds the latest run, and each earlier one takes one word of a list. A
-timestamp that arrives after a later one is searched in the runs, and otherwise joins the cell's hash set.
+They ascend in a block of the arena, whose size is a power of two. If a user-defined leaf reads the source, the block's
+second half has the values. The arena starts with the head of a free list for each size. Kernels never allocate: one
+that lacks room returns how many free words it needs.
 """
 
 import numpy as np
 
 from ridethrough.client.producer import layout
-from ridethrough.client.producer.layout import MAX_STEP_COUNT, NO_CELL, STEP_COUNT_BITS, State
-from ridethrough.client.producer.segments import (
-    LENGTH_BITS,
-    LENGTH_MASK,
-    add_key,
-    append_word,
-    count_free_words,
-    free_segment,
-    has_key,
-    list_set_words,
-)
+from ridethrough.client.producer.jumps import record_timestamps
+from ridethrough.client.producer.layout import NO_CELL, State
 from ridethrough.model.arrays import IntArray
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
-
-@compile_inline
-def count_needed_words(cells: IntArray, cell: np.uint64) -> int:
-    """Return how many free words of the arena suffice to add a reading to `cell`, or to rebuild its segments."""
-    lengths = (cells[cell, layout.RUNS] & LENGTH_MASK) + (cells[cell, layout.UNORDERED] & LENGTH_MASK)
-    lengths += (cells[cell, layout.RAW] & LENGTH_MASK) + (cells[cell, layout.COUNT] >> STEP_COUNT_BITS)
-    return int(8 * lengths + 64)
+MIN_SIZE_CLASS = 3  # a cache line
+ARENA_END, USED_WORD_COUNT = 0, 1  # the header's word for each size class follows
+HEADER_WIDTH = 48
+MIN_FORGETTING_LENGTH = 256  # a shorter list would free little memory
+MAX_LINEAR_SEARCH = 64  # loads that do not depend on each other are faster than a binary search up to this length
 
 
 @compile_inline
-def close_run(cells: IntArray, arena: IntArray, cell: np.uint64) -> None:
-    runs, step, start_ns = cells[cell, layout.RUNS], cells[cell, layout.STEP], cells[cell, layout.START]
-    offset, end = cells[cell, layout.RUN_START] - start_ns, cells[cell, layout.LAST] - start_ns
-    if not runs & LENGTH_MASK:
-        runs = append_word(arena, runs, offset << STEP_COUNT_BITS)
-    while offset < end:
-        step_count = 1 if offset + step == end else min((end - offset) // step, MAX_STEP_COUNT)
-        offset += step * step_count
-        runs = append_word(arena, runs, offset << STEP_COUNT_BITS | step_count)
-    cells[cell, layout.RUNS], cells[cell, layout.RUN_START] = runs, cells[cell, layout.LAST]
-    cells[cell, layout.LONGEST_STEP] = max(cells[cell, layout.LONGEST_STEP], step)
+def _find_size_class(word_count: int) -> int:
+    size_class = MIN_SIZE_CLASS
+    while 1 << size_class < word_count:
+        size_class += 1
+    return size_class
 
 
 @compile_inline
-def is_in_run(cells: IntArray, arena: IntArray, cell: np.uint64, time: int) -> bool:
-    """`time` is at most the cell's LAST."""
-    if time >= cells[cell, layout.RUN_START]:
-        return bool((time - cells[cell, layout.RUN_START]) % max(cells[cell, layout.STEP], 1) == 0)
-    runs, offset = cells[cell, layout.RUNS], time - cells[cell, layout.START]
-    first = runs >> LENGTH_BITS
-    if not runs & LENGTH_MASK or offset < arena[np.uint64(first)] >> STEP_COUNT_BITS:
-        return False
-    low, high = first + 1, first + (runs & LENGTH_MASK) - 1
-    while low < high:
-        middle = (low + high) >> 1
-        is_before = arena[np.uint64(middle)] >> STEP_COUNT_BITS < offset
-        low, high = middle + 1 if is_before else low, high if is_before else middle
-    start, end = arena[np.uint64(low - 1)] >> STEP_COUNT_BITS, arena[np.uint64(low)]
-    return bool((offset - start) * (end & MAX_STEP_COUNT) % ((end >> STEP_COUNT_BITS) - start) == 0)
+def move_words(arena: IntArray, start: int, stop: int, target: int) -> None:
+    """`target` must not be inside (start, stop)."""
+    for offset in range(np.uint64(stop - start)):
+        arena[np.uint64(target) + np.uint64(offset)] = arena[np.uint64(start) + np.uint64(offset)]
+
+
+@compile_inline
+def free_block(cells: IntArray, arena: IntArray, cell: np.uint64) -> None:
+    block = cells[cell, layout.BLOCK]
+    if block:
+        size_class = _find_size_class(cells[cell, layout.LIMIT] - (block >> 1) << (block & 1))
+        arena[np.uint64(block >> 1)], arena[size_class] = arena[size_class], block >> 1
+        arena[USED_WORD_COUNT] -= 1 << size_class
+        cells[cell, layout.BLOCK] = cells[cell, layout.END] = cells[cell, layout.LIMIT] = 0
+
+
+@compile_kernel
+def reserve_words(cells: IntArray, arena: IntArray, cell: np.uint64, count: int, has_raw: int) -> int:
+    """Make room for `count` more timestamps. Return 0, or the number of free words that this needs."""
+    head, limit = cells[cell, layout.BLOCK] >> 1, cells[cell, layout.LIMIT]
+    length = cells[cell, layout.END] - head
+    if head + length + count <= limit:
+        return 0
+    size_class = _find_size_class(length + count << has_raw)
+    target: int = arena[size_class]
+    if target:
+        arena[size_class] = arena[target]
+    elif arena[ARENA_END] + (1 << size_class) > len(arena):
+        return 1 << size_class
+    else:
+        target, arena[ARENA_END] = arena[ARENA_END], arena[ARENA_END] + (1 << size_class)
+    arena[USED_WORD_COUNT] += 1 << size_class
+    target_limit = target + (1 << size_class - has_raw)
+    move_words(arena, head, head + length, target)
+    move_words(arena, limit, limit + length * has_raw, target_limit)
+    free_block(cells, arena, cell)
+    cells[cell, layout.BLOCK], cells[cell, layout.END] = target << 1 | has_raw, target + length
+    cells[cell, layout.LIMIT] = target_limit
+    return 0
+
+
+@compile_inline
+def find_position(arena: IntArray, start: int, stop: int, time: int) -> int:
+    """Return the index of the first timestamp in [start, stop) that is after `time`, or `stop`."""
+    while stop - start > MAX_LINEAR_SEARCH:
+        middle = max((start + stop) >> 1, stop - 8) if arena[np.uint64(stop - 9)] <= time else (start + stop) >> 1
+        is_after = arena[np.uint64(middle - 1)] > time
+        start, stop = start if is_after else middle, middle - 1 if is_after else stop
+    position = start
+    for word in range(np.uint64(start), np.uint64(stop)):
+        position += arena[word] <= time
+    return position
+
+
+@compile_kernel
+def forget_timestamps(state: State, index: np.uint64, cell: np.uint64) -> None:
+    """Drop the timestamps that are RETENTION_NS behind the series' event time, if that frees a part of the block."""
+    series, history, _, cells, arena, _, _, scalars, _ = state
+    head, end = cells[cell, layout.BLOCK] >> 1, cells[cell, layout.END]
+    if end - head >= MIN_FORGETTING_LENGTH and not (cells[cell, layout.BLOCK] & 1 or cells[cell, layout.EARLIER_CELL]):
+        event_time = max(series[index, layout.CALL_TIME], history[index, layout.EVENT_TIME])
+        stop = find_position(arena, head, end - 1, event_time - scalars[layout.RETENTION_NS] - 1)
+        if 8 * (stop - head) >= end - head:
+            record_timestamps(state, index, head, stop)
+            move_words(arena, stop, end, head)
+            cells[cell, layout.END] -= stop - head
 
 
 @compile_kernel
@@ -69,51 +104,11 @@ def has_timestamps(state: State, index: int, times: IntArray) -> bool:
     cell = np.uint64(state[1][index, layout.EARLIEST_CELL])
     while cell != NO_CELL and cells[cell, layout.LAST] < times[0]:
         cell = np.uint64(cells[cell, layout.LATER_CELL])
+    head, found_count = cells[cell, layout.BLOCK] >> 1, 0
     for time in times:
-        if not cells[cell, layout.START] <= time <= cells[cell, layout.LAST]:
-            return False
-        if not (is_in_run(cells, arena, cell, time) or has_key(arena, cells[cell, layout.UNORDERED], time)):
-            return False
-    return True
-
-
-@compile_inline
-def _forget_cell(cells: IntArray, arena: IntArray, cell: np.uint64, limit_ns: int) -> None:
-    runs, unordered = cells[cell, layout.RUNS], cells[cell, layout.UNORDERED]
-    first, end = runs >> LENGTH_BITS, (runs >> LENGTH_BITS) + (runs & LENGTH_MASK)
-    while first + 1 < end and (arena[first + 1] >> STEP_COUNT_BITS) + cells[cell, layout.START] < limit_ns:
-        first += 1
-    kept_runs = kept_keys = 0
-    for word in range(first, end):
-        kept_runs = append_word(arena, kept_runs, arena[word])
-    for word in list_set_words(unordered):
-        if arena[word] >= limit_ns:
-            kept_keys = add_key(arena, kept_keys, arena[word])
-    cells[cell, layout.RUNS], cells[cell, layout.UNORDERED] = kept_runs, kept_keys
-    free_segment(arena, runs, False)
-    free_segment(arena, unordered, True)
-
-
-@compile_kernel
-def forget_timestamps(state: State, retention_ns: int, first_index: int) -> tuple[int, int]:
-    """Drop the timestamps that are `retention_ns` behind their series' event time, except where values are kept too.
-
-    Return the first series that remains, and how many free words of the arena it needs.
-    """
-    series, history, _, cells, arena = state[:5]
-    for index in range(first_index, len(series)):
-        limit_ns = max(series[index, layout.CALL_TIME], history[index, layout.EVENT_TIME]) - retention_ns
-        cell = np.uint64(history[index, layout.EARLIEST_CELL])
-        while cell != NO_CELL and cells[cell, layout.START] < limit_ns:
-            if (cells[cell, layout.RUNS] & LENGTH_MASK or cells[cell, layout.UNORDERED]) and not cells[
-                cell, layout.RAW
-            ]:
-                if count_free_words(arena) < count_needed_words(cells, cell):
-                    return index, count_needed_words(cells, cell)
-                _forget_cell(cells, arena, cell, limit_ns)
-                history[index, layout.FORGOTTEN_TIME] = max(history[index, layout.FORGOTTEN_TIME], limit_ns)
-            cell = np.uint64(cells[cell, layout.LATER_CELL])
-    return len(series), 0
+        position = find_position(arena, head, cells[cell, layout.END], time)
+        found_count += position > head and arena[position - 1] == time
+    return found_count == len(times)
 
 
 @compile_kernel
