@@ -5,14 +5,13 @@ import operator
 import sys
 import threading
 import time
-from collections.abc import Sequence, Set
-from typing import TYPE_CHECKING, Any, cast
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from pyroaring import AbstractBitMap
 
 from ridethrough.client.driver import ClientDriver
+from ridethrough.client.producer.columns import SourceResolver, Sources, convert_column
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
@@ -24,8 +23,6 @@ from ridethrough.transport.tcp import TcpNetwork
 
 if TYPE_CHECKING:
     from ridethrough.client.producer.core import ProducerCore
-
-Sources = Sequence[str] | Sequence[int] | NDArray[Any]
 
 FLUSH_POLL_INTERVAL = 0.005
 BLOCKED_LOOP_THRESHOLD = 0.4  # seconds; twice the longest timer of the core
@@ -49,23 +46,6 @@ def load_kernels() -> None:
             warm_up()
 
 
-def _convert_column(name: str, column: ArrayLike, kinds: str, description: str) -> NDArray[Any]:
-    """A masked element becomes NaN if `kinds` includes floats, and is an error otherwise."""
-    try:
-        array = np.asarray(column)
-    except ValueError as error:
-        raise InvalidInputError(f"{name} must be a flat sequence of {description}: {error}") from None
-    if array.ndim != 1 or (len(array) and array.dtype.kind not in kinds):
-        raise InvalidInputError(
-            f"{name} must be a flat sequence of {description}, got dtype {array.dtype} and shape {array.shape}"
-        )
-    if np.ma.is_masked(column):
-        if "f" not in kinds:
-            raise InvalidInputError(f"{name} has masked elements; remove those readings, or mask their values instead")
-        return np.where(np.ma.getmask(column), np.nan, array)
-    return array
-
-
 class Producer:
     """Buffers readings, and sends each source's window to its leaf once that window is sealed."""
 
@@ -75,6 +55,7 @@ class Producer:
         self._driver = driver
         self._network = network
         self._flush_budget = IMPLICIT_FLUSH_BUDGET
+        self._resolver = SourceResolver()
 
     @property
     def source_names(self) -> tuple[str, ...]:
@@ -124,20 +105,22 @@ class Producer:
         if metric not in self.metrics:
             raise InvalidInputError(f"unknown metric {metric!r}; the pipeline's metrics are {', '.join(self.metrics)}")
         indices = self._resolve_sources(sources)
-        times = _convert_column("timestamps", timestamps, "iuM", "integer Unix nanoseconds")
+        times = convert_column("timestamps", timestamps, "iuM", "integer Unix nanoseconds")
         if times.dtype.kind == "M":
             times = times.astype("datetime64[ns]", copy=False)
-        numbers = _convert_column("values", values, "fiub", "numbers")
+        numbers = convert_column("values", values, "fiub", "numbers")
         if not len(indices) == len(times) == len(numbers):
             raise InvalidInputError(
                 f"sources, timestamps and values must have equal lengths, got {len(indices)}, {len(times)} and "
                 f"{len(numbers)}"
             )
-        await self.acquire_sources(indices)
-        self._require_not_superseded(indices)
-        if metric not in self.metrics:
-            raise InvalidInputError(f"a pipeline update has removed the metric {metric!r}")
-        report = self.add_readings(indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers)
+        if not (is_accepted := self.core.claims.accepts_sources(indices, self.core.input)):
+            await self.acquire_sources(indices)
+            self._require_not_superseded(indices)
+            if metric not in self.metrics:
+                raise InvalidInputError(f"a pipeline update has removed the metric {metric!r}")
+        columns = indices, self.metrics.index(metric), times.astype(np.int64, copy=False), numbers
+        report = self.add_readings(*columns, is_accepted=is_accepted)
         await self._yield_to_network()
         return report
 
@@ -174,12 +157,13 @@ class Producer:
         timestamps: IntArray,
         values: FloatArray,
         input: InputKey | None = None,
+        is_accepted: bool = False,
     ) -> SendReport:
         """Like `send`, for an adapter: takes index arrays, counts an invalid one as `unknown`, and never yields."""
         self._driver.check_errors()
         sealer = self.core.sealer
         previous_seal_time = sealer.clock_seal_time
-        report = self.core.add_readings(sources, metrics, timestamps, values, self.read_clock(), input)
+        report = self.core.add_readings(sources, metrics, timestamps, values, self.read_clock(), input, is_accepted)
         if sealer.has_sealed_windows or sealer.clock_seal_time < previous_seal_time or self.core.claims.needs_advance:
             self.schedule_advance()
         return report
@@ -293,19 +277,4 @@ class Producer:
             self._flush_budget -= time.monotonic() - start
 
     def _resolve_sources(self, sources: Sources) -> IntArray:
-        known = self.core.source_indices
-        if isinstance(sources, str) or not hasattr(sources, "__len__"):
-            raise InvalidInputError(f"sources must be a sequence of names or indices, got {sources!r:.80}")
-        if isinstance(next(iter(sources), None), str):
-            names: Sequence[Any] = sources.tolist() if isinstance(sources, np.ndarray) else sources
-            try:
-                return np.fromiter(map(known.__getitem__, names), np.int64, len(names))
-            except (KeyError, TypeError) as error:
-                raise InvalidInputError(f"unknown source {error!s:.200}") from None
-        if isinstance(sources, Set | AbstractBitMap) or getattr(sources, "dtype", None) == np.object_:
-            sources = np.array(list(sources))
-        indices = _convert_column("sources", sources, "iu", "names or indices").astype(np.int64, copy=False)
-        if len(indices) and indices.view(np.uint64).max() >= len(known):
-            index = indices[indices.view(np.uint64).argmax()]
-            raise InvalidInputError(f"source index {index} is out of range for {len(known)} sources")
-        return indices
+        return self._resolver.resolve_sources(sources, self.core.source_indices)

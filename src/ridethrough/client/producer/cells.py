@@ -98,7 +98,11 @@ def _insert_timestamp(state: State, source: np.uint64, index: np.uint64, cell: n
         if needed_count:
             return -needed_count
         block = cells[cell, layout.BLOCK]
-    head, end, raw_offset = block >> 1, cells[cell, layout.END], (cells[cell, layout.LIMIT] - (block >> 1)) * (block & 1)
+    head, end, raw_offset = (
+        block >> 1,
+        cells[cell, layout.END],
+        (cells[cell, layout.LIMIT] - (block >> 1)) * (block & 1),
+    )
     position = end if time > cells[cell, layout.LAST] else find_position(arena, head, end, time)
     if position == head and time <= history[index, layout.LAST_TIME]:  # it may repeat a forgotten timestamp
         sources[source, layout.GAP_END] = max(sources[source, layout.GAP_END], time + 1)
@@ -158,7 +162,10 @@ def _insert_reading(state: State, readings: Readings, time_limits: tuple[int, in
     series, _, sources, cells, _, _, _, scalars, is_angle = state
     source_column, metric_column, timestamps, values = readings
     observable, earliest, now, latest = time_limits
-    source, metric = np.uint64(source_column[row]), np.uint64(metric_column[row if len(metric_column) > 1 else np.uint64(0)])
+    source, metric = (
+        np.uint64(source_column[row]),
+        np.uint64(metric_column[row if len(metric_column) > 1 else np.uint64(0)]),
+    )
     time, value, index = timestamps[row], values[row], source * np.uint64(len(is_angle)) + metric
     if source >= np.uint64(len(sources)) or metric >= np.uint64(len(is_angle)):
         return UNKNOWN

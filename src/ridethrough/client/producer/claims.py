@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from pyroaring import BitMap
 
+from ridethrough.client.producer.kernel_inputs import convert_input, has_only_value
 from ridethrough.client.producer.leaf_fences import LeafFencer
 from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.client.producer.source_state import SourceState
@@ -157,14 +158,18 @@ class ClaimTable:
         is_other: BoolArray = (claimed != NO_INPUT) & (claimed != self._get_input_index(key))
         return is_other
 
+    def accepts_sources(self, sources: IndexArray, key: InputKey) -> bool:
+        """Whether the readings of all `sources` are accepted now, without a further claim."""
+        return has_only_value(self._accepted, convert_input(sources, np.int64), self._get_input_index(key))
+
     def claim_sources(self, sources: IndexArray, key: InputKey, now: Instant) -> BoolArray | None:
         """Mark the `sources` whose readings must be refused now, or return None if there is none.
 
         An index that is not in the catalog is neither claimed nor marked.
         """
-        index = self._get_input_index(key)
-        if (self._accepted.take(sources, mode="clip") == index).all():
+        if self.accepts_sources(sources, key):
             return None
+        index = self._get_input_index(key)
         is_missing = self._accepted.take(sources, mode="clip") != index
         is_missing &= (sources >= 0) & (sources < len(self._accepted))
         missing = self._holder.convert_to_own(self._holder.convert_to_pipeline(sources[is_missing].astype(np.int64)))

@@ -119,9 +119,13 @@ class ProducerCore:
         values: FloatArray,
         now: Instant,
         input: InputKey | None = None,
+        is_accepted: bool = False,
     ) -> SendReport:
-        """Claim `sources`, and accept the valid readings of those that need no grant or have one."""
-        is_refused = self.claims.claim_sources(sources, input or self.input, now)
+        """Claim `sources`, and accept the valid readings of those that need no grant or have one.
+
+        `is_accepted` asserts that `claims.accepts_sources` has just returned True.
+        """
+        is_refused = None if is_accepted else self.claims.claim_sources(sources, input or self.input, now)
         report = self.sealer.add_readings(sources, timestamps, values, metrics, now.wall, input is not None, is_refused)
         if is_refused is not None:
             max_ns = int(now.wall * 1e9) + int(self._time_limits[1] * 10**6)

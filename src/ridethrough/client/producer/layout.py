@@ -9,8 +9,8 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.solver.jit import compile_inline
 
-# The series, their histories, the sources, the cells, the arena of their timestamps, the queued series, the sources with
-# uncollected sealed windows, the scalars, and which metrics are angles.
+# The series, their histories, the sources, the cells, the arena of their timestamps, the queued series, the sources
+# with uncollected sealed windows, the scalars, and which metrics are angles.
 State = tuple[IntArray, IntArray, IntArray, IntArray, IntArray, IntArray, IntArray, IntArray, BoolArray]
 
 NEVER = np.iinfo(np.int64).max
@@ -88,4 +88,4 @@ def has_widths(state: State) -> bool:
     """Always true. A kernel that returns otherwise lets LLVM replace each multiplication by a width with a constant."""
     series, history, sources, cells = state[:4]
     has_series_widths = series.shape[1] == SERIES_WIDTH and history.shape[1] == HISTORY_WIDTH
-    return has_series_widths and sources.shape[1] == SOURCE_WIDTH and cells.shape[1] == CELL_WIDTH
+    return bool(has_series_widths and sources.shape[1] == SOURCE_WIDTH and cells.shape[1] == CELL_WIDTH)

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from ridethrough.client.producer import collection, layout, sealing, timestamps
+from ridethrough.client.producer.kernel_inputs import convert_input
 from ridethrough.client.producer.layout import NEVER
 from ridethrough.client.producer.refusals import RefusalTable
 from ridethrough.client.producer.reports import (
@@ -33,14 +34,6 @@ from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators import table_format as wire
 
 _OUTCOME_NAMES = [outcome.name.lower() for outcome in Outcome]
-
-
-def _convert_column(column: Any, dtype: type[np.generic]) -> Any:
-    """Return the one array type for which the kernels are compiled: read-only, contiguous and aligned."""
-    array = np.ascontiguousarray(column, dtype)
-    view = array.view() if array.flags.aligned else array.copy()
-    view.setflags(write=False)
-    return view
 
 
 def _trim_array(array: Any, length: int) -> Any:
@@ -144,10 +137,10 @@ class StreamReducer:
         if lengths.count(row_count) != len(lengths):
             raise InvalidInputError(f"the columns must have equal lengths, got {', '.join(map(str, lengths))}")
         readings = (
-            _convert_column(sources if is_refused is None else np.where(is_refused, -1, sources), np.int64),
-            _convert_column(metrics, np.int64),
-            _convert_column(timestamps, np.int64),
-            _convert_column(values, np.float64),
+            convert_input(sources if is_refused is None else np.where(is_refused, -1, sources), np.int64),
+            convert_input(metrics, np.int64),
+            convert_input(timestamps, np.int64),
+            convert_input(values, np.float64),
         )
         now_ns, earliest = int(wall_time * 1e9), self._find_expiry(wall_time)
         # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
@@ -263,9 +256,7 @@ class StreamReducer:
             self._invalidate_truncated(window, wall_time)
             rows, reports = self._allocate_rows(len(selected)), np.empty(len(selected), np.int64)
             raw = np.empty((tables.stored_word_count // 2, 2)) if self._has_raw else NO_RAW
-            *lengths, next_window = collection.collect_window(
-                tables.state, selected, window, rows, reports, raw
-            )
+            *lengths, next_window = collection.collect_window(tables.state, selected, window, rows, reports, raw)
             if any(lengths):
                 arrays = map(_trim_array, (rows, reports, raw), lengths)
                 collected.append(SealedRows(window, len(self.graph.metrics), *arrays))
@@ -289,13 +280,13 @@ class StreamReducer:
         return self.schedule.find_first_open_window(wall_time) * self._window_ns
 
     def _check_sources(self, sources: IndexArray) -> IntArray:
-        selected: IntArray = _convert_column(sources, np.int64)
-        if len(selected) and selected.view(np.uint64).max() >= len(self.tables.sources):
+        selected: IntArray = convert_input(sources, np.int64)
+        if len(selected) and selected.view(np.uint64)[selected.view(np.uint64).argmax()] >= len(self.tables.sources):
             raise InvalidInputError(f"source indices must be from 0 to {len(self.tables.sources) - 1}")
         return selected
 
     def _apply_times(self, sources: IndexArray, timestamps: IntArray | int, effects: int) -> None:
-        selected, times = self._check_sources(sources), _convert_column(timestamps, np.int64)
+        selected, times = self._check_sources(sources), convert_input(timestamps, np.int64)
         if len(times) not in (1, len(selected)):
             raise InvalidInputError(f"{len(times)} timestamps do not match {len(selected)} sources")
         sealing.apply_times(self.tables.state, selected, times, effects)

@@ -1,7 +1,5 @@
 """Owns the arrays of `layout`, and grows them when a kernel asks for room."""
 
-from typing import Any
-
 import numpy as np
 
 from ridethrough.client.producer import cells, collection, layout, timestamps

@@ -4,7 +4,7 @@ from functools import cache
 
 import numpy as np
 
-from ridethrough.client.producer import cells, collection, layout, routing, sealing, timestamps
+from ridethrough.client.producer import cells, collection, kernel_inputs, layout, routing, sealing, timestamps
 from ridethrough.client.producer.sealed_rows import NO_RAW
 from ridethrough.client.producer.tables import ReadingTables
 
@@ -17,6 +17,7 @@ def warm_up() -> None:
     integers.flags.writeable = floats.flags.writeable = False
     state = tables.state
     cells.insert_readings(state, (integers, integers, integers, floats), (0, 0, 0, 0), np.zeros(0, np.uint8), 0)
+    kernel_inputs.has_only_value(np.zeros(0, np.int32), integers, 0)
     sealing.apply_times(state, integers, integers, 0)
     sealing.advance_event_times(state, empty, 0)
     sealing.seal_expired(state, 0)
