@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from ridethrough.client.producer import collection, layout, sealing, timestamps
+from ridethrough.client.producer.kernel_inputs import convert_input
 from ridethrough.client.producer.layout import NEVER
 from ridethrough.client.producer.refusals import RefusalTable
 from ridethrough.client.producer.reports import (
@@ -33,14 +34,6 @@ from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators import table_format as wire
 
 _OUTCOME_NAMES = [outcome.name.lower() for outcome in Outcome]
-
-
-def _convert_column(column: Any, dtype: type[np.generic]) -> Any:
-    """Return the one array type for which the kernels are compiled: read-only, contiguous and aligned."""
-    array = np.ascontiguousarray(column, dtype)
-    view = array.view() if array.flags.aligned else array.copy()
-    view.setflags(write=False)
-    return view
 
 
 def _trim_array(array: Any, length: int) -> Any:
@@ -66,7 +59,6 @@ class StreamReducer:
         self.tables = ReadingTables(graph.is_angle, graph.window_ms * 1_000_000)
         self._configured_lateness_ms = allowed_lateness_ms
         self._window_ns, self._lead_ns = graph.window_ms * 1_000_000, int(max_lead_ms * 1e6)
-        self._retention_ns = REORDER_LIMIT_NS
         self._refusals = RefusalTable(self._window_ns)
         self._collected: list[SealedRows] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, np.bool_)
@@ -104,7 +96,7 @@ class StreamReducer:
             self._select_metrics(graph)
         self.graph, self.schedule, self._is_removed = graph, WindowSchedule.from_graph(graph), pipeline_indices < 0
         lateness_ns = tables.scalars[layout.LATENESS_NS] = min(int(self.allowed_lateness_ms * 1e6), NEVER // 4)
-        self._retention_ns = max(REORDER_LIMIT_NS, lateness_ns)
+        tables.retention_ns = max(REORDER_LIMIT_NS, lateness_ns)
         tables.extend_sources(len(pipeline_indices))
         is_expected = mark_expected_metrics(catalog, pipeline_indices, len(graph.metrics))
         open_times = tables.view_by_source(tables.series, layout.OPEN_TIME)
@@ -145,19 +137,19 @@ class StreamReducer:
         if lengths.count(row_count) != len(lengths):
             raise InvalidInputError(f"the columns must have equal lengths, got {', '.join(map(str, lengths))}")
         readings = (
-            _convert_column(sources if is_refused is None else np.where(is_refused, -1, sources), np.int64),
-            _convert_column(metrics, np.int64),
-            _convert_column(timestamps, np.int64),
-            _convert_column(values, np.float64),
+            convert_input(sources if is_refused is None else np.where(is_refused, -1, sources), np.int64),
+            convert_input(metrics, np.int64),
+            convert_input(timestamps, np.int64),
+            convert_input(values, np.float64),
         )
         now_ns, earliest = int(wall_time * 1e9), self._find_expiry(wall_time)
         # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
         observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
-        outcomes = tables.insert_readings(readings, time_limits, self._retention_ns)
+        outcomes = tables.insert_readings(readings, time_limits)
         if queue_length := tables.scalars.item(layout.QUEUE_LENGTH):
             self._advance_event_times(tables.queue[:queue_length], now_ns)
-        if not np.count_nonzero(outcomes):
+        if outcomes is None:
             self.counters.accepted += row_count
             return SendReport(row_count, 0, 0, 0, NO_INDICES)
         if is_refused is not None:
@@ -264,15 +256,10 @@ class StreamReducer:
             self._invalidate_truncated(window, wall_time)
             rows, reports = self._allocate_rows(len(selected)), np.empty(len(selected), np.int64)
             raw = np.empty((tables.stored_word_count // 2, 2)) if self._has_raw else NO_RAW
-            *lengths, is_ordered, next_window = collection.collect_window(
-                tables.state, selected, window, rows, reports, raw
-            )
+            *lengths, next_window = collection.collect_window(tables.state, selected, window, rows, reports, raw)
             if any(lengths):
-                sealed = SealedRows(window, len(self.graph.metrics), *map(_trim_array, (rows, reports, raw), lengths))
-                if not is_ordered:
-                    counts = sealed.list_raw_counts().ravel()
-                    sealed.raw[:] = sealed.raw[np.lexsort((sealed.raw[:, 1], np.arange(len(counts)).repeat(counts)))]
-                collected.append(sealed)
+                arrays = map(_trim_array, (rows, reports, raw), lengths)
+                collected.append(SealedRows(window, len(self.graph.metrics), *arrays))
             window = next_window
         self._update_counters()
         return collected
@@ -293,13 +280,13 @@ class StreamReducer:
         return self.schedule.find_first_open_window(wall_time) * self._window_ns
 
     def _check_sources(self, sources: IndexArray) -> IntArray:
-        selected: IntArray = _convert_column(sources, np.int64)
-        if len(selected) and selected.view(np.uint64).max() >= len(self.tables.sources):
+        selected: IntArray = convert_input(sources, np.int64)
+        if len(selected) and selected.view(np.uint64)[selected.view(np.uint64).argmax()] >= len(self.tables.sources):
             raise InvalidInputError(f"source indices must be from 0 to {len(self.tables.sources) - 1}")
         return selected
 
     def _apply_times(self, sources: IndexArray, timestamps: IntArray | int, effects: int) -> None:
-        selected, times = self._check_sources(sources), _convert_column(timestamps, np.int64)
+        selected, times = self._check_sources(sources), convert_input(timestamps, np.int64)
         if len(times) not in (1, len(selected)):
             raise InvalidInputError(f"{len(times)} timestamps do not match {len(selected)} sources")
         sealing.apply_times(self.tables.state, selected, times, effects)
@@ -360,7 +347,7 @@ class StreamReducer:
                 self._refusals.record_readings(series, times[rows], is_distant)
         if (is_late := outcomes == Outcome.LATE.value).any():
             hint = describe_timestamp_unit(int(times.min(initial=NEVER, where=is_late)), now_ns)
-            self.fence_version += 1  # a reading before its series' FORGOTTEN_TIME leaves a gap
+            self.fence_version += 1  # a reading among forgotten timestamps leaves a gap
         report = create_report(outcomes, hint)
         for name in _OUTCOME_NAMES:
             setattr(self.counters, name, getattr(self.counters, name) + getattr(report, name))
