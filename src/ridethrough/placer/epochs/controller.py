@@ -28,7 +28,7 @@ from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transa
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
 from ridethrough.placer.epochs.planned import prepare_replicas
 from ridethrough.placer.epochs.recent_history import RequesterCipher
-from ridethrough.placer.epochs.restoration import adopt_running_workers
+from ridethrough.placer.epochs.restoration import adopt_running_owners, adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.ownership.epoch import build_ownership_state
@@ -287,7 +287,10 @@ class Controller:
             change = replace(change, placers=placers.merge_configured(self._configured_placers))
 
         def build_repair(number: int) -> tuple[State, StoredHistoryEntry]:
-            proposal = Proposal(base, specification, change, self.settings)
+            previous, running = base, self.latest_record
+            if base and running and running.epoch.number > base.epoch.number:  # the store has lost `running`
+                previous = adopt_running_owners(base, running) if change.cause is CauseKind.RESTORE else base
+            proposal = Proposal(previous, specification, change, self.settings)
             placement = proposal.repair_placement()
             return proposal.build_state(placement, number, self._runtime.read_clock().wall)
 

@@ -26,7 +26,6 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
     replica_fields = replicas.build_epoch_fields(
         epoch.number if epoch else 0, fleet, replicas.slots, replicas.is_warm, specification.is_aggregate
     )
-    has_same_connectors = epoch is not None and epoch.connector_digest == backup.epoch.connector_digest
     merged = replace(
         backup.epoch,
         **dict.fromkeys(("standby_slots", "learner_slots", "running_replicas")) | replica_fields,
@@ -40,11 +39,24 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
         evacuations=epoch.evacuations if epoch else (),
         planned_clusters=backup.clusters.astype(np.int32),
         fallback_slots=None,
-        gateways=epoch.gateways if epoch else (),
-        connector_shards=(epoch if has_same_connectors and epoch else backup.epoch).connector_shards,
-        ownerships=_select_ownerships(backup.epoch, epoch) if epoch else (),
     )
-    return State(dataclasses.replace(backup.record, epoch=merged), specification)
+    return adopt_running_owners(State(dataclasses.replace(backup.record, epoch=merged), specification), running)
+
+
+def adopt_running_owners(state: State, running: EpochRecord | None) -> State:
+    """Return the outdated `state` with the gateways and owners of `running`.
+
+    Its own owners may have lost their sources since, and would cover windows without their successors' readings.
+    """
+    epoch = running.epoch if running else None
+    has_same_connectors = epoch is not None and epoch.connector_digest == state.epoch.connector_digest
+    merged = replace(
+        state.epoch,
+        gateways=epoch.gateways if epoch else (),
+        connector_shards=(epoch if has_same_connectors and epoch else state.epoch).connector_shards,
+        ownerships=_select_ownerships(state.epoch, epoch) if epoch else (),
+    )
+    return state.replace_record(dataclasses.replace(state.record, epoch=merged))
 
 
 def _select_ownerships(backup: Epoch, running: Epoch) -> tuple[Ownership, ...]:
