@@ -219,11 +219,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot read {{ $labels.topic }}: {{ $labels.reason }}"
       - alert: RidethroughPmuDown
-        expr: max by (job, address, id_code) (ridethrough_gateway_pmu_up) == 0
+        expr: max by (job, address, id_code, connector) (ridethrough_gateway_pmu_up) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "PMU {{ $labels.id_code }} at {{ $labels.address }} sends no data"
+          summary: "PMU {{ $labels.id_code }} at {{ $labels.address }}{{ $labels.connector }} sends no data"
       - alert: RidethroughSinkLosesResults
         # A series that is above 0 at its first scrape has no rate.
         expr: >-

@@ -126,7 +126,7 @@ def test_invalid_input_exits_2_and_changes_no_file(arguments, expected):
     assert {path: path.read_bytes() for path in Path().iterdir()} == before
 
 
-@pytest.mark.parametrize("kind", ["pipeline", "inventory", "scenario"])
+@pytest.mark.parametrize("kind", ["pipeline", "inventory", "scenario", "connectors"])
 def test_published_schema_is_current_and_checks_the_example(kind):
     text = (REPOSITORY / "schemas" / f"{kind}.schema.json").read_text()
     assert run_command(f"schema {kind}").stdout == text, f"run: ridethrough schema {kind} > schemas/{kind}.schema.json"

@@ -9,6 +9,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from ridethrough.gateway.config import ArchiveConfig, GatewayConfig, KafkaConfig, KafkaInput, KafkaOutput, PmuConfig
+from ridethrough.gateway.connectors.host import ConnectorHost
 from ridethrough.gateway.inputs import InputRegistry
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.output_process import list_absent_names
@@ -37,35 +38,42 @@ async def test_a_configured_input_is_a_problem_until_it_runs(monkeypatch, fault,
         yield AsyncMock()
 
     async def receive_streams(*_):
-        if not is_repaired.is_set():
+        if fault == "adapter" and not is_repaired.is_set():
             raise RidethroughError("injected")
         await asyncio.Event().wait()
 
     pipeline = SimpleNamespace(problems={}, read_time_ns=time.time_ns)
     for name, value in {
         "OPEN_TIMEOUT_S": 0.05,
-        "_RECOVERY_TIME_S": 0.05,
         "PipelineInput": lambda *_: pipeline,
         "HttpInput": lambda *_: SimpleNamespace(pipeline=pipeline, close=lambda: None),
-        "StandbyMonitor": lambda *_: None,
-        "receive_pmu_streams": receive_streams,
     }.items():
         monkeypatch.setattr(f"ridethrough.gateway.inputs.{name}", value)
+    monkeypatch.setattr("ridethrough.gateway.retry.RECOVERY_TIME_S", 0.05)
+    monkeypatch.setattr("ridethrough.gateway.connectors.host.FAILURE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("ridethrough.gateway.connectors.host.DeviceAdapter.run", receive_streams)
     pmus = (PmuConfig(address="unused:1", id_code=1, pipeline="grid", channels={}),)
     config = GatewayConfig(
         placers=(PlacerEndpoint("unused:1", ""),), token="", listen="unused:0", token_digests={}, pmus=pmus
     )
     client = SimpleNamespace(read_time=time.time, producer=open_producer, subscribe=None)
-    membership = Mock(is_enabled=False, owner=1)
+    membership = Mock(is_enabled=False, is_member=False, owner=1)
     registry = InputRegistry(client, config, GatewayMetrics(), membership, None)
-    assert registry.list_problems() == []  # the pipeline is not deployed
+    host = ConnectorHost(config, client, membership, None, GatewayMetrics())
+
+    def list_problems():
+        return registry.list_problems() + host.list_failures()
+
+    assert list_problems() == []  # the pipeline is not deployed
     registry.update_pipelines({"grid"})
+    running = asyncio.create_task(host.run(list_problems))
     try:
-        assert await wait_until(registry.list_problems) == [expected]
+        assert await wait_until(list_problems) == [expected]
         is_repaired.set()
-        await wait_until(lambda: registry.list_pipelines() and not registry.list_problems())
+        await wait_until(lambda: registry.list_pipelines() and not list_problems())
     finally:
-        await asyncio.wait(registry.update_pipelines(set()))
+        running.cancel()
+        await asyncio.wait([running, *registry.update_pipelines(set())])
 
 
 def test_each_configured_name_that_is_not_deployed_is_listed():

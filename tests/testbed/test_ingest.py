@@ -3,13 +3,18 @@ from collections import Counter
 import pytest
 
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, encode_connectors
+from ridethrough.placer.gateways.connector_division import divide_connectors
+from ridethrough.placer.gateways.connector_owners import OwnerPlanner
+from ridethrough.placer.gateways.preferences import GatewayPool
 from ridethrough.testbed.cluster import ClusterOptions
-from ridethrough.testbed.hosting.topology import NodeKind, build_topology
-from ridethrough.testbed.ingest import list_gateway_pmus
+from ridethrough.testbed.hosting.topology import build_topology
+from ridethrough.testbed.ingest import build_connectors
 from ridethrough.testbed.load.model import LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
 from tests.faults.workload import make_workload
+from tests.placer.gateways.fleet import make_member
 
 
 @pytest.mark.parametrize(
@@ -38,10 +43,15 @@ def test_each_concentrator_has_two_gateways_in_different_power_domains():
         producer_clusters=(None, None),
         gateway_clusters=[cluster.name for cluster in clusters],
     )
+    members = [make_member(index, cluster=item.name, capacity=10**7) for index, item in enumerate(clusters)]
+    version = encode_connectors(build_connectors(model, topology))
+    shards = divide_connectors(version, {}, NO_CONNECTORS, ())
+    domains = {member.incarnation: cluster.domains[0] for member, cluster in zip(members, clusters, strict=True)}
     readers = Counter(
-        (entry["address"], entry["id_code"], cluster.domains[0])
-        for cluster, node in zip(clusters, topology.list_nodes(NodeKind.GATEWAY), strict=True)
-        for entry in list_gateway_pmus(model, topology, node)
+        (connector.address, connector.id_code, domains[owner])
+        for shard in OwnerPlanner(GatewayPool(members, inventory), version, 0).plan_owners(shards)
+        for connector in map(version.document.connectors.__getitem__, shard.connectors)
+        for owner in shard.owners
     )
     assert set(readers.values()) == {1}
     assert set(Counter(key[:2] for key in readers).values()) == {2}

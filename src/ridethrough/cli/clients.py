@@ -52,7 +52,7 @@ def call_admin(config: Path | None, call: Callable[["AdminClient"], Awaitable[Re
     return asyncio.run(run_call())
 
 
-def _apply_change(
+def apply_change(
     config: Path | None, as_json: bool, dry_run: bool, call: Callable[["AdminClient"], Awaitable["ChangeReport"]]
 ) -> None:
     from ridethrough.cli.views.cluster import print_change_report
@@ -77,7 +77,7 @@ def deploy_pipeline(
     from ridethrough.model.documents.loading import load_pipeline
 
     document = load_pipeline(pipeline_path)
-    _apply_change(config, as_json, dry_run, lambda admin: admin.deploy(document, dry_run))
+    apply_change(config, as_json, dry_run, lambda admin: admin.deploy(document, dry_run))
 
 
 @app.command("undeploy", rich_help_panel=CLUSTER_PANEL)
@@ -85,7 +85,7 @@ def undeploy_pipeline(
     name: str, dry_run: DryRunOption = False, as_json: JsonOption = False, config: ConfigOption = None
 ) -> None:
     """Stop a pipeline and release its capacity."""
-    _apply_change(config, as_json, dry_run, lambda admin: admin.undeploy(name, dry_run))
+    apply_change(config, as_json, dry_run, lambda admin: admin.undeploy(name, dry_run))
 
 
 @app.command("drain", rich_help_panel=CLUSTER_PANEL)
@@ -96,7 +96,7 @@ def drain_target(
     from ridethrough.cli.views.terminal import error_console
     from ridethrough.deployment.readiness import wait_for_gateway_drains
 
-    _apply_change(config, as_json, dry_run, lambda admin: admin.drain(target, dry_run))
+    apply_change(config, as_json, dry_run, lambda admin: admin.drain(target, dry_run))
     if not dry_run and (names := call_admin(config, lambda admin: wait_for_gateway_drains(admin, DRAIN_TIMEOUT))):
         message = f"Shards are still moving off {', '.join(names)}; `ridethrough wait` returns once they have."
         error_console.print(message, markup=False)
@@ -107,7 +107,7 @@ def undrain_target(
     target: TargetArgument, dry_run: DryRunOption = False, as_json: JsonOption = False, config: ConfigOption = None
 ) -> None:
     """Return a drained target to service."""
-    _apply_change(config, as_json, dry_run, lambda admin: admin.undrain(target, dry_run))
+    apply_change(config, as_json, dry_run, lambda admin: admin.undrain(target, dry_run))
 
 
 @inventory_app.command("apply")
@@ -121,7 +121,7 @@ def apply_inventory(
     from ridethrough.model.documents.loading import load_inventory
 
     document = load_inventory(inventory_path)
-    _apply_change(config, as_json, dry_run, lambda admin: admin.apply_inventory(document, dry_run))
+    apply_change(config, as_json, dry_run, lambda admin: admin.apply_inventory(document, dry_run))
 
 
 @inventory_app.command("show")

@@ -42,6 +42,7 @@ class DocumentKind(StrEnum):
     PIPELINE = "pipeline"
     INVENTORY = "inventory"
     SCENARIO = "scenario"
+    CONNECTORS = "connectors"
 
 
 @app.command("build-pipeline", rich_help_panel=PLANNING_PANEL)
@@ -85,9 +86,9 @@ def build_pipeline_file(
     from ridethrough.importers.substations import read_substations
     from ridethrough.model.documents.loading import load_document
 
-    _check_output_path(output_path, substations_path)
+    check_output_path(output_path, substations_path)
     level_names = None if levels is None else [level for level in levels.split(",") if level.strip()]
-    table = read_substations(substations_path, level_names, _parse_column_overrides(columns), decimal_mark)
+    table = read_substations(substations_path, level_names, parse_column_overrides(columns), decimal_mark)
     options = BuildOptions(
         name=name,
         window_ms=window_ms,
@@ -108,7 +109,7 @@ def build_pipeline_file(
     else:
         costs = load_document(cost_model_path, CostModel)
     pipeline = build_pipeline(table, costs, options)
-    _emit_document(pipeline, output_path)
+    emit_document(pipeline, output_path)
     _report_import(table, pipeline)
 
 
@@ -117,7 +118,7 @@ def measure_operator_costs(output_path: OutputOption = None) -> None:
     """Measure the operators' CPU cost on this machine, for build-pipeline --cost-model."""
     from ridethrough.testbed.cost_measurement import measure_costs
 
-    _emit_document(measure_costs(), output_path)
+    emit_document(measure_costs(), output_path)
 
 
 @app.command("estimate-probabilities", rich_help_panel=PLANNING_PANEL)
@@ -154,12 +155,12 @@ def estimate_probabilities(
     from ridethrough.model.documents.loading import is_json_path, load_inventory
     from ridethrough.model.documents.messages import quote_value
 
-    _check_output_path(output_path, outages_path)
+    check_output_path(output_path, outages_path)
     inventory = load_inventory(inventory_path)
     if is_json_path(outages_path):
         log = read_epoch_history(outages_path, inventory)
     else:
-        log = read_outage_csv(outages_path, inventory, _parse_column_overrides(columns), date_order)
+        log = read_outage_csv(outages_path, inventory, parse_column_overrides(columns), date_order)
     start = convert_to_timestamp(since) if since else log.first_timestamp
     end = min(convert_to_timestamp(until), time.time()) if until else log.last_timestamp
     if start is None or end is None:
@@ -168,7 +169,7 @@ def estimate_probabilities(
         since=start, until=end, horizon_seconds=horizon_hours * 3600, correlation_seconds=correlation_seconds
     )
     estimates = estimate_failures(inventory, log.outages, options, log.unobserved)
-    _emit_document(apply_estimates(inventory, estimates), output_path)
+    emit_document(apply_estimates(inventory, estimates), output_path)
     _report_estimates(estimates, f"{len(log.outages):,} outages in {(end - start) / 86_400:,.1f} days", horizon_hours)
     if log.ignored_headers:
         typer.echo(f"Ignored columns (see --column): {', '.join(map(quote_value, log.ignored_headers))}", err=True)
@@ -213,17 +214,23 @@ def validate_files(
 
 @app.command("schema", rich_help_panel=PLANNING_PANEL)
 def print_schema(kind: DocumentKind) -> None:
-    """Print the JSON Schema of pipeline, inventory or scenario files."""
+    """Print the JSON Schema of pipeline, inventory, scenario or connector files."""
+    from ridethrough.model.connectors import ConnectorDocument
     from ridethrough.model.documents.writing import format_schema
     from ridethrough.model.inventory import Inventory
     from ridethrough.model.pipeline import Pipeline
     from ridethrough.model.scenario import Scenario
 
-    types = {DocumentKind.PIPELINE: Pipeline, DocumentKind.INVENTORY: Inventory, DocumentKind.SCENARIO: Scenario}
+    types = {
+        DocumentKind.PIPELINE: Pipeline,
+        DocumentKind.INVENTORY: Inventory,
+        DocumentKind.SCENARIO: Scenario,
+        DocumentKind.CONNECTORS: ConnectorDocument,
+    }
     sys.stdout.write(format_schema(types[kind]))
 
 
-def _parse_column_overrides(arguments: list[str] | None) -> dict[str, str]:
+def parse_column_overrides(arguments: list[str] | None) -> dict[str, str]:
     overrides = {}
     for argument in arguments or ():
         role, separator, header = argument.partition("=")
@@ -233,12 +240,12 @@ def _parse_column_overrides(arguments: list[str] | None) -> dict[str, str]:
     return overrides
 
 
-def _check_output_path(output_path: Path | None, input_path: Path) -> None:
+def check_output_path(output_path: Path | None, input_path: Path) -> None:
     if output_path is not None and output_path.resolve() == input_path.resolve():
         raise InvalidInputError(f"--output would overwrite the input {input_path}; name another file")
 
 
-def _emit_document(document: object, output_path: Path | None) -> None:
+def emit_document(document: object, output_path: Path | None) -> None:
     from ridethrough.model.documents.writing import format_yaml, write_document
 
     if output_path is None:

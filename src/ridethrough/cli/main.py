@@ -7,6 +7,7 @@ import typer
 
 from ridethrough.cli import (
     clients,
+    connectors,
     deployment,
     gateway,
     importers,
@@ -23,7 +24,18 @@ app = typer.Typer(
     no_args_is_help=True,
     pretty_exceptions_enable=False,
 )
-for module in (testbed, testbed_fleet, planning, importers, clients, loadgen, deployment, processes, gateway):
+for module in (
+    testbed,
+    testbed_fleet,
+    planning,
+    importers,
+    clients,
+    connectors,
+    loadgen,
+    deployment,
+    processes,
+    gateway,
+):
     app.add_typer(module.app)
 
 

@@ -34,6 +34,7 @@ from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArr
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.field_mapping import FieldMapping
 
 logger = logging.getLogger(__name__)
 
@@ -117,6 +118,7 @@ class PipelineInput:
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value
         self.required_metrics: BoolArray = np.zeros((0, 0), np.bool_)  # by source and by metric of the schema
         self.declared_counts: IntArray = np.zeros(0, np.int64)  # by source: readings per metric and window, or 0
+        self.http_mapping: FieldMapping | None = None  # of the connector of kind `http` that names this pipeline
         self.producer = producer
         self.metrics = context.metrics
         self.overload = context.overload

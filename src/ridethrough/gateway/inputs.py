@@ -1,16 +1,14 @@
-"""Opens and closes each pipeline's producer and configured adapters as the pipeline is deployed and undeployed."""
+"""Opens and closes each pipeline's producer as the pipeline is deployed and undeployed."""
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
 from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
-from ridethrough.gateway.connectors.c37118.adapter import receive_pmu_streams
-from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
 from ridethrough.gateway.connectors.http.forwarder import Forwarder
 from ridethrough.gateway.connectors.http.submission import HttpInput
 from ridethrough.gateway.early_readings import EarlyReadingRecord, find_default_path
@@ -21,14 +19,13 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_busy_seconds
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.shedding import Shedder
-from ridethrough.model.connectors import KafkaConnector
 from ridethrough.model.documents.messages import quote_value
+from ridethrough.transport.node import Link
 from ridethrough.transport.tcp import TcpNetwork
 
 OPEN_TIMEOUT_S = 5.0
 _CHECK_INTERVAL_S = 1.0
 _REGISTRATION_POLL_INTERVAL_S, _MAX_REGISTRATION_POLL_COUNT = 0.005, 100
-_RECOVERY_TIME_S = 2.0  # an adapter that runs for this long has recovered from its failures
 
 
 @dataclass
@@ -38,15 +35,6 @@ class _Entry:
     http: HttpInput | None = None
     start_time: float = field(default_factory=time.monotonic)
     attempt_count: int = 0  # to open `http`
-    failure_times: dict[str, float] = field(default_factory=dict)  # since when each adapter keeps failing
-
-    async def run_adapter(self, label: str, run: Callable[[], Awaitable[None]]) -> None:
-        timer = asyncio.get_running_loop().call_later(_RECOVERY_TIME_S, self.failure_times.pop, label, None)
-        try:
-            await run()
-        finally:
-            timer.cancel()
-            self.failure_times.setdefault(label, time.monotonic())
 
 
 class InputRegistry:
@@ -59,6 +47,7 @@ class InputRegistry:
         network: TcpNetwork,
     ) -> None:
         """`network` drives `membership`."""
+        self.on_pipelines: Callable[[list[PipelineInput]], None] = lambda _: None  # gets the open ones at each change
         self._client = client
         self._membership, self._network = membership, network
         membership.forwarder = self._forwarder = Forwarder(membership)
@@ -102,18 +91,21 @@ class InputRegistry:
             controller.close_interval(read_busy_seconds(), time.monotonic(), shedder.admitted_share)
             shedder.apply_budget(self.list_pipelines(), controller.budget)
 
+    def find_link(self, owner: int) -> Link | None:
+        """Return the connection to another member gateway."""
+        return self._forwarder.find_link(owner)
+
     def list_pipelines(self) -> list[PipelineInput]:
         return [entry.http.pipeline for entry in self._entries.values() if entry.http]
 
     def list_problems(self) -> list[str]:
-        """Describe each input that is blocked, cannot open or keeps failing."""
+        """Describe each input that is blocked or cannot open."""
         problems, limit = [], time.monotonic() - OPEN_TIMEOUT_S
         if self._forwarder.is_partitioned():
             problems.append("HTTP: the gateway cannot reach the owners of the sources")
         for name, entry in self._entries.items():
             if entry.http is not None:
                 problems += [f"{label}: {text}" for label, text in entry.http.pipeline.problems.items() if text]
-                problems += [f"{label}: keeps failing" for label, since in entry.failure_times.items() if since < limit]
             elif self._is_required(name) and (entry.attempt_count > 1 or entry.start_time < limit):
                 problems.append(f"pipeline {quote_value(name)}: its producer cannot open")
         return problems
@@ -134,7 +126,7 @@ class InputRegistry:
             name, config.allowed_lateness_ms, config.max_lead_ms, owner=self._membership.owner
         )
         entry.attempt_count += 1
-        async with opening as producer, asyncio.TaskGroup() as tasks:
+        async with opening as producer:
             for _ in range(_MAX_REGISTRATION_POLL_COUNT):  # until then, first readings would be `not_owner`
                 if producer.core.claims.is_optimistic:
                     break
@@ -142,43 +134,15 @@ class InputRegistry:
             pipeline = PipelineInput(name, producer, self._context, self._start_times[name])
             entry.http = http = HttpInput(pipeline, self._membership, self._forwarder, self._network)
             entry.opened.set()
-            entry.failure_times.clear()
-            for adapter, label, run in self._create_adapters(name, pipeline):
-                tasks.create_task(run_with_retries(adapter, partial(entry.run_adapter, label, run), self._metrics))
             try:
+                self.on_pipelines(self.list_pipelines())
                 while True:
                     await asyncio.sleep(_CHECK_INTERVAL_S)
                     await producer.advance_watermark(0, [])  # changes nothing, but raises if the producer has failed
             finally:
                 entry.http = None
+                self.on_pipelines(self.list_pipelines())
                 http.close()
                 if name in self._start_times:  # the unsealed readings are lost
                     self._start_times[name] = pipeline.read_time_ns()
                 entry.opened.clear()
-
-    def _create_adapters(
-        self, name: str, pipeline: PipelineInput
-    ) -> Iterator[tuple[str, str, Callable[[], Awaitable[None]]]]:
-        """Yield each adapter's metric label, its description and its function."""
-        if pmus := [pmu for pmu in self._config.pmus if pmu.pipeline == name]:
-            probe = self._membership.probe
-            standby = StandbyMonitor(pipeline, self._client.subscribe, lambda: probe.reaches_majority, self._metrics)
-            yield "c37118", "C37.118.2", partial(receive_pmu_streams, pipeline, pmus, standby, self._metrics)
-        if self._config.kafka is not None:
-            from ridethrough.gateway.connectors.kafka.clients import build_properties
-            from ridethrough.gateway.connectors.kafka.reader import TopicReader
-
-            properties = build_properties(self._config.kafka, self._config.allow_plaintext, self._metrics)
-            for entry in self._config.kafka.inputs:
-                if entry.pipeline == name:
-                    inputs = self._config.kafka.inputs
-                    settings = KafkaConnector(
-                        name=entry.topic,
-                        brokers=self._config.kafka.brokers,
-                        topic=entry.topic,
-                        format=entry.format,
-                        mapping=entry.mapping,
-                        pipelines=tuple(other.pipeline for other in inputs if other.topic == entry.topic),
-                    )
-                    (reader := TopicReader(settings, properties, self._metrics)).set_pipelines([pipeline])
-                    yield "kafka", f"Kafka topic {entry.topic}", reader.run

@@ -17,6 +17,7 @@ from ridethrough.gateway.config import GatewayConfig
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, LEASE_MS, GatewayMember
 from ridethrough.transport.messages import (
+    ConnectorReply,
     Envelope,
     Forward,
     ForwardReply,
@@ -34,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 LEASE = LEASE_MS / 1000
 RENEWAL_INTERVAL = LEASE / 5
+CONFIRMATION_TIMEOUT = 6.0  # without a lease; above the time in which the probe notices a partition
 UNREACHABLE_PERIOD = 30.0  # for which a report outlasts the partition, so that a flapping link moves few shards
 
 
@@ -55,9 +57,11 @@ class Membership:
         self.on_epoch: list[Callable[[EpochRecord], None]] = []
         self.forwarder: Node | None = None  # receives the messages of other gateways
         self.report_handlers: dict[bytes, Callable[[PartitionReport], None]] = {}  # of the Kafka readers
+        self.on_connector_reply: Callable[[ConnectorReply], None] = lambda _: None
         self.refusal: str | None = None  # why the placers do not admit this gateway
         self._config = config
         self._follower = self.probe.follower
+        self.placer_links = self._follower.placer_links
         self._follower.host_cluster = config.cluster
         self._identity: GatewayMember | None = None
         self._addresses: dict[int, str] = {}  # of the gateways that are up, by incarnation
@@ -66,6 +70,7 @@ class Membership:
         self._answer_times: dict[str, float] = {}  # by address: when the latest answered ping was sent
         self._ping_times: dict[Link, float] = {}  # of the one unanswered ping on each link
         self._lease_time = -math.inf
+        self._unanswered_count = 0  # rounds of pings without a lease; a count, so that a stall adds only one
 
     @property
     def is_member(self) -> bool:
@@ -76,6 +81,15 @@ class Membership:
 
     def has_lease(self, now: float) -> bool:
         return now < self._lease_time + LEASE
+
+    def is_connected(self) -> bool:
+        return self.probe.reaches_majority
+
+    def is_epoch_confirmed(self, since: float, now: float) -> bool:
+        """Whether a lease that began after `since` holds. Without a lease, a gateway that reaches the relays waits."""
+        if self.has_lease(now):
+            return self._lease_time >= since
+        return self._unanswered_count * RENEWAL_INTERVAL >= CONFIRMATION_TIMEOUT and self.is_connected()
 
     def hears_placers(self, now: float) -> bool:
         return now < _find_majority_time(self._answer_times, self.network.keychain.placer_addresses) + LEASE
@@ -116,6 +130,8 @@ class Membership:
             case PartitionReport():
                 if handler := self.report_handlers.get(message.connector):
                     handler(message)
+            case ConnectorReply():
+                self.on_connector_reply(message)
             case GatewayRefusal():
                 if self.refusal != message.reason and not self.is_member:
                     logger.error("the placers do not admit this gateway: %s", message.reason)
@@ -144,6 +160,7 @@ class Membership:
             self.send_heartbeat()
         if now.monotonic >= self._next_ping_time:
             self._next_ping_time = now.find_next_multiple(RENEWAL_INTERVAL)
+            self._unanswered_count = 0 if self.has_lease(now.monotonic) else self._unanswered_count + 1
             self._send_pings(now.monotonic)
         if self.forwarder is not None:
             next_time = min(next_time, self.forwarder.advance(now))

@@ -21,7 +21,6 @@ class GatewayMetrics:
             ["protocol", "reason"],
             **options,
         )
-        self.pmu_up = Gauge("pmu_up", "1 while a PMU stream delivers data frames", ["address", "id_code"], **options)
         self.connected = Gauge("connected", "0 while the gateway is cut off from the cluster", **options)
         self.shed_sources = Gauge("shed_sources", "Sources dropped because of overload", ["pipeline"], **options)
         self.blocked_partitions = Gauge(

@@ -11,6 +11,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from ridethrough.client.connection import Client, connect
 from ridethrough.gateway.config import MEBIBYTE, GatewayConfig
+from ridethrough.gateway.connectors.host import ConnectorHost
 from ridethrough.gateway.connectors.http.handlers import IngestHandlers
 from ridethrough.gateway.early_readings import read_identity
 from ridethrough.gateway.http_errors import HttpError, convert_routing_errors
@@ -52,6 +53,8 @@ class Gateway:
         self._network = network
         self._metrics = metrics
         self._inputs = InputRegistry(client, config, metrics, membership, network)
+        self._connectors = ConnectorHost(config, client, membership, self._inputs.find_link, metrics)
+        self._inputs.on_pipelines = self._connectors.set_pipelines
         self._outputs = outputs
         self._metrics.connected.set_function(lambda: bool(self._epoch_number) and membership.probe.reaches_majority)
         self._epoch_number = 0
@@ -61,6 +64,7 @@ class Gateway:
     async def serve_requests(self, shutdown: asyncio.Event) -> None:
         controller = asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics))
         monitor = asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics))
+        connectors = asyncio.create_task(self._connectors.run(self._list_problems))
         try:
             await self._wait_for_token_votes()
             async with serve_http(
@@ -77,8 +81,9 @@ class Gateway:
             self._membership.on_epoch.remove(self._adopt_epoch)
             controller.cancel()
             monitor.cancel()
+            connectors.cancel()
             pipelines = self._inputs.list_pipelines()
-            await asyncio.wait([controller, monitor, *self._inputs.update_pipelines(set())])
+            await asyncio.wait([controller, monitor, connectors, *self._inputs.update_pipelines(set())])
         for pipeline in pipelines:
             if pipeline.close_error is not None:
                 raise pipeline.close_error
@@ -114,6 +119,7 @@ class Gateway:
 
     def _create_application(self) -> web.Application:
         ingest = IngestHandlers(self._inputs, self._config.limits)
+        post_readings = self._require_connectors(ingest.post_readings)
         as_producer = partial(require_role, self._config, Role.PRODUCER)
         as_reader = partial(require_role, self._config, Role.READER)
         # aiohttp would decompress on the event loop, even the body of a request that is refused.
@@ -123,7 +129,7 @@ class Gateway:
         prefix = "/v1/pipelines/{pipeline}"
         application.add_routes(
             [
-                web.post(f"{prefix}/readings", as_producer(self._require_epoch(ingest.post_readings))),
+                web.post(f"{prefix}/readings", as_producer(self._require_epoch(post_readings))),
                 web.post(f"{prefix}/watermark", as_producer(self._require_epoch(ingest.post_watermark))),
                 web.get(STREAM_PATH, as_reader(self._require_epoch(self._stream_results)), allow_head=False),
                 web.get(ARCHIVE_PATH, as_reader(self._forward_request), allow_head=False),
@@ -155,6 +161,17 @@ class Gateway:
 
         return handle_if_ready
 
+    def _require_connectors(self, handler: Handler) -> Handler:
+        async def handle_if_known(request: web.Request) -> web.StreamResponse:
+            if not await self._connectors.definitions.wait_until_current():
+                raise HttpError(503, "the gateway has not yet received the connectors, which may map this request")
+            return await handler(request)
+
+        return handle_if_known
+
+    def _list_problems(self) -> list[str]:
+        return self._inputs.list_problems() + self._connectors.list_failures()
+
     def _check_epoch(self) -> None:
         if not self._epoch_number:
             raise HttpError(503, "the gateway has not yet received an epoch from a placer")
@@ -171,7 +188,7 @@ class Gateway:
             raise HttpError(503, f"the gateway is cut off: most relays of epoch {self._epoch_number} do not answer")
         if self._outputs.is_unresponsive:
             raise HttpError(503, "the gateway's output process does not answer")
-        if problems := self._inputs.list_problems():
+        if problems := self._list_problems():
             raise HttpError(503, f"an input is blocked: {'; '.join(problems)}")
         return create_json_response({"epoch": self._epoch_number})
 

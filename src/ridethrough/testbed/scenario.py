@@ -7,7 +7,6 @@ import math
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 from typing import Self
 
@@ -27,7 +26,7 @@ from ridethrough.testbed.history.observation import describe_inventory, record_r
 from ridethrough.testbed.history.recorder import RecorderConfig, run_recorder
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
-from ridethrough.testbed.ingest import list_gateway_pmus, validate_ingest
+from ridethrough.testbed.ingest import build_connectors, validate_ingest
 from ridethrough.testbed.injector import Injector
 from ridethrough.testbed.load.generator import GeneratorConfig, choose_process_count, run_generator
 from ridethrough.testbed.load.kinds import IngestKind
@@ -199,11 +198,7 @@ class ScenarioRun:
         placer_clusters = options.cluster.placer_clusters
         if options.cluster.placer_count == 1 and not placer_clusters:
             placer_clusters = (None,)  # No standby could replace a single placer, so it runs outside every domain.
-        cluster = dataclasses.replace(options.cluster, placer_clusters=placer_clusters, producer_clusters=clusters)
-        if options.ingest != "c37118":
-            return cluster
-        model = LoadModel(PipelineIndex(self._pipeline), self._profile)
-        return dataclasses.replace(cluster, list_gateway_pmus=partial(list_gateway_pmus, model))
+        return dataclasses.replace(options.cluster, placer_clusters=placer_clusters, producer_clusters=clusters)
 
     async def _deploy_pipeline(self) -> None:
         client = await self._injector.connect_client()
@@ -229,6 +224,9 @@ class ScenarioRun:
                 raise
             # The other hosts have seen the commit and will run the scenario, so this host must record it.
             self._options.report_progress(f"{error}; continuing, because the deployment was committed")
+        if self._options.ingest == "c37118":
+            model = LoadModel(PipelineIndex(self._pipeline), self._profile)
+            await client.admin.apply_connectors(build_connectors(model, self.cluster.topology))
 
     async def _start_clients(self) -> None:
         options, directory = self._options, self.cluster.directory.path

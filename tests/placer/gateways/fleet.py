@@ -49,10 +49,10 @@ class Fleet:
         change = MembershipChange(cause=CauseKind.OWNERSHIP, gateways=GatewayChange(frozenset(failed), **fields))
         self.state = build_ownership_state(self.state, change, {}, self.state.epoch.number + 1, self.now_ms / 1000)[0]
 
-    def respecify(self, pipeline=None, drained=()):
+    def respecify(self, pipeline=None, drained=(), connectors=None):
         current = self.state.specification
         pipelines = {"grid": compile_pipeline(pipeline)} if pipeline else current.pipelines
-        specification = Specification(current.inventory_blob, pipelines, drained)
+        specification = Specification(current.inventory_blob, pipelines, drained, connectors or current.connectors)
         proposal = Proposal(self.state, specification, MembershipChange(cause="request"), PlacerSettings())
         number = self.state.epoch.number + 1
         self.state = proposal.build_state(proposal.repair_placement(), number, self.now_ms / 1000)[0]

@@ -11,10 +11,11 @@ from rich.live import Live
 from rich.text import Text
 
 from ridethrough.cli.views.formatting import format_coverage, format_shortfall, format_timestamp
-from ridethrough.cli.views.terminal import console, create_table, error_console
+from ridethrough.cli.views.ingestion import describe_connector_changes, render_ingestion
+from ridethrough.cli.views.terminal import STATE_STYLES, console, create_table, error_console
 from ridethrough.client.admin import AdminClient
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.reports.status import ChangeReport, GatewayStatus, LivenessStatus, MeasuredDemand, Status
+from ridethrough.model.reports.status import ChangeReport, LivenessStatus, MeasuredDemand, Status
 from ridethrough.model.resources import CPU
 
 if TYPE_CHECKING:
@@ -26,14 +27,6 @@ HEAVY_OPERATOR_CPU = 0.1
 MAX_LISTED_OPERATORS = 15
 MAX_LISTED_HOSTS = 5
 SHORTFALL_TIMEOUT = 5.0
-STATE_STYLES = {
-    "down": "red",
-    "probation": "yellow",
-    "degraded": "yellow",
-    "drained": "blue",
-    "draining": "blue",
-    "up": "green",
-}
 
 
 def _describe_liveness(liveness: LivenessStatus) -> list[str]:
@@ -70,12 +63,8 @@ def _format_measured_demands(demands: list[MeasuredDemand]) -> list[str]:
     return lines
 
 
-def _render_gateways(gateways: dict[str, GatewayStatus]) -> RenderableType:
-    table = create_table("Gateway", "State", "Cluster", "First owner of", "Second owner of", numeric=slice(3, 5))
-    for name, item in gateways.items():
-        counts = f"{item.first_source_count:,}", f"{item.second_source_count:,}"
-        table.add_row(Text(name), Text(item.state, STATE_STYLES[item.state]), item.cluster or "", *counts)
-    return table
+def _format_loss(expected_loss: float, ingestion_loss: float) -> str:
+    return f"{expected_loss:.3%}" + (f" + {ingestion_loss:.3%} at the gateways" if ingestion_loss else "")
 
 
 def render_status(status: Status) -> RenderableType:
@@ -108,7 +97,7 @@ def render_status(status: Status) -> RenderableType:
         shed = Text(str(len(pipeline.shed)), "red" if pipeline.shed else "")
         location = f"{output} on {worker}" if worker else f"{output} is shed"
         counts = str(len(pipeline.assignments)), str(len(pipeline.standbys))
-        pipelines.add_row(name, *counts, shed, f"{pipeline.expected_loss:.3%}", location)
+        pipelines.add_row(name, *counts, shed, _format_loss(pipeline.expected_loss, pipeline.ingestion_loss), location)
     clusters = create_table("Cluster", "State", "Workers", "Load", "Capacity", "Domains", numeric=slice(2, 5))
     ranked = sorted(status.clusters.items(), key=lambda item: list(STATE_STYLES).index(item[1].state))
     for name, cluster in ranked[:MAX_LISTED_CLUSTERS]:
@@ -128,7 +117,7 @@ def render_status(status: Status) -> RenderableType:
         pipelines if status.pipelines else "No pipeline is deployed; run `ridethrough deploy`.",
         "",
         clusters,
-        *(("", _render_gateways(status.gateways)) if status.gateways else ()),
+        *render_ingestion(status),
     )
 
 
@@ -169,6 +158,10 @@ def print_change_report(report: ChangeReport, dry_run: bool) -> None:
         "removed": [f"- {name}" for name in report.removed],
         "still shed": [f"! {name}" for name in report.shed],
     }
+    if changes := report.connectors:
+        sections["connectors added"] = [f"+ connector {name}" for name in changes.added]
+        sections["connectors changed"] = [f"* connector {name}" for name in changes.changed]
+        sections["connectors removed"] = [f"- connector {name}" for name in changes.removed]
     for label, lines in sections.items() if dry_run else ():
         for line in lines[:MAX_LISTED_OPERATORS]:
             print(line)
@@ -183,6 +176,8 @@ def print_change_report(report: ChangeReport, dry_run: bool) -> None:
         print(
             f"Committed epoch {report.epoch}: {counts}." if report.committed else f"No change in epoch {report.epoch}."
         )
+    for line in describe_connector_changes(changes) if changes else ():
+        print(line)
     for name, count in report.moved_source_counts.items():
         print(f"Gateway {name}: {count:,} sources move to other gateways")
     for name, count in report.stranded_source_counts.items():
@@ -191,7 +186,8 @@ def print_change_report(report: ChangeReport, dry_run: bool) -> None:
         print(line)
     for name, loss in report.expected_losses.items():
         previous = report.previous_expected_losses.get(name)
-        print(f"{name}: expected loss {loss:.3%}" + ("" if previous in (None, loss) else f" (was {previous:.3%})"))
+        text = _format_loss(loss, report.ingestion_losses.get(name, 0.0))
+        print(f"{name}: expected loss {text}" + ("" if previous in (None, loss) else f" (was {previous:.3%})"))
 
 
 def format_result(result: "Result") -> str:

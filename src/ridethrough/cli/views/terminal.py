@@ -5,6 +5,15 @@ from collections.abc import Iterable
 from rich.console import Console
 from rich.table import Column, Table
 
+STATE_STYLES = {  # the most severe first
+    "down": "red",
+    "probation": "yellow",
+    "degraded": "yellow",
+    "drained": "blue",
+    "draining": "blue",
+    "up": "green",
+}
+
 console = Console(markup=False, highlight=False, emoji=False)
 error_console = Console(markup=False, highlight=False, emoji=False, stderr=True)
 

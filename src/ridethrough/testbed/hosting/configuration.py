@@ -5,7 +5,6 @@ import itertools
 import shutil
 import time
 from collections import defaultdict
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -54,7 +53,6 @@ class ClusterOptions:
     producer_clusters: tuple[str | None, ...] = ()  # the cluster that hosts each producer node, if any
     gateway_clusters: tuple[str | None, ...] = ()
     gateway_settings: dict[int, dict[str, Any]] = field(default_factory=dict)  # keys of `GatewayConfig`, by index
-    list_gateway_pmus: Callable[[Topology, NodeSpec], list[dict[str, Any]]] | None = None  # its `[[pmus]]` entries
     etcd_overrides: dict[str, Any] = field(default_factory=dict)  # fields of `EtcdConfig`
     fleet: FleetOptions | None = None
     # Records the phases of windows and repairs. It is off because it adds to every frame's CPU time. Turn it on to
@@ -163,8 +161,6 @@ class _ConfigBuilder:
         fields = self._create_server_fields(Role.GATEWAY, node.ports["http"])
         # `NodeRunner` supplies the reserved port, so that a copy of the file does not collide with this gateway's.
         fields |= {"cluster": node.cluster, "peer_listen": f"{self.listen_host}:0", "advertised_host": self._host}
-        if self._options.list_gateway_pmus:
-            fields["pmus"] = self._options.list_gateway_pmus(self._topology, node)
         config = build_gateway_config(node.name, self._options.gateway_settings.get(node.index, {}), fields)
         if config.archive is None:
             return config

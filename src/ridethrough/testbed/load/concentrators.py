@@ -11,13 +11,13 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
 
 import numpy as np
 
 from ridethrough.gateway.connectors.c37118.frames import HEADER, Command, FrameType, encode_frame
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.config import split_address
+from ridethrough.model.connectors import PmuChannel, PmuConnector
 from ridethrough.testbed.load.model import RAMP_SLOPE, LoadModel
 from ridethrough.testbed.load.schedule import WindowSchedule
 from ridethrough.testbed.load.sender import WindowOutcome, read_true_time, sleep_until_due
@@ -40,17 +40,18 @@ class Concentrator:
     sources: IntArray  # the station with IDCODE 1 is the first
     writers: set[asyncio.StreamWriter] = field(default_factory=set)
 
-    def describe_connector(self, model: LoadModel, address: str) -> dict[str, Any]:
-        """Return the `[[pmus]]` entry of a gateway that reads it."""
+    def describe_connector(self, model: LoadModel, name: str, address: str) -> PmuConnector:
         pipeline = model.index.pipeline
         names = [pipeline.sources[source].name for source in self.sources.tolist()]
-        return {
-            "address": address,
-            "id_code": self.id_code,
-            "pipeline": pipeline.name,
-            "channels": {pipeline.metrics[item]: {"quantity": "analog", "name": f"A{item}"} for item in self.metrics},
-            "sources": {f"id:{code}": name for code, name in enumerate(names, 1) if len(name.encode()) > _NAME_SIZE},
-        }
+        return PmuConnector(
+            name=name,
+            address=address,
+            id_code=self.id_code,
+            pipelines=(pipeline.name,),
+            channels={pipeline.metrics[item]: PmuChannel(quantity="analog", name=f"A{item}") for item in self.metrics},
+            sources={f"id:{code}": text for code, text in enumerate(names, 1) if len(text.encode()) > _NAME_SIZE},
+            rate=self.frame_count * len(names) * len(self.metrics) * 1000 / pipeline.window_ms,
+        )
 
     def encode_configuration(self, model: LoadModel) -> bytes:
         pipeline = model.index.pipeline

@@ -100,3 +100,26 @@ class Device:
         for number in itertools.count(int(time.time() * 50)):
             await asyncio.sleep(max(number / 50, self.resume_time) - time.time())
             send(encode_data(self._configuration, self._make_blocks(number), timestamp_ns=number * 20_000_000))
+
+
+class UdpDevice(Device, asyncio.DatagramProtocol):
+    """Sends its frames to the address from which its latest `start` command came."""
+
+    async def __aenter__(self):
+        self._sender, loop = None, asyncio.get_running_loop()
+        self._server, _ = await loop.create_datagram_endpoint(lambda: self, ("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._server.get_extra_info('sockname')[1]}"
+        return self
+
+    def reset_connections(self):
+        if self._sender is not None:
+            self._sender.cancel()
+
+    def datagram_received(self, data, address):
+        self.commands.append(command := CommonFrame.convert2frame(data).get_command())
+        if command == "cfg2":
+            self._server.sendto(encode_frame(self._configuration), address)
+            return
+        self.reset_connections()
+        if command == "start":
+            self._sender = asyncio.create_task(self._send_frames(lambda frame: self._server.sendto(frame, address)))

@@ -439,11 +439,11 @@ def test_the_watermark_waits_for_every_device_that_has_a_metric_of_the_source():
     ids=["partial", "checksum", "id_code", "change_bit", "configuration"],
 )
 def test_polling_leaves_everything_but_ordinary_data_frames_to_the_session(tail):
-    decoder = FrameDecoder(1)
-    decode_frame(DATA_FRAME, decode_configuration(CONFIGURATION_FRAME), decoder=decoder)
-    poller, (device, gateway) = SocketPoller(1, decoder), socket.socketpair()
+    poller, (device, gateway) = SocketPoller(1), socket.socketpair()
+    poller.configure_socket(0, decode_configuration(CONFIGURATION_FRAME))
     with device, gateway:
-        poller.sockets[0] = (gateway.fileno(), True)
+        poller.open_socket(0, gateway.fileno(), STREAM_ID, is_datagram=False)
+        poller.is_steady[0] = True
         device.sendall(DATA_FRAME * 2 + tail)
         _, frames, [(_, start, end)] = poller.poll_sockets(np.arange(1))
     assert (frames.tolist(), poller.buffer[start:end].tobytes()) == ([[0, 0], [0, len(DATA_FRAME)]], tail)
@@ -483,9 +483,8 @@ def test_corrupted_frames_raise_only_frame_errors_and_give_only_finite_values(fr
 
 @pytest.mark.parametrize("size", [1023, *range(1024, 1032), 65_535])
 def test_polling_verifies_the_checksum_of_a_large_frame(size):
-    generator, decoder = np.random.default_rng(size), FrameDecoder(1)
-    decoder.devices[["id_code", "frame_size"]] = STREAM_ID, size
-    poller = SocketPoller(1, decoder)
+    generator, poller = np.random.default_rng(size), SocketPoller(1)
+    poller.sockets[["id_code", "frame_size"]] = STREAM_ID, size
     poller.buffer[:size] = list(encode_raw_frame(FrameType.DATA, STREAM_ID, 0, 0, generator.bytes(size - 16)))
     assert poller.find_frames(0, 0, size)[1] == size
     for position in [1, *range(size - 140, size), *generator.integers(size, size=50)]:

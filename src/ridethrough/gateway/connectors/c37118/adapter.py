@@ -1,115 +1,216 @@
-"""Keeps a connection to each configured device, unless another gateway has the device's only one."""
+"""Reads all of a gateway's devices. Devices and pipelines come and go while the others keep their connections."""
 
 import asyncio
-import logging
-import random
-import socket
 import time
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from itertools import islice
 
-from ridethrough.gateway.config import PmuConfig
-from ridethrough.gateway.connectors.c37118.health import report_health
-from ridethrough.gateway.connectors.c37118.receiver import CLOSED_BY_DEVICE, PROTOCOL, SHED, FrameReceiver
+import numpy as np
+
+from ridethrough.gateway.connectors.c37118.connections import CUT_OFF, ClusterView, ConnectionManager
+from ridethrough.gateway.connectors.c37118.devices import (
+    Device,
+    DeviceCollector,
+    DeviceDefinition,
+    DeviceKey,
+    DeviceLog,
+    has_same_endpoint,
+)
+from ridethrough.gateway.connectors.c37118.feed import PipelineFeed
+from ridethrough.gateway.connectors.c37118.health import FeedHealth
+from ridethrough.gateway.connectors.c37118.receiver import SHED, FrameReceiver
 from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.model.config import split_address
-from ridethrough.process.resolver import resolve_host
+from ridethrough.model.arrays import IntArray
+from ridethrough.model.data.result import Result
+from ridethrough.model.epoch.connectors import ShardReport
 
-logger = logging.getLogger(__name__)
-
-_MIN_RETRY_DELAY_S = 0.05
-_MAX_RETRY_DELAY_S = 2.0
-_CONNECT_INTERVAL_S = 0.0005  # about what a handshake costs; a burst of them would starve the open connections
-_CONNECT_BATCH_SIZE = 64  # an overloaded event loop has only a few iterations per second
-# A device that closes this many consecutive connections within this time each is serving another client instead.
-_DISPLACEMENT_COUNT = 2
-_DISPLACEMENT_TIME_S = 1.5
-_MIN_STANDBY_TIMEOUT_S, _MAX_STANDBY_TIMEOUT_S = 60.0, 3600.0  # it doubles, because a needless takeover costs a window
-
-
-async def receive_pmu_streams(
-    pipeline: PipelineInput, configs: Sequence[PmuConfig], standby: StandbyMonitor, metrics: GatewayMetrics
-) -> None:
-    """Feed `pipeline` from the devices in `configs` until cancelled."""
-    receiver = FrameReceiver(pipeline, configs, metrics)
-    receiver.decoder.allowed_lateness_ms = pipeline.allowed_lateness_ms
-    connector = _Connector(receiver, standby, metrics)
-    async with asyncio.TaskGroup() as tasks:
-        for device, config in enumerate(configs):
-            tasks.create_task(connector.maintain_connection(device, config))
-        tasks.create_task(report_health(pipeline, configs, receiver.health))
-        await receiver.receive_frames()
+MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.02, 0.1
+_READS_PER_SECOND = 20_000  # above this, the poll interval grows
+_MAX_DEADLINE_SHARE = 0.2  # of the poll interval
+_SOCKETS_PER_BATCH = 2000
+_HANDSHAKE_INTERVAL_S = 0.005  # between the reads of connections that await their configuration
+_MAX_HANDSHAKE_COUNT = 1024  # the latest ones; an earlier device that has not answered is read with all others
+_CHECK_INTERVAL_S = 0.5
+_UNMAPPED_STANDBY_S = 3.0  # no result shows whether another gateway has a device without known sources
 
 
-class _Connector:
-    def __init__(self, receiver: FrameReceiver, standby: StandbyMonitor, metrics: GatewayMetrics) -> None:
-        self._receiver = receiver
-        self._standby = standby
-        self._metrics = metrics
-        self._pacing_slots = asyncio.Semaphore(_CONNECT_BATCH_SIZE)
+class DeviceAdapter:
+    def __init__(
+        self,
+        cluster: ClusterView,
+        subscribe: Callable[[str, str], AsyncIterator[Result]],
+        read_time: Callable[[], float],
+        metrics: GatewayMetrics,
+    ) -> None:
+        self.devices: dict[DeviceKey, Device] = {}
+        self._cluster, self._subscribe, self._read_time, self._metrics = cluster, subscribe, read_time, metrics
+        self._log = DeviceLog()
+        self._receiver = FrameReceiver(metrics, self._log, read_time)
+        self._connections = ConnectionManager(self._receiver, cluster, self._stand_by, metrics, self._log)
+        self._pipelines: dict[str, PipelineInput] = {}  # that are open
+        self._monitors: dict[str, tuple[StandbyMonitor, FeedHealth]] = {}  # of each feed
+        self._free_indices: list[int] = []
+        self._shard_ids: IntArray = np.zeros(0, np.int64)  # by index; 0 for a pinned device or a free index
+        self._applied_shedding: list[object] = []
+        self._has_changed = asyncio.Event()
+        metrics.registry.register(DeviceCollector(self.devices.values()))
 
-    async def maintain_connection(self, device: int, config: PmuConfig) -> None:
-        delay, logged_cause, displacement_count = _MIN_RETRY_DELAY_S, None, 0
-        standby_timeout_s, decoder = _MIN_STANDBY_TIMEOUT_S, self._receiver.decoder
-        up_gauge = self._metrics.pmu_up.labels(config.address, config.id_code)
+    def set_devices(self, definitions: Mapping[DeviceKey, DeviceDefinition]) -> None:
+        """Read exactly these devices. One whose address, IDCODE and transport stay keeps its connection."""
+        for key, device in list(self.devices.items()):
+            if key not in definitions or not has_same_endpoint(definitions[key].stream, device.definition.stream):
+                self._remove_device(device)
+        count = len(self._shard_ids)
+        if (added_count := len(definitions) - len(self.devices) - len(self._free_indices)) > 0:
+            self._free_indices[:0] = range(count + added_count - 1, count - 1, -1)
+            count += added_count
+        changed = []
+        for key, definition in definitions.items():
+            if key not in self.devices:
+                self.devices[key] = Device(key, self._free_indices.pop(), definition)
+            elif (device := self.devices[key]).definition != definition:
+                device.definition = definition
+                changed.append(device)
+        self._shard_ids = np.zeros(count, np.int64)
+        self._shard_ids[[item.index for item in self.devices.values()]] = [
+            item.definition.shard_id for item in self.devices.values()
+        ]
+        self._update_feeds()
+        for device in changed:
+            self._receiver.map_device(device)
+            self._receiver.times["timeout"][device.index] = device.definition.stream.timeout_s
+        for feed in self._receiver.feeds.values():
+            feed.rebind_sources()
+
+    def set_pipelines(self, pipelines: Sequence[PipelineInput]) -> None:
+        """`pipelines` are those that are open. A device is connected while one of its own is."""
+        self._pipelines = {pipeline.name: pipeline for pipeline in pipelines}
+        self._update_feeds()
+
+    def close(self) -> None:
+        self.set_devices({})
+        self._connections.close()
+
+    async def run(self) -> None:
+        """Connect and poll until cancelled."""
+        next_poll_time = next_check_time = 0.0
         while True:
-            if delay > _MIN_RETRY_DELAY_S or logged_cause is None:
-                async with self._pacing_slots:
-                    await asyncio.sleep(_CONNECT_BATCH_SIZE * _CONNECT_INTERVAL_S)
+            if not self._receiver.feeds:
+                self._has_changed.clear()
+                await self._has_changed.wait()
             start_time = time.monotonic()
-            cause, was_configured = await self._run_connection(device, config)
-            up_gauge.set(0)
-            if cause == SHED:
-                await self._receiver.wait_until_admitted(device)
-                logged_cause = None  # paces the reconnections
-                continue
-            self._metrics.errors.labels(PROTOCOL).inc()
-            is_brief = time.monotonic() < start_time + _DISPLACEMENT_TIME_S
-            if cause != logged_cause or (was_configured and not is_brief):
-                logger.warning("PMU stream failed", extra={"address": config.address, "cause": cause})
-                logged_cause = cause
-            is_displaced = was_configured and cause == CLOSED_BY_DEVICE
-            displacement_count = displacement_count + is_displaced if is_brief else 0
-            is_isolated = is_displaced and not self._standby.is_connected()
-            if displacement_count >= _DISPLACEMENT_COUNT or is_isolated:
-                logger.info("the PMU serves another client; standing by", extra={"address": config.address})
-                sources = decoder.list_sources(device), decoder.list_exclusive_sources(device)
-                await self._standby.wait_until_uncovered(*sources, standby_timeout_s)
-                displacement_count, standby_timeout_s = 0, min(2 * standby_timeout_s, _MAX_STANDBY_TIMEOUT_S)
-            elif not is_brief:
-                standby_timeout_s = _MIN_STANDBY_TIMEOUT_S
-            has_worked = is_displaced or (was_configured and not is_brief)
-            delay = _MIN_RETRY_DELAY_S if has_worked else min(2 * delay, _MAX_RETRY_DELAY_S)
-            await asyncio.sleep(delay * random.uniform(0.5, 1))
+            self._connections.advance(start_time)
+            if start_time >= next_check_time:
+                next_check_time = start_time + _CHECK_INTERVAL_S
+                self._check_devices(start_time)
+            if start_time >= next_poll_time:
+                next_poll_time = await self._poll_devices(start_time)
+            elif unconfigured := self._receiver.unconfigured:
+                await self._read_devices(np.fromiter(islice(reversed(unconfigured), _MAX_HANDSHAKE_COUNT), np.int64))
+            delay_s = next_poll_time - time.monotonic()
+            if self._connections.is_connecting or self._receiver.unconfigured:
+                delay_s = min(delay_s, _HANDSHAKE_INTERVAL_S)
+            await asyncio.sleep(0 if self._connections.has_queued_attempts else delay_s)
 
-    async def _run_connection(self, device: int, config: PmuConfig) -> tuple[str, bool]:
-        """Return, once the connection has failed, the cause and whether the device had sent its configuration."""
-        with ExitStack() as stack:
-            try:
-                async with asyncio.timeout(config.timeout_s):
-                    connected = stack.enter_context(await _connect_socket(config))
-            except OSError as error:
-                return f"cannot connect: {error!r}", False
-            stack.callback(self._receiver.close_connection, device, "cancelled")
-            connection = self._receiver.add_connection(device, connected)
-            return await connection.closed, connection.session.configuration is not None
+    def collect_reports(self, now: float) -> dict[int, ShardReport]:
+        """Return the report of each shard, by ID. A device is pending until it has streamed for a whole window."""
+        feeds, times = self._receiver.feeds.values(), self._receiver.times
+        open_ms = max((feed.pipeline.graph.window_ms + feed.pipeline.graph.deadline_ms for feed in feeds), default=0)
+        loads = sum((feed.decoder.compute_loads() for feed in feeds), np.zeros(len(times)))
+        shard_ids, positions = np.unique(self._shard_ids, return_inverse=True)
+        is_pending = times["streaming"] > now - open_ms / 1000
+        rows = zip(shard_ids.tolist(), np.bincount(positions, loads), np.bincount(positions, is_pending), strict=True)
+        return {shard_id: ShardReport(round(load), round(count)) for shard_id, load, count in rows if shard_id}
 
+    def list_problems(self) -> dict[str, str]:
+        """Return why each placed device that has a problem delivers less than it should, by its connector's name."""
+        problems = {device.key[2]: device.failure for device in self.devices.values() if device.failure}
+        for feed in self._receiver.feeds.values():
+            problems = {feed.devices[index].key[2]: text for index, text in feed.mapping_problems.items()} | problems
+        problems.pop("", None)
+        return problems
 
-async def _connect_socket(config: PmuConfig) -> socket.socket:
-    loop, (host, port) = asyncio.get_running_loop(), split_address(config.address)
-    candidates = await resolve_host(host, port)
-    while True:
-        family, address = candidates.pop(0)
-        with ExitStack() as stack:
-            try:
-                connected = stack.enter_context(socket.socket(family))
-                connected.setblocking(False)
-                await loop.sock_connect(connected, address)
-            except OSError:
-                if candidates:
-                    continue
-                raise
-            stack.pop_all()
-            return connected
+    def _remove_device(self, device: Device) -> None:
+        self._connections.stop_device(device)
+        for feed in self._receiver.feeds.values():
+            feed.remove_device(device.index)
+        del self.devices[device.key]
+        self._free_indices.append(device.index)
+
+    def _update_feeds(self) -> None:
+        feeds, named = self._receiver.feeds, {device.definition.pipelines for device in self.devices.values()}
+        needed = {name: self._pipelines[name] for names in named for name in names if name in self._pipelines}
+        for name in [name for name, feed in feeds.items() if feed.pipeline is not needed.get(name)]:
+            del feeds[name]
+            self._monitors.pop(name)[1].clear_problem()
+        added = [PipelineFeed(item, self._metrics, self._log) for name, item in needed.items() if name not in feeds]
+        for feed in added:
+            standby = StandbyMonitor(feed.pipeline, self._subscribe, self._cluster.is_connected, self._metrics)
+            feeds[feed.pipeline.name], self._monitors[feed.pipeline.name] = feed, (standby, FeedHealth(feed))
+        self._receiver.reserve_devices(len(self._shard_ids))
+        fed = {names for names in named if not needed.keys().isdisjoint(names)}
+        for device in self.devices.values():
+            if device.definition.pipelines in fed:
+                self._connections.start_device(device)
+            else:
+                self._connections.stop_device(device)
+            for feed in added if device.configuration else ():
+                if feed.pipeline.name in device.definition.pipelines:
+                    feed.configure_device(device)
+        self._applied_shedding = []
+        self._has_changed.set()
+
+    async def _read_devices(self, indices: IntArray) -> None:
+        while len(indices := indices[self._receiver.receive_batch(indices[:_SOCKETS_PER_BATCH]) :]):
+            await asyncio.sleep(0)
+
+    async def _poll_devices(self, start_time: float) -> float:
+        """Read every connection, and return the monotonic time of the next poll."""
+        receiver = self._receiver
+        self._apply_shedding()
+        await self._read_devices(indices := receiver.list_open_indices())
+        receiver.send_delayed_commands()
+        receiver.check_silence(indices, start_time)
+        now, interval_s = time.monotonic(), min(len(indices) / _READS_PER_SECOND, MAX_POLL_INTERVAL_S)
+        for feed in receiver.feeds.values():
+            feed.stream.poll_duration_s = now - start_time
+            interval_s = min(interval_s, _MAX_DEADLINE_SHARE * feed.pipeline.graph.deadline_ms / 1000)
+        interval_s = max(interval_s, MIN_POLL_INTERVAL_S)
+        if self._connections.has_queued_attempts:  # a started device's frames can wait in its socket
+            return now + 2 * MAX_POLL_INTERVAL_S
+        return now if now >= start_time + interval_s else now + interval_s - self._read_time() % interval_s + 0.001
+
+    def _check_devices(self, now: float) -> None:
+        self._log.report_omitted()
+        pinned = [device.definition for device in self.devices.values() if not device.key[0]]
+        for name, (_, health) in self._monitors.items():
+            health.update_problem([item.stream for item in pinned if name in item.pipelines], now)
+        if not (self._cluster.is_connected() or self._cluster.is_epoch_confirmed(0.0, now)):
+            for device in [item for item in self._receiver.connected.values() if item.definition.is_exclusive]:
+                self._receiver.close_connection(device, CUT_OFF)  # it may refuse its new owner until then
+
+    def _apply_shedding(self) -> None:
+        """Close the devices whose sources are all shed, and open the readmitted ones. A closed device costs nothing."""
+        feeds = self._receiver.feeds.values()
+        shedding = [feed.pipeline.get_schema().is_shed for feed in feeds]
+        if list(map(id, shedding)) == list(map(id, self._applied_shedding)):
+            return
+        self._applied_shedding = [*shedding]
+        is_mapped = np.any([feed.decoder.devices["reading_count"] > 0 for feed in feeds], axis=0)
+        indices = set(
+            (is_mapped & ~np.any([feed.mark_admitted_devices() for feed in feeds], axis=0)).nonzero()[0].tolist()
+        )
+        for index in self._connections.shed.keys() - indices:
+            self._connections.resume_device(index)
+        for index in indices & self._receiver.connected.keys():
+            self._receiver.close_connection(self._receiver.connected[index], SHED)
+
+    async def _stand_by(self, device: Device, timeout_s: float) -> None:
+        for name, feed in self._receiver.feeds.items():
+            if len(sources := feed.decoder.list_sources(device.index).copy()):
+                exclusive_sources = feed.decoder.list_exclusive_sources(device.index)
+                await self._monitors[name][0].wait_until_uncovered(sources, exclusive_sources, timeout_s)
+                return
+        await asyncio.sleep(_UNMAPPED_STANDBY_S)

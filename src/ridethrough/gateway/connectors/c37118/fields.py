@@ -7,11 +7,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.claims import Series
 from ridethrough.gateway.connectors.c37118.frames import Configuration, Station
 from ridethrough.gateway.formats.readings import UNKNOWN, Schema
-from ridethrough.model.connectors import PmuChannel
+from ridethrough.model.connectors import PmuChannel, PmuStream
 from ridethrough.model.documents.messages import quote_value
 
 DATA_ERROR_BITS = 0xC000
@@ -42,7 +41,7 @@ class FieldTable(NamedTuple):
     problems: list[str]  # stations and channels that yield no readings
 
 
-def find_refused_channels(config: PmuConfig, schema: Schema) -> dict[str, str]:
+def find_refused_channels(config: PmuStream, schema: Schema) -> dict[str, str]:
     """Return, by metric, why the pipeline cannot take a channel."""
     refusals = {}
     for name, channel in config.channels.items():
@@ -56,8 +55,14 @@ def find_refused_channels(config: PmuConfig, schema: Schema) -> dict[str, str]:
     return refusals
 
 
+def _format_station(station: Station) -> str:
+    return f"station {station.id_code} {quote_value(station.name)}"
+
+
 def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str | None]:
     """Return each station's source, or None where reading the keys as IDCODEs and as names gives different ones."""
+    if not sources:
+        return [station.name for station in stations]
     mismatched = [station for station in stations if station.name != str(station.id_code)]
     ambiguous_keys = {station.name for station in mismatched} & {str(station.id_code) for station in stations}
     ambiguous_keys |= {station.name for station in stations} & {str(station.id_code) for station in mismatched}
@@ -75,33 +80,42 @@ def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str 
 
 def build_field_table(
     configuration: Configuration,
-    config: PmuConfig,
+    config: PmuStream,
     schema: Schema,
     claim_series: Callable[[Series, int], bool] = lambda *_: True,
+    is_shared: bool = False,
 ) -> FieldTable:
-    """`claim_series(series, id_code)` returns False if a station with another IDCODE supplies that series."""
+    """`claim_series(series, id_code)` returns False if a station with another IDCODE supplies that series.
+
+    `is_shared` means that the device also feeds other pipelines, so this one may lack its sources and metrics.
+    """
     rows: list[tuple[float, ...]] = []
     refusals = find_refused_channels(config, schema)
-    problems = list(refusals.values())
+    problems = [cause for metric, cause in refusals.items() if metric in schema.metrics or not is_shared]
     source_names = _map_stations(configuration.stations, config.sources)
-    name_counts = Counter(source_names)
+    name_counts = Counter(source_names) if len(source_names) > 1 else dict.fromkeys(source_names, 1)
     for station, source_name in zip(configuration.stations, source_names, strict=True):
         rows.append((UNKNOWN, 0, station.status_offset, 0, 0, 0, 0, 0.0, 0.0))
-        label = f"station {station.id_code} {quote_value(station.name)}"
         if source_name is None:
-            problems.append(f'{label}: its key in sources is ambiguous; write it as "id:IDCODE" or "name:NAME"')
+            problems.append(
+                f'{_format_station(station)}: its key in sources is ambiguous; write it as "id:IDCODE" or "name:NAME"'
+            )
             continue
         if source_name not in schema.sources:
-            problems.append(f"{label}: the pipeline has no source {quote_value(source_name)}")
+            if not is_shared:
+                problems.append(f"{_format_station(station)}: the pipeline has no source {quote_value(source_name)}")
             continue
         if name_counts[source_name] > 1:
-            problems.append(f"{label}: another station also maps to source {quote_value(source_name)}")
+            problems.append(
+                f"{_format_station(station)}: another station also maps to source {quote_value(source_name)}"
+            )
             continue
         for metric_name in config.channels.keys() - refusals:
             channel = config.channels[metric_name]
             names = station.analog_names if channel.quantity == "analog" else station.phasor_names
             if channel.name is not None and (count := names.count(channel.name)) != 1:
-                problems.append(f"{label} has {count} {channel.quantity} channels named {quote_value(channel.name)}")
+                description = f"{count} {channel.quantity} channels named {quote_value(channel.name)}"
+                problems.append(f"{_format_station(station)} has {description}")
                 continue
             index = 0 if channel.name is None else names.index(channel.name)
             *location, scale, bias = _describe_field(station, channel, index)
@@ -111,7 +125,7 @@ def build_field_table(
             has_id_key = str(station.id_code) in config.sources or f"id:{station.id_code}" in config.sources
             if not (claim_series(indices, station.id_code) or has_id_key):
                 problems.append(
-                    f"{label}: an earlier device's station with another IDCODE maps to source "
+                    f"{_format_station(station)}: an earlier device's station with another IDCODE maps to source "
                     f'{quote_value(source_name)}; if this is its copy, add the key "id:{station.id_code}" to sources'
                 )
                 continue

@@ -6,8 +6,6 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.client.producer.defaults import DEFAULT_ALLOWED_LATENESS_MS
-from ridethrough.gateway.config import PmuConfig
 from ridethrough.gateway.connectors.c37118.fields import (
     DATA_ERROR_BITS,
     FIELD_DTYPE,
@@ -20,6 +18,7 @@ from ridethrough.gateway.connectors.c37118.frames import Configuration
 from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.formats.readings import Readings
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
+from ridethrough.model.connectors import PmuStream
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 MAX_MISSING_SHARE = 0.1  # of a window; a longer run without readings is a gap, and `min_completeness` judges the rest
@@ -38,7 +37,7 @@ _STATION_TIME_ERRORS = np.array([0.0, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3, 1e-2, math.i
 
 DEVICE_DTYPE = np.dtype(
     [
-        *((name, "i8") for name in ("id_code", "frame_size", "time_base", "field_start", "field_end", "field_limit")),
+        *((name, "i8") for name in ("time_base", "field_start", "field_end", "field_limit")),
         ("reading_count", "i8"),  # in each frame
         ("instants_per_second", "i8"),
         ("period_ns", "i8"),  # rounded up; 0 if DATA_RATE is 0
@@ -85,9 +84,13 @@ class DecodedFrames(NamedTuple):
     watermarks: IntArray  # rows of a source, and a window boundary before which it will have no further frame
 
 
+def compute_period_ns(data_rate: int) -> int:
+    return -(-(10**9) // data_rate) if data_rate > 0 else -data_rate * 10**9
+
+
 class FrameDecoder:
     def __init__(self, device_count: int) -> None:
-        self.allowed_lateness_ms = DEFAULT_ALLOWED_LATENESS_MS  # of the producer that gets the readings
+        self.allowed_lateness_ms = 100.0  # of the producer that gets the readings
         self.devices: NDArray[Any] = np.zeros(device_count, DEVICE_DTYPE)
         self.fields: NDArray[Any] = np.zeros(0, FIELD_DTYPE)
         self.is_shed: BoolArray = np.zeros(0, np.bool_)  # as in `Schema`
@@ -95,28 +98,34 @@ class FrameDecoder:
         self._progress: NDArray[Any] = np.zeros(0, _PROGRESS_DTYPE)
         self._series: NDArray[Any] = np.zeros((0, 0), _SERIES_DTYPE)
 
-    def configure_device(self, index: int, config: PmuConfig, configuration: Configuration, rows: NDArray[Any]) -> None:
-        device, rate = self.devices[index], configuration.data_rate
-        previous_rows = self.fields[device["field_start"] : device["field_end"]]
-        period_ns = -(-(10**9) // rate) if rate > 0 else -rate * 10**9
-        if period_ns > device["period_ns"]:
-            self.interrupt_device(index)
-        if not all(np.array_equal(rows[column], previous_rows[column]) for column in ("source", "metric")):
-            _remove_carriers(self.devices, index, self.fields, self._progress, self._series, False)
-        if device["field_start"] + len(rows) > device["field_limit"]:
-            device["field_start"] = self._field_count
-            device["field_limit"] = self._field_count = self._field_count + len(rows)
-            if self._field_count > len(self.fields):
-                self.fields = np.concatenate([self.fields, np.zeros(self._field_count, FIELD_DTYPE)])
-                self._progress = np.concatenate([self._progress, np.zeros(self._field_count, _PROGRESS_DTYPE)])
-        device["field_end"] = device["field_start"] + len(rows)
-        self.fields[device["field_start"] : device["field_end"]] = rows
-        device["reading_count"] = np.count_nonzero(rows["source"] >= 0)
-        device["id_code"], device["max_time_error_s"] = config.id_code, config.max_time_error_s
-        device["frame_size"], device["time_base"] = configuration.data_frame_size, configuration.time_base
-        device["instants_per_second"] = max(rate, 1)
-        device["period_ns"] = period_ns
-        device["is_concentrator"] = [station.id_code for station in configuration.stations] != [config.id_code]
+    def reserve_devices(self, count: int) -> None:
+        if count > len(self.devices):
+            self.devices = np.append(self.devices, np.zeros(count - len(self.devices), DEVICE_DTYPE))
+
+    def configure_device(self, index: int, config: PmuStream, configuration: Configuration, rows: NDArray[Any]) -> None:
+        stations, rate = configuration.stations, configuration.data_rate
+        is_concentrator = len(stations) != 1 or stations[0].id_code != config.id_code
+        timing = configuration.time_base, max(rate, 1), compute_period_ns(rate), int(is_concentrator)
+        self._replace_fields(index, rows, timing, float(config.max_time_error_s))
+
+    def clear_device(self, index: int) -> None:
+        """Make the device yield nothing, and forget its stream's time."""
+        self._replace_fields(index, self.fields[:0].copy(), (0, 0, 0, 0), 0.0)
+        self.devices[["previous_ns", "arrival_ns", "outlier_count"]][index] = 0
+
+    def compute_loads(self) -> FloatArray:
+        """Return each device's readings/s at its configured rate."""
+        periods = self.devices["period_ns"]
+        loads: FloatArray = self.devices["reading_count"] * 1e9 / np.where(periods > 0, periods, 1e9)
+        return loads
+
+    def _replace_fields(self, index: int, rows: NDArray[Any], timing: tuple[int, ...], max_time_error_s: float) -> None:
+        if self._field_count + len(rows) > len(self.fields):
+            added_count = self._field_count + len(rows)
+            self.fields = np.concatenate([self.fields, np.zeros(added_count, FIELD_DTYPE)])
+            self._progress = np.concatenate([self._progress, np.zeros(added_count, _PROGRESS_DTYPE)])
+        tables = self.devices, index, self.fields, self._progress, self._series
+        self._field_count = _configure_device(*tables, rows, self._field_count, timing, max_time_error_s)
 
     def interrupt_device(self, index: int) -> None:
         """Record that frames of a device may be lost. No watermark waits for it until its next usable reading."""
@@ -127,6 +136,14 @@ class FrameDecoder:
             self.devices[index]["field_start"] : self.devices[index]["field_end"]
         ]
         return sources[sources >= 0]
+
+    def list_all_sources(self, indices: IntArray) -> tuple[IntArray, IntArray]:
+        """Return the source of each mapped field of these devices, and its device's position in `indices`."""
+        starts = self.devices["field_start"][indices]
+        counts = self.devices["field_end"][indices] - starts
+        positions = np.arange(len(indices)).repeat(counts)
+        sources = self.fields["source"][np.arange(len(positions)) + (starts - counts.cumsum() + counts)[positions]]
+        return sources[sources >= 0].astype(np.int64), positions[sources >= 0]
 
     def list_series(self, index: int) -> set[tuple[int, int]]:
         """Return the source and metric of each mapped field."""
@@ -170,7 +187,7 @@ class FrameDecoder:
             self.is_shed,
             required_metrics,
             window_ns,
-            self.allowed_lateness_ms * 10**6,
+            round(self.allowed_lateness_ms * 10**6),
             times,
             output,
         )
@@ -275,6 +292,42 @@ def _remove_carriers(
             series["is_interrupted"] |= is_lost
             if is_lost and series["period_ns"] == devices[device_index]["period_ns"]:
                 series["is_period_lost"] = 1
+
+
+@compile_kernel
+def _configure_device(
+    devices: NDArray[Any],
+    index: int,
+    fields: NDArray[Any],
+    all_progress: NDArray[Any],
+    all_series: NDArray[Any],
+    rows: NDArray[Any],
+    field_count: int,
+    timing: tuple[int, ...],
+    max_time_error_s: float,
+) -> int:
+    """Return the count of the fields that are allocated afterwards. `fields` must have room for `rows` beyond them."""
+    device, (time_base, instants_per_second, period_ns, is_concentrator) = devices[index], timing
+    start, is_slower = device["field_start"], period_ns > device["period_ns"]
+    has_same_series = len(rows) == device["field_end"] - start
+    for row in range(len(rows) if has_same_series else 0):
+        field = fields[start + row]
+        has_same_series &= rows[row]["source"] == field["source"] and rows[row]["metric"] == field["metric"]
+    if is_slower or not has_same_series:
+        _remove_carriers(devices, index, fields, all_progress, all_series, is_slower)
+    if start + len(rows) > device["field_limit"]:
+        start, field_count = field_count, field_count + len(rows)
+        device["field_start"], device["field_limit"] = start, field_count
+    device["field_end"], device["reading_count"] = start + len(rows), 0
+    for row in range(len(rows)):
+        fields[start + row] = rows[row]
+        device["reading_count"] += rows[row]["source"] >= 0
+        if not has_same_series:  # the field's progress is that of another series
+            progress = all_progress[start + row]
+            progress["latest_ns"] = progress["run_start_ns"] = progress["boundary_ns"] = 0
+    device["time_base"], device["instants_per_second"], device["period_ns"] = time_base, instants_per_second, period_ns
+    device["is_concentrator"], device["max_time_error_s"] = is_concentrator, max_time_error_s
+    return field_count
 
 
 @compile_inline
@@ -388,6 +441,8 @@ def _decode_frames(
     (earliest_ns, now_ns, latest_ns), counts = times, output.counts
     for row in range(len(frames)):
         device, offset = devices[frames[row, 0]], frames[row, 1]
+        if not device["time_base"]:  # it does not feed this pipeline
+            continue
         fraction, period = _read_uint32(data, offset + 10) & 0xFFFFFF, device["period_ns"]
         fraction_ns, is_instant = _convert_fraction(fraction, device)
         timestamp = _read_uint32(data, offset + 6) * 10**9 + fraction_ns

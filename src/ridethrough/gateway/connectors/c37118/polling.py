@@ -11,12 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.gateway.config import MEBIBYTE
-from ridethrough.gateway.connectors.c37118.frames import CHECKSUM_SEED, SYNC_BYTE
-from ridethrough.gateway.connectors.c37118.measurements import FrameDecoder, read_uint16
+from ridethrough.gateway.connectors.c37118.frames import CHECKSUM_SEED, SYNC_BYTE, Configuration
+from ridethrough.gateway.connectors.c37118.measurements import read_uint16
 from ridethrough.gateway.connectors.c37118.session import CONFIGURATION_CHANGE_BIT
 from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.native import load_word, receive_bytes
-from ridethrough.model.arrays import IntArray
+from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 CLOSED = -1
@@ -25,24 +25,52 @@ _MAX_SESSION_BYTES = 2**16  # in one poll, because a session costs far more per 
 _BUFFER_BYTES = 3 * MEBIBYTE // 2
 _MIN_FRAME_BYTES = 16
 _MIN_FOLDED_BYTES = 1024
-_MAX_REMAINDER_COUNT = 64  # in one call, which bounds the time for which sessions block the event loop
+_MAX_DATAGRAM_BYTES = 2**16
+_MAX_REMAINDER_COUNT = 256  # in one call, which bounds the time for which sessions block the event loop
 # Row `n` has the checksum of each byte followed by `n` zero bytes. A checksum is the XOR of those of its bytes.
 _CHECKSUM_TABLES = np.array(
     [[crc_hqx(bytes([byte]) + bytes(zero_count), 0) for byte in range(256)] for zero_count in range(8)], np.uint16
 )
 
-SOCKET_DTYPE = np.dtype([("descriptor", "i4"), ("is_steady", "?")], align=True)  # by device
+_SOCKET_DTYPE = np.dtype(  # by device
+    [(name, "i4") for name in ("descriptor", "is_datagram", "id_code", "frame_size", "status_start", "status_end")]
+)
 
 
 class SocketPoller:
-    def __init__(self, socket_count: int, decoder: FrameDecoder) -> None:
-        self.sockets: NDArray[Any] = np.zeros(socket_count, SOCKET_DTYPE)
-        self.sockets["descriptor"] = CLOSED
+    def __init__(self, socket_count: int) -> None:
+        self.sockets: NDArray[Any] = np.zeros(0, _SOCKET_DTYPE)
+        self.is_steady: BoolArray = np.zeros(0, np.bool_)  # by device: whether its data frames can skip its session
         self.buffer = np.empty(_BUFFER_BYTES, np.uint8)
-        self._decoder = decoder
+        self._status_offsets = np.zeros(0, np.uint32)  # of each station's STAT; each device has a range
+        self._status_ranges: dict[int, tuple[int, int]] = {}  # the start and the capacity of each device's
+        self._status_count = 0
         self._quotient = np.empty(2**16 // 8 + 16, np.int64)  # for `_fold_words`
         self._frames = np.empty((_BUFFER_BYTES // _MIN_FRAME_BYTES, 2), np.int64)
         self._remainders = np.empty((_MAX_REMAINDER_COUNT, 3), np.int64)
+        self.reserve_sockets(socket_count)
+
+    def reserve_sockets(self, count: int) -> None:
+        added = np.zeros(count - len(self.sockets), _SOCKET_DTYPE)
+        added["descriptor"] = CLOSED
+        self.sockets, self.is_steady = np.append(self.sockets, added), np.pad(self.is_steady, (0, len(added)))
+        self._columns = self.sockets.view(np.int32).reshape(count, _SOCKET_DTYPE.itemsize // 4)  # faster to assign to
+
+    def open_socket(self, device: int, descriptor: int, id_code: int, is_datagram: bool) -> None:
+        self._columns[device, :3] = descriptor, is_datagram, id_code
+
+    def close_socket(self, device: int) -> None:
+        self._columns[device, 0], self.is_steady[device] = CLOSED, False
+
+    def configure_socket(self, device: int, configuration: Configuration) -> None:
+        count, (start, capacity) = len(configuration.stations), self._status_ranges.get(device, (0, 0))
+        if count > capacity:
+            start, self._status_count = self._status_count, self._status_count + count
+            self._status_ranges[device] = start, count
+            if self._status_count > len(self._status_offsets):
+                self._status_offsets = np.pad(self._status_offsets, (0, self._status_count))
+        self._status_offsets[start : start + count] = [station.status_offset for station in configuration.stations]
+        self._columns[device, 3:] = configuration.data_frame_size, start, start + count
 
     def poll_sockets(self, indices: IntArray) -> tuple[int, IntArray, IntArray]:
         """Read a prefix of the sockets `indices` into `buffer`. The results are valid until the next call.
@@ -50,7 +78,7 @@ class SocketPoller:
         Return the length of that prefix; the device and offset of each verified data frame; and the socket, start and
         end of each remainder. An empty remainder means that the peer has closed the connection.
         """
-        tables = self.sockets, self._decoder.devices, self._decoder.fields, self._quotient
+        tables = self.sockets, self.is_steady, self._status_offsets, self._quotient
         count, frame_count, remainder_count = _poll_sockets(
             indices, *tables, self.buffer, self._frames, self._remainders
         )
@@ -58,7 +86,7 @@ class SocketPoller:
 
     def find_frames(self, device: int, start: int, end: int) -> tuple[IntArray, int]:
         """Return the ordinary data frames with which `buffer[start:end]` begins, and their end."""
-        tables = self._decoder.devices, self._decoder.fields, self._quotient
+        tables = self.sockets, self._status_offsets, self._quotient
         frame_count, start = _find_frames(self.buffer, start, end, device, *tables, self._frames, 0)
         return self._frames[:frame_count], start
 
@@ -102,15 +130,18 @@ def _compute_checksum(data: ByteArray, start: int, end: int, quotient: IntArray)
 
 
 @compile_inline
-def _is_ordinary_frame(data: ByteArray, offset: int, device: Any, fields: NDArray[Any], quotient: IntArray) -> bool:
+def _is_ordinary_frame(
+    data: ByteArray, offset: int, device: Any, status_offsets: NDArray[Any], quotient: IntArray
+) -> bool:
     size = device["frame_size"]
     if read_uint16(data, offset) >> 4 != SYNC_BYTE << 4 or read_uint16(data, offset + 2) != size:
         return False
-    for index in range(device["field_start"], device["field_end"]):
-        if read_uint16(data, offset + fields[index]["status_offset"]) & CONFIGURATION_CHANGE_BIT:
-            return False
+    high_bits = 0
+    for index in range(device["status_start"], device["status_end"]):
+        high_bits |= data[np.uint64(offset + status_offsets[np.uint64(index)])]
     return bool(
-        _compute_checksum(data, offset, offset + size, quotient) == 0
+        not high_bits << 8 & CONFIGURATION_CHANGE_BIT
+        and _compute_checksum(data, offset, offset + size, quotient) == 0
         and read_uint16(data, offset + 4) == device["id_code"]
     )
 
@@ -121,14 +152,14 @@ def _find_frames(
     start: int,
     end: int,
     index: int,
-    devices: NDArray[Any],
-    fields: NDArray[Any],
+    sockets: NDArray[Any],
+    status_offsets: NDArray[Any],
     quotient: IntArray,
     frames: IntArray,
     frame_count: int,
 ) -> tuple[int, int]:
-    size = devices[index]["frame_size"]
-    while start + size <= end and _is_ordinary_frame(buffer, start, devices[index], fields, quotient):
+    size = sockets[index]["frame_size"]
+    while start < start + size <= end and _is_ordinary_frame(buffer, start, sockets[index], status_offsets, quotient):
         frames[frame_count, 0], frames[frame_count, 1] = index, start
         frame_count, start = frame_count + 1, start + size
     return frame_count, start
@@ -138,8 +169,8 @@ def _find_frames(
 def _poll_sockets(
     indices: IntArray,
     sockets: NDArray[Any],
-    devices: NDArray[Any],
-    fields: NDArray[Any],
+    is_steady: BoolArray,
+    status_offsets: NDArray[Any],
     quotient: IntArray,
     buffer: ByteArray,
     frames: IntArray,
@@ -151,14 +182,19 @@ def _poll_sockets(
         entry, count = sockets[index], count + 1
         if entry["descriptor"] == CLOSED:
             continue
-        device = devices[index]
         limit = _MAX_BYTES_PER_SOCKET
-        if not entry["is_steady"]:
-            limit = min(limit, _MAX_SESSION_BYTES + 256 * device["frame_size"])
+        if not is_steady[index]:
+            limit = min(limit, _MAX_SESSION_BYTES + 256 * entry["frame_size"])
         size = receive_bytes(entry["descriptor"], buffer, end, limit)
         end += max(size, 0)
-        if entry["is_steady"]:
-            frame_count, start = _find_frames(buffer, start, end, index, devices, fields, quotient, frames, frame_count)
+        while entry["is_datagram"] and size >= 0:  # a read returns one datagram, which may be empty
+            has_room = size > 0 and end + _MAX_DATAGRAM_BYTES <= start + _MAX_BYTES_PER_SOCKET and end < start + limit
+            size = receive_bytes(entry["descriptor"], buffer, end, _MAX_DATAGRAM_BYTES) if has_room else -1
+            end += max(size, 0)
+        if is_steady[index]:
+            frame_count, start = _find_frames(
+                buffer, start, end, index, sockets, status_offsets, quotient, frames, frame_count
+            )
         if start < end or size == 0:
             remainders[remainder_count, 0] = index
             remainders[remainder_count, 1], remainders[remainder_count, 2] = start, end

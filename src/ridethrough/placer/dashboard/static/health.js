@@ -9,7 +9,7 @@ import {
   renderChildren,
   renderTable,
 } from "./dom.js";
-import { formatCount, formatDateTime, formatNumber, groupBy, sumBy } from "./format.js";
+import { formatCount, formatDateTime, formatNumber, formatPercent, groupBy, sumBy } from "./format.js";
 
 const GATEWAY_SEVERITIES = { up: "good", draining: "neutral", down: "critical" };
 
@@ -17,11 +17,17 @@ export function renderGateways({ overview }) {
   const rows = Object.entries(overview.gateways).map(([name, status]) => ({ name, ...status }));
   const createState = ({ state }) => (overview.has_majority ? createBadge(GATEWAY_SEVERITIES[state], state) : "Unknown");
   const columns = [
-    ["Gateway", "text", (row) => createNotedText(row.name, row.cluster ?? "")],
+    ["Gateway", "text", (row) => createNotedText(row.name, [row.cluster, ...row.problems].filter(Boolean).join("; "))],
     ["State", "", createState],
     ["First owner of", "number", (row) => formatNumber(row.first_source_count)],
     ["Second owner of", "number", (row) => formatNumber(row.second_source_count)],
   ];
+  if (rows.some((row) => row.shard_count)) {
+    columns.push(
+      ["Connector shards", "number", (row) => formatNumber(row.shard_count)],
+      ["Load", "number", (row) => formatPercent(row.load / row.capacity, 0)],
+    );
+  }
   getElement("gateways-card").hidden = !rows.length;
   renderTable("gateways", rows, columns, "", "Sources of the HTTP shards");
 }

@@ -153,10 +153,11 @@ function listResultStatistics(session, rangeMs) {
 }
 
 function listPlacementStatistics(session) {
-  const { shed_count, operator_count, expected_loss } = session.pipeline;
+  const { shed_count, operator_count, expected_loss, ingestion_loss } = session.pipeline;
+  const scope = ingestion_loss ? `and ${formatPercent(ingestion_loss, 2)} at the gateways` : "of the current placement";
   return [
     ["Shed operators", formatNumber(shed_count), `of ${formatNumber(operator_count)}`],
-    ["Expected loss", formatPercent(expected_loss, 2), "of the current placement"],
+    ["Expected loss", formatPercent(expected_loss, 2), scope],
     ["Shortfall probability", ...describeShortfall(session)],
   ];
 }
