@@ -7,6 +7,7 @@ weight: 1
 metrics: [value]
 angle_metrics: []
 min_completeness: 0.9
+units_per_core: 1000000
 sources:
   - {name: highfield-1, value: 9.1, rate: 10}
   - {name: highfield-2, value: 12.8, rate: 30}

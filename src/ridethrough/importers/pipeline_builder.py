@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ridethrough.importers.cost_model import CostModel
@@ -78,6 +79,7 @@ def build_pipeline(table: SubstationTable, costs: CostModel, options: BuildOptio
         window_ms=options.window_ms,
         deadline_ms=options.deadline_ms,
         metrics=options.metrics,
+        units_per_core=options.units_per_core if UNITS in options.resources else UNSET,
         sources=tuple(table.sources),
         operators=tuple(builder.operators),
         outputs=(Output("root", _ROOT_WEIGHT if outputs else 1.0), *outputs),

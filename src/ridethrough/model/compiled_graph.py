@@ -17,7 +17,7 @@ from ridethrough.model.arrays import (
 )
 from ridethrough.model.encoding import ENCODER, compute_digest, encode_blob
 from ridethrough.model.graph import PipelineGraph
-from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND
+from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, reads_source_means
 from ridethrough.model.resources import MEMORY, expand_resources
 
 MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incomplete result is delivered
@@ -51,7 +51,7 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     leaf_sizes: IndexArray  # source count of each operator
     run_starts: IndexArray  # the source-to-leaf map, run-length encoded; a run is repeated for each of its leaves
     run_leaves: IndexArray
-    needs_source_means: BoolArray  # whether a classifier scores this operator's output
+    needs_source_means: BoolArray  # whether a classifier or an analytic reads this operator's sources
     outputs: dict[str, int]
     specs: dict[int, OperatorSpec]  # of the operators whose kind is not `aggregate`
     angle_metrics: tuple[str, ...] = ()
@@ -115,7 +115,7 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     def uses_source_means(self, operator: int) -> bool:
         """Whether `operator` scores or forwards the source means of its inputs."""
         spec = self.specs.get(operator)
-        return self.needs_source_means.item(operator) or (spec is not None and spec.kind == ANOMALY_KIND)
+        return self.needs_source_means.item(operator) or (spec is not None and reads_source_means(spec.kind))
 
     def find_edges(self, sources: IndexArray) -> tuple[IntArray, IntArray]:
         """Return each edge from one of `sources` to a leaf, as an ascending index into `sources` and the leaf."""
@@ -213,7 +213,7 @@ def compile_graph(graph: PipelineGraph) -> CompiledGraph:
         levels[index] = 1 + max((levels[child] for child in inputs[index]), default=-1)
     needs_means = [operator.kind == ANOMALY_KIND and not operator.inputs for operator in operators]
     for index in reversed(order):
-        if needs_means[index] or operators[index].kind == ANOMALY_KIND:
+        if needs_means[index] or reads_source_means(operators[index].kind):
             for child in inputs[index]:
                 needs_means[child] = True
     edge_consumers = np.repeat(np.arange(len(operators), dtype=np.int32), np.diff(graph.input_offsets))

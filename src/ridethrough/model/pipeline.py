@@ -5,16 +5,21 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
-from ridethrough.model.fields import Name, NonNegativeFloat, PositiveFloat, Probability
+from ridethrough.model.fields import Name, NonNegativeFloat, PositiveFloat, Probability, ResourceUnits
 from ridethrough.model.resources import Resources, get_units
 
 AGGREGATE_KIND = "aggregate"
 ANOMALY_KIND = "anomaly"
 OPERATOR_ENTRY_POINT_GROUP = "ridethrough.operators"
+# The kinds of the operators that `analytics` expand into. The prefix keeps them apart from users' kinds.
+ANALYTIC_KIND_PREFIX, MERGE_KIND_SUFFIX = "analytics:", ":merge"
 
 MAX_SOURCE_COUNT = 4_000_000
 MAX_OPERATOR_COUNT = 1_000_000
 MAX_METRIC_COUNT = 64
+MAX_ATTRIBUTE_COUNT = 64  # of one source
+MAX_ANALYTIC_COUNT = 1000
+MAX_DIVISOR = 1e15
 MAX_RATE = 1e9
 MAX_WINDOW_READINGS = 2_000_000_000  # of one source and metric; a batch counts them in 32 bits
 MAX_RAW_WINDOW_READINGS = 2_000_000  # of one source over all its metrics, if they are sent raw; they fill one frame
@@ -24,6 +29,11 @@ REORDER_LIMIT_NS = 10 * 10**9  # a producer keeps a series' readings for this lo
 Milliseconds = Annotated[int, Meta(ge=20, le=86_400_000)]
 
 
+def reads_source_means(kind: str) -> bool:
+    """Whether an operator of `kind` receives the mean of each upstream source."""
+    return kind == ANOMALY_KIND or (kind.startswith(ANALYTIC_KIND_PREFIX) and not kind.endswith(MERGE_KIND_SUFFIX))
+
+
 class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """An origin of readings. `value` is its weight in coverage; `rate` is in readings per second per metric."""
 
@@ -31,6 +41,7 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     value: NonNegativeFloat = 1.0
     rate: Annotated[float, Meta(ge=0, le=MAX_RATE)] | None = None
     metrics: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None for all of the pipeline's
+    attributes: Annotated[dict[str, int | float | str], Meta(max_length=MAX_ATTRIBUTE_COUNT)] | None = None
 
 
 class Operator(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -63,6 +74,18 @@ class Output(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     weight: NonNegativeFloat = 1.0
 
 
+class Analytic(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A built-in computation on the sources of the operator `over`. It becomes the output `name`."""
+
+    name: Name
+    kind: str
+    over: str
+    metric: str | None = None  # None if the pipeline has only one
+    divide_by: str | None = None  # an attribute of the sources
+    weight: NonNegativeFloat = 1.0
+    demand: Resources | None = None  # of each of its operators; None for the measured one
+
+
 class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """A directed acyclic graph of operators over tumbling event-time windows."""
 
@@ -74,6 +97,9 @@ class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     angle_metrics: tuple[str, ...] = ()
     min_completeness: Probability = 0.9
     target_coverage: Annotated[float, Meta(gt=0, le=1)] | None = None  # of the first output
+    # An unset key is not encoded, so a document without it keeps the digest that earlier versions stored.
+    units_per_core: ResourceUnits | msgspec.UnsetType = msgspec.UNSET
     sources: Annotated[tuple[Source, ...], Meta(min_length=1, max_length=MAX_SOURCE_COUNT)]
     operators: Annotated[tuple[Operator, ...], Meta(min_length=1, max_length=MAX_OPERATOR_COUNT)]
     outputs: Annotated[tuple[Output, ...], Meta(min_length=1)]
+    analytics: Annotated[tuple[Analytic, ...], Meta(max_length=MAX_ANALYTIC_COUNT)] | msgspec.UnsetType = msgspec.UNSET

@@ -13,7 +13,8 @@ import msgspec
 from ridethrough.model.compiled_graph import CompiledGraph, OperatorSpec
 from ridethrough.model.data.operator_state import OperatorOutput
 from ridethrough.model.encoding import compute_digest, decode_blob
-from ridethrough.model.pipeline import ANOMALY_KIND, OPERATOR_ENTRY_POINT_GROUP
+from ridethrough.model.pipeline import ANALYTIC_KIND_PREFIX, ANOMALY_KIND, OPERATOR_ENTRY_POINT_GROUP
+from ridethrough.operators.analytics.loading import load_analytic
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.inputs import decode_window
 from ridethrough.operators.interface import Classification, OperatorContext
@@ -106,6 +107,8 @@ class Reply(msgspec.Struct, array_like=True):
 def load_kind(kind: str) -> Kind:
     if kind == ANOMALY_KIND:
         return AnomalyClassifier
+    if kind.startswith(ANALYTIC_KIND_PREFIX):
+        return load_analytic(kind)
     from importlib.metadata import entry_points
 
     for entry_point in entry_points(group=OPERATOR_ENTRY_POINT_GROUP, name=kind):

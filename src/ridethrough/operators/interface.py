@@ -52,7 +52,7 @@ class InputResult:
     payload: Any = None
     anomalies: list[Anomaly] = field(default_factory=list)
     warming_up: bool = False
-    source_means: SourceMeans | None = None  # only for the kind `anomaly`
+    source_means: SourceMeans | None = None  # only for the kind `anomaly`, and for analytics
 
 
 @dataclass(frozen=True)

@@ -95,6 +95,8 @@ def _explain_error(message: str, value: Any, schema: inspect.Type) -> str:
             key = next((key for key in value if not _is_valid(value[key], schema.value_type)), next(iter(value)))
             schema, value = schema.value_type, value[key]
             location += f": {key if str(key).isidentifier() else quote_value(key)}"
+            if isinstance(schema, inspect.UnionType) and _is_valid("", schema):
+                return f"{location}: expected a number or a string, got {quote_value(value)}"
         else:
             return message
         schema = _select_member(schema, value)
@@ -105,7 +107,8 @@ def _explain_error(message: str, value: Any, schema: inspect.Type) -> str:
 def _is_valid(value: object, schema: inspect.Type) -> bool:
     """For a value of a mapping, which is a struct, a string or a number."""
     if not isinstance(schema := unwrap_type(schema), inspect.StructType):
-        return type(value) in ((str,) if isinstance(schema, inspect.StrType) else (int, float))
+        members = schema.types if isinstance(schema, inspect.UnionType) else (schema,)
+        return any(type(value) in ((str,) if isinstance(item, inspect.StrType) else (int, float)) for item in members)
     try:
         msgspec.convert(value, schema.cls)
     except msgspec.ValidationError:

@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from pathlib import Path
 
+from ridethrough.model.analytics import expand_analytics
 from ridethrough.model.connectors import ConnectorDocument
 from ridethrough.model.documents.connector_rules import validate_connectors
 from ridethrough.model.documents.conversion import DocumentT, convert_document
@@ -20,11 +21,8 @@ MAX_DOCUMENT_BYTES = 256 * 2**20
 
 
 def load_pipeline(path: Path | str) -> Pipeline:
-    """Read and validate a YAML or JSON pipeline file."""
-    pipeline = load_document(path, Pipeline)
-    with prefix_errors(path):
-        validate_pipeline_structure(pipeline)
-    return pipeline
+    """Read and validate a YAML or JSON pipeline file, and add the operators and outputs of its `analytics`."""
+    return _prepare_pipeline(load_document(path, Pipeline), path)
 
 
 def load_inventory(path: Path | str) -> Inventory:
@@ -60,11 +58,8 @@ def load_document(path: Path | str, document_type: type[DocumentT]) -> DocumentT
 
 
 def parse_pipeline(data: bytes, origin: str) -> Pipeline:
-    """Decode and validate a JSON pipeline. `origin` starts each error message."""
-    pipeline = parse_document(data, origin, Pipeline)
-    with prefix_errors(origin):
-        validate_pipeline_structure(pipeline)
-    return pipeline
+    """Decode, validate and expand a JSON pipeline. `origin` starts each error message."""
+    return _prepare_pipeline(parse_document(data, origin, Pipeline), origin)
 
 
 def parse_inventory(data: bytes, origin: str) -> Inventory:
@@ -104,6 +99,12 @@ def read_file(path: Path | str) -> bytes:
         raise InvalidInputError(f"cannot read the file: {error.strerror}") from None
     _check_size(len(data))
     return data
+
+
+def _prepare_pipeline(pipeline: Pipeline, origin: Path | str) -> Pipeline:
+    with prefix_errors(origin):
+        validate_pipeline_structure(pipeline)
+    return expand_analytics(pipeline)
 
 
 def _check_size(byte_count: int) -> None:

@@ -51,11 +51,13 @@ def check_capacities(inventory: Inventory) -> None:
 
 def check_demands(pipeline: Pipeline, inventory: Inventory) -> None:
     declared = {name for cluster in inventory.clusters for name in expand_resources(cluster.capacity)}
-    for index, operator in enumerate(pipeline.operators):
-        for name in expand_resources(operator.demand):
+    entries = [("analytics", index, item.name, item.demand) for index, item in enumerate(pipeline.analytics or ())]
+    entries += [("operators", index, item.name, item.demand) for index, item in enumerate(pipeline.operators)]
+    for collection, index, entry_name, demand in entries:
+        for name in expand_resources(demand or {}):
             if name not in declared:
                 remedy = suggest_name(name, sorted(declared), "add it to a cluster's capacity, or remove the demand")
                 raise InvalidInputError(
-                    f"{format_entry('operators', index, operator.name)}: demand: "
+                    f"{format_entry(collection, index, entry_name)}: demand: "
                     f"no cluster declares the resource {quote_value(name)}; {remedy}"
                 )

@@ -2,13 +2,15 @@
 
 import math
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from graphlib import CycleError, TopologicalSorter
 from typing import NoReturn
 
 import msgspec
 from pyroaring import BitMap
 
+from ridethrough.model.analytics import remove_generated
+from ridethrough.model.documents.analytics_rules import check_analytics
 from ridethrough.model.documents.conversion import convert_document
 from ridethrough.model.documents.messages import format_entry, prefix_errors, quote_value, suggest_name
 from ridethrough.model.documents.resource_rules import check_amounts, check_capacities, check_demands
@@ -51,6 +53,7 @@ def validate_pipeline(pipeline: Pipeline) -> None:
 
 def validate_pipeline_structure(pipeline: Pipeline) -> None:
     """Check the names and the graph of a pipeline whose field types and ranges were checked during decoding."""
+    pipeline = remove_generated(pipeline)
     _check_name("name", pipeline.name)
     metric_indices = index_names("metrics", pipeline.metrics)
     _check_references("angle_metrics", pipeline.angle_metrics, metric_indices, "metric", "metrics")
@@ -70,6 +73,8 @@ def validate_pipeline_structure(pipeline: Pipeline) -> None:
     _check_disjoint_inputs(pipeline, inputs, order, shared_sources)
     _check_outputs(pipeline, operator_indices)
     _check_output_paths(pipeline, [operator_indices[output.operator] for output in pipeline.outputs], inputs, order)
+    index_names("analytics", [analytic.name for analytic in pipeline.analytics or ()])
+    check_analytics(pipeline)
 
 
 def validate_inventory(inventory: Inventory) -> None:
@@ -296,6 +301,7 @@ def _check_sources(pipeline: Pipeline) -> None:
     custom = [operator for operator in pipeline.operators if operator.kind not in (AGGREGATE_KIND, ANOMALY_KIND)]
     raw_sources = {name for operator in custom for name in operator.sources}
     buffered_seconds = min(pipeline.window_ms / 1000, REORDER_LIMIT_NS / 1e9)
+    attribute_names: set[str] = set()
     for index, source in enumerate(pipeline.sources):
         count, limit, scope = (source.rate or 0) * pipeline.window_ms / 1000, MAX_WINDOW_READINGS, "for each metric"
         if source.name in raw_sources:
@@ -304,6 +310,8 @@ def _check_sources(pipeline: Pipeline) -> None:
         try:
             if source.metrics:
                 _check_references("metrics", source.metrics, pipeline.metrics, "metric", "metrics")
+            if source.attributes:
+                _check_attributes(source.attributes, attribute_names)
             if count > limit:
                 raise InvalidInputError(
                     f"rate {source.rate:g} and window_ms {pipeline.window_ms} give {count:,.0f} readings per window, "
@@ -316,6 +324,15 @@ def _check_sources(pipeline: Pipeline) -> None:
                 )
         except InvalidInputError as error:
             raise InvalidInputError(f"{format_entry('sources', index, source.name)}: {error}") from None
+
+
+def _check_attributes(attributes: Mapping[str, object], valid_names: set[str]) -> None:
+    for name, value in attributes.items():
+        if name not in valid_names:
+            _check_name("attributes", name)
+            valid_names.add(name)
+        if not _is_json_scalar(value):
+            raise InvalidInputError(f"attributes: {name}: expected a finite number or text, got {quote_value(value)}")
 
 
 def _sort_operators(pipeline: Pipeline, inputs: list[list[int]]) -> list[int]:
@@ -390,8 +407,15 @@ def _reject_overlap(pipeline: Pipeline, index: int, input_indices: tuple[int, in
 
 def _check_outputs(pipeline: Pipeline, operator_names: Collection[str]) -> None:
     names = [output.operator for output in pipeline.outputs]
+    for analytic in pipeline.analytics or ():
+        if analytic.name in names and analytic.name not in operator_names:
+            raise InvalidInputError(
+                f'outputs: {quote_value(analytic.name)} is an output already; set its weight in "analytics" instead'
+            )
     _check_references("outputs", names, operator_names, "operator", "operators")
-    if not any(output.weight for output in pipeline.outputs):
+    if not any(output.weight for output in pipeline.outputs) and not any(
+        analytic.weight for analytic in pipeline.analytics or ()
+    ):
         raise InvalidInputError("outputs: every weight is 0; give at least one output a positive weight")
 
 

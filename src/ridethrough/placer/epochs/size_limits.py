@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.encoding import decode_blob
 from ridethrough.model.errors import InvalidInputError
-from ridethrough.model.pipeline import ANOMALY_KIND
+from ridethrough.model.pipeline import reads_source_means
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 
@@ -28,7 +28,7 @@ def check_message_sizes(version: PipelineVersion, others: Iterable[PipelineVersi
     if len(version.graph.source_values) * row_bytes > MAX_CONTENT_BYTES:
         graph = decode_blob(version.graph_blob.data, CompiledGraph)
         for spec in graph.specs.values():
-            for index, name in spec.input_names.items() if spec.kind == ANOMALY_KIND else ():
+            for index, name in spec.input_names.items() if reads_source_means(spec.kind) else ():
                 _check_size(
                     f"the source means of input {name!r} of operator {spec.name!r}",
                     len(graph.list_upstream_sources(index)) * row_bytes,

@@ -21,7 +21,7 @@ from ridethrough.model.pipeline import AGGREGATE_KIND, Operator, Pipeline
 from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, ConnectorVersion
 from ridethrough.solver.problem import Problem
 
-_SOURCES_KEY, _OPERATORS_KEY = b',"sources":', b',"operators":'
+_SOURCES_KEY, _OPERATORS_KEY = b',"sources":', b',"operators":['
 
 
 @dataclass(frozen=True)
@@ -87,7 +87,7 @@ def compile_pipeline(pipeline: Pipeline) -> PipelineVersion:
 def decode_stored_pipeline(pipeline_blob: Blob) -> StoredPipeline:
     """Decode the output of `encode_document`. The sources are cut out first: scanning them would hold the GIL."""
     text = decompress(pipeline_blob.data)
-    # A JSON string cannot contain an unescaped quote, and no user-defined key precedes the operators.
+    # A JSON string cannot contain an unescaped quote, and an attribute of a source is never a list.
     start, end = text.index(_SOURCES_KEY) + len(_SOURCES_KEY), text.index(_OPERATORS_KEY)
     view = memoryview(text)
     stored = msgspec.json.decode(b"[]".join((view[:start], view[end:])), type=StoredPipeline)
