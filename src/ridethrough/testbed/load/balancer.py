@@ -38,7 +38,11 @@ class Balancer:
     An attempt that has timed out stays open, so that an overloaded gateway's work is not wasted.
     """
 
-    def __init__(self, session: aiohttp.ClientSession, urls: Sequence[str], retry_timeout_s: float) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, urls: Sequence[str], retry_timeout_s: float, is_proxied: bool
+    ) -> None:
+        """With `is_proxied`, another balancer may have retried any request."""
+        self._is_proxied = is_proxied
         self._session, self._urls, self._retry_timeout_s = session, list(urls), retry_timeout_s
         self._unhealthy_urls: set[str] = set()
         self._request_indices = itertools.count()
@@ -46,7 +50,7 @@ class Balancer:
     async def post_request(self, path: str, body: bytes, content_type: str) -> Response:
         """Retry until a gateway answers with status 200."""
         attempts: dict[asyncio.Task[bytes | None], str] = {}
-        attempt_count = 0
+        attempt_count = int(self._is_proxied)
         try:
             while True:
                 for url in self._order_urls():
@@ -100,9 +104,11 @@ class Balancer:
 
 
 @asynccontextmanager
-async def open_balancer(config: ClientConfig, urls: Sequence[str], deadline_s: float) -> AsyncIterator[Balancer]:
+async def open_balancer(
+    config: ClientConfig, urls: Sequence[str], deadline_s: float, is_proxied: bool = False
+) -> AsyncIterator[Balancer]:
     async with open_session(config, 2 * deadline_s) as session, asyncio.TaskGroup() as group:
-        balancer = Balancer(session, urls, retry_timeout_s=deadline_s / 5)
+        balancer = Balancer(session, urls, deadline_s / 5, is_proxied)
         monitors = [group.create_task(balancer.monitor_health(url)) for url in urls]
         yield balancer
         for monitor in monitors:

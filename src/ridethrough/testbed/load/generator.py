@@ -26,6 +26,7 @@ from ridethrough.testbed.load.schedule import WindowSchedule
 from ridethrough.testbed.load.sender import ProducerSender, WindowSender, read_true_time
 
 READINGS_PER_SECOND_PER_PROCESS = 500_000
+_BALANCED_KINDS = ("http", "haproxy")
 
 
 class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -69,12 +70,16 @@ async def _open_senders(
 ) -> Sequence[WindowSender]:
     """Return one for each delay group. The imports are deferred, because a producer needs none of them."""
     pipeline = model.index.pipeline
-    if config.ingest == "http":
+    if config.ingest in _BALANCED_KINDS:
         from ridethrough.testbed.load.balancer import open_balancer
+        from ridethrough.testbed.load.haproxy import run_haproxy
         from ridethrough.testbed.load.http_sender import HttpSender
 
         deadline_s = pipeline.deadline_ms / 1000
-        balancer = await stack.enter_async_context(open_balancer(config.client, config.gateway_urls, deadline_s))
+        urls = config.gateway_urls
+        if is_proxied := config.ingest == "haproxy":
+            urls = (await stack.enter_async_context(run_haproxy(urls, pipeline.deadline_ms)),)
+        balancer = await stack.enter_async_context(open_balancer(config.client, urls, deadline_s, is_proxied))
         return [HttpSender(balancer, pipeline, sources) for sources in groups]
     if config.ingest == "redundant-http":
         from ridethrough.testbed.load.redundant_sender import open_redundant_sender
@@ -112,7 +117,7 @@ async def _generate_load(
                 writer.append(definition)
             start_time, duration = read_true_time(), math.inf if config.duration_s is None else config.duration_s
             sender = ShareSender(
-                model, senders, writer, totals, start_time, start_time + duration, config.ingest == "http"
+                model, senders, writer, totals, start_time, start_time + duration, config.ingest in _BALANCED_KINDS
             )
             if writer:
                 share = config.share_index, config.share_count

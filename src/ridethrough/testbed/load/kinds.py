@@ -3,5 +3,6 @@
 from typing import Literal
 
 SignalKind = Literal["white", "autocorrelated", "trending", "quantized", "cross-correlated"]
-# `http` posts each request to one gateway, and `redundant-http` to all of them.
-IngestKind = Literal["producer", "http", "redundant-http", "c37118"]
+# `http` posts each request to one gateway, and `redundant-http` to all of them. `haproxy` is like `http`, with
+# that load balancer between each generator and the gateways.
+IngestKind = Literal["producer", "http", "haproxy", "redundant-http", "c37118"]
