@@ -1,19 +1,18 @@
 """HTTP requests that meet a start, an update or shedding, on the in-memory data plane."""
 
+import asyncio
 import errno
 from types import SimpleNamespace
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from ridethrough.client.producer import api
 from ridethrough.client.producer.api import Producer
-from ridethrough.gateway.config import GatewayConfig, KafkaInput
+from ridethrough.gateway.config import GatewayConfig
+from ridethrough.gateway.connectors.http import submission
+from ridethrough.gateway.connectors.http.forwarder import Forwarder
 from ridethrough.gateway.connectors.http.submission import HttpInput
-from ridethrough.gateway.connectors.kafka.binding import SourceBinding
-from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
-from ridethrough.gateway.connectors.kafka.reader import _MessageReader
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
@@ -23,6 +22,7 @@ from ridethrough.model.config import PlacerEndpoint
 from ridethrough.model.errors import InvalidInputError
 from tests.client.producer.test_api import START_NS, MemoryClient
 from tests.client.test_updates import make_version, start_plane
+from tests.gateway.connectors.http.gateways import make_lone_membership
 from tests.gateway.encoding import encode_json
 from tests.gateway.pipelines import make_rows
 
@@ -38,7 +38,8 @@ def plane():
 def is_redundant(request, plane):
     """The wait for a claim advances the virtual clock."""
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(api, "asyncio", SimpleNamespace(sleep=MemoryClient(plane).advance_clock))
+        patch.setattr(api, "asyncio", clock := SimpleNamespace(sleep=MemoryClient(plane).advance_clock))
+        patch.setattr(submission, "asyncio", SimpleNamespace(**vars(asyncio) | vars(clock)))
         yield request.param
 
 
@@ -52,7 +53,8 @@ def open_pipeline(plane, tmp_path, is_redundant):
     record, client = EarlyReadingRecord(tmp_path / "early"), MemoryClient(plane)
     context = IngestContext(config, GatewayMetrics(), lambda: plane.now.wall, record, OverloadController(0, 0))
     pipeline = PipelineInput("grid", Producer(plane.producers[0], client, client), context, START_NS + 500_000_000)
-    pipeline.http = HttpInput(pipeline, Mock(has_lease=lambda _: True, hears_placers=lambda _: True), None, client)
+    membership = make_lone_membership(pipeline.producer.view.record)
+    pipeline.http = HttpInput(pipeline, membership, Forwarder(membership), client)
     pipeline.open_stream = lambda client_key: pipeline.http.open_stream(client_key, is_redundant)
     return pipeline
 
@@ -156,19 +158,3 @@ async def test_a_watermark_applies_to_a_source_whose_rows_in_a_large_body_have_e
 def test_a_padded_watermark_in_another_unit_is_refused_before_its_readings_are_applied(pipeline):
     with pytest.raises(InvalidInputError, match="looks like Unix milliseconds"):
         pipeline.parse_watermark(f"{START_NS // 10**6:019d}")
-
-
-async def test_a_kafka_watermark_applies_to_a_source_whose_rows_have_expired(plane, pipeline, monkeypatch):
-    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.reader._UNFILTERED_READING_COUNT", 0)
-    await post_readings(pipeline, 1000, "ab")
-    plane.run_until(2)
-    body = encode_json(make_rows(START_NS - 60 * 10**9, dict.fromkeys(["a", "b", *map(str, range(500))], 1)))
-    headers = [("watermark_ns", str(START_NS + 2 * 10**9).encode())]
-    message = Mock(value=lambda: body, headers=lambda: headers, timestamp=lambda: (1, 0), partition=lambda: 0)
-    (progress := PartitionProgress()).extend_partitions(1)
-    partitions = Mock(get_stream=lambda _: pipeline.open_stream("first"), binding=SourceBinding(progress))
-    reader = _MessageReader(
-        KafkaInput(topic="readings", pipeline="grid"), pipeline, partitions, GatewayMetrics(), False
-    )
-    await reader.submit_messages([message])
-    assert plane.wait_for_result(1).coverage == 1

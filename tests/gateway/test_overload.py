@@ -1,21 +1,19 @@
 import numpy as np
 import pytest
 
-from ridethrough.gateway.connectors.c37118.receiver import _FIXED_COST
+from ridethrough.gateway.connectors.c37118.feed import _FIXED_COST
 from ridethrough.gateway.ingest import FORMAT_COSTS
-from ridethrough.gateway.overload import INTERVAL_S, OverloadController, SourceRanking
+from ridethrough.gateway.overload import OverloadController, SourceRanking
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 
-NEVER_IDLE = pytest.mark.xfail(
-    reason="H101: a busy gateway takes any lag for its backlog", raises=AssertionError, strict=True
-)
+INTERVAL_S = 0.2  # as for a deadline of 1 s
 
 
-def simulate_gateway(demands, lag_s=0.0, sender_delay_s=0.0, max_utilization=1.0):
+def simulate_gateway(demands, lag_s=0.0, sender_delay_s=0.0, max_utilization=1.0, stalls=None):
     """Return each interval's budget and lag. A demand is the utilization that the offered load needs."""
     controller, busy_seconds, history = OverloadController(0, 0), 0.0, []
     for index, demand in enumerate(demands, start=1):
-        cost = demand * controller.budget
+        cost, lag_s = demand * controller.budget, lag_s + (stalls or {}).get(index, 0)
         progress_s = min(max_utilization * INTERVAL_S / cost, lag_s + INTERVAL_S)
         lag_s, busy_seconds = min(lag_s + INTERVAL_S - progress_s, 2), busy_seconds + progress_s * cost
         controller.record_batch(1000, lag_s + sender_delay_s, 1)
@@ -45,7 +43,7 @@ def test_a_draining_backlog_a_slow_sender_and_a_busy_gateway_shed_nothing(demand
     assert (simulate_gateway([demand] * 20, lag_s, sender_delay_s)[0] == 1).all()
 
 
-@pytest.mark.parametrize("idle_count", [pytest.param(0, marks=NEVER_IDLE), 6])
+@pytest.mark.parametrize("idle_count", [0, 6])
 @pytest.mark.parametrize("sender_delay_s", [0.35, 0.5])
 def test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores(idle_count, sender_delay_s):
     """Waiting for a core keeps the gateway fully busy, whatever it sheds."""
@@ -63,7 +61,7 @@ def simulate_crowded_cores(capacity, stall_index=None):
     controller, lag_s, history = OverloadController(0, 0), 0.0, []
     for index in range(1, 600):
         admitted_share = max(int(controller.budget * 5), 1) / 5
-        lag_s = max(lag_s + INTERVAL_S * (1 - capacity / admitted_share), 0) + (index == stall_index)
+        lag_s = max(lag_s + INTERVAL_S * (1 - capacity / admitted_share), 0) + 2 * (index == stall_index)
         controller.record_batch(1000, lag_s + 0.05, 1)
         controller.close_interval(index * INTERVAL_S, index * INTERVAL_S, admitted_share)
         history.append((admitted_share, lag_s))
@@ -75,14 +73,26 @@ def test_shedding_ends_after_a_stall_on_crowded_cores():
     assert shares.min() < 1 and (shares[30:] == 1).all()
 
 
+def test_shedding_ends_after_an_overload_on_crowded_cores_although_the_senders_lag():
+    controller, backlog_s, budgets = OverloadController(0, 0), 0.0, []
+    for index in range(1, 100):
+        backlog_s = max(backlog_s + INTERVAL_S * (1 - (0.5 if 10 < index < 20 else 2) / controller.budget), 0)
+        controller.record_batch(1000, backlog_s + 0.45, 1)
+        controller.close_interval(index * INTERVAL_S, index * INTERVAL_S, controller.budget)
+        budgets.append(controller.budget)
+    assert min(budgets) < 0.6 and set(budgets[60:]) == {1}
+
+
 def test_probes_keep_an_overloaded_gateway_on_crowded_cores_on_time():
     shares, lags = simulate_crowded_cores(capacity=0.5)
     assert shares[30:].mean() >= 0.4 and lags[30:].max() < 0.6
 
 
-@pytest.mark.parametrize(("demands", "lag_s", "limit_s"), [([1.05] * 80, 0.4, 0.4), ([0.3] * 10 + [2] * 70, 0, 0.35)])
-def test_a_backlog_at_the_start_and_a_prompt_sender_raise_no_target(demands, lag_s, limit_s):
-    """A redundant producer that lags sends raw readings, which adds to its load."""
+@pytest.mark.parametrize(
+    ("demands", "lag_s", "limit_s"), [([1.05] * 80, 0.4, 0.8), ([1.05] * 80, 2, 0.8), ([0.3] * 10 + [2] * 70, 0, 0.35)]
+)
+def test_a_backlog_at_the_start_and_a_prompt_sender_leave_the_lag_within_the_deadline(demands, lag_s, limit_s):
+    """A gateway that has never been idle cannot tell its first backlog from its senders' lag."""
     _, lags = simulate_gateway(demands, lag_s, sender_delay_s=0.12)
     assert lags[50:].mean() + 0.12 < limit_s
 
@@ -176,15 +186,14 @@ def test_a_lone_client_at_twice_the_capacity_can_be_kept_on_time():
     assert select_half_of_the_load("json", 1)[2] <= 0.5
 
 
-@pytest.mark.parametrize(
-    ("has_handover", "lag_s", "expected_index"), [(False, 0.5, 1), (True, 0.5, 6), (True, 0.8, 1), (True, 0.2, None)]
-)
-def test_a_handover_delays_shedding_only_for_a_while_and_a_moderate_lag(has_handover, lag_s, expected_index):
-    controller, budgets = OverloadController(0, 0), []
-    if has_handover:
-        controller.record_handover()
-    for index in range(1, 10):
-        controller.record_batch(1000, lag_s, 1.0)
-        controller.close_interval(index * INTERVAL_S, index * INTERVAL_S, 1.0)
-        budgets.append(controller.budget)
-    assert next((index for index, budget in enumerate(budgets) if budget < 1), None) == expected_index
+@pytest.mark.parametrize("stall_s", [0.2, 0.5, 0.8])
+@pytest.mark.parametrize("demand", [0.4, 0.7])
+def test_the_backlog_of_a_stall_such_as_a_handover_sheds_nothing(demand, stall_s):
+    assert (simulate_gateway([demand] * 30, stalls={10: stall_s})[0] == 1).all()
+
+
+@pytest.mark.parametrize("demand", [1.2, 2, 4])
+@pytest.mark.parametrize("final_demand", [0.5, 0.85])
+def test_shedding_starts_within_two_deadlines_and_ends_within_one(demand, final_demand):
+    budgets, _ = simulate_gateway([0.5] * 10 + [demand] * 40 + [final_demand] * 10)
+    assert (budgets[19:50] < 1).all() and (budgets[54:] == 1).all()

@@ -40,6 +40,7 @@ from ridethrough.model.pipeline import Source
 from ridethrough.testbed.hosting.ports import PortAllocator
 from ridethrough.transport.tcp import read_clock
 from tests.gateway.connectors.c37118.devices import STREAM_ID, Device, encode_data, make_block, make_configuration
+from tests.gateway.connectors.http.gateways import make_lone_membership
 from tests.gateway.encoding import ARROW_HEADERS, encode_arrow, encode_json, encode_table
 from tests.gateway.pipelines import (
     WINDOW_MS,
@@ -488,8 +489,8 @@ async def test_overload_sheds_the_least_value_and_covers_no_truncated_window(clu
     load_kernels()
     async with contextlib.AsyncExitStack() as stack:
         client = await stack.enter_async_context(ridethrough.connect(cluster.client_config))
-        membership = SimpleNamespace(is_enabled=False, owner=1, has_lease=lambda _: True, hears_placers=lambda _: True)
-        network = SimpleNamespace(read_clock=read_clock)
+        membership = make_lone_membership(SimpleNamespace(epoch=SimpleNamespace(number=0)))
+        network = SimpleNamespace(read_clock=read_clock, schedule_advance=lambda: None)
         inputs = InputRegistry(client, replace(config, listen="127.0.0.1:0"), GatewayMetrics(), membership, network)
         inputs.update_pipelines({"overload"})
         stack.push_async_callback(lambda: asyncio.wait(inputs.update_pipelines(set())))

@@ -80,7 +80,7 @@ class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     capacity: PositiveInt = 5_000_000  # readings/s
     peer_listen: str | None = None  # HOST:PORT, for other gateways; by default a free port of the host of `listen`
     advertised_host: str | None = None  # at which other gateways reach it; by default the host of `peer_listen`
-    allowed_lateness_ms: Annotated[int, Meta(ge=0, le=86_400_000)] = 100
+    allowed_lateness_ms: Annotated[int, Meta(ge=0, le=86_400_000)] | None = None  # None follows the deadline
     max_lead_ms: Annotated[int, Meta(ge=0, le=MAX_LEAD_MS // 2)] = 5000
     min_coverage: Probability = 1.0  # a result is delivered as soon as it reaches this coverage
     limits: IngestLimits = IngestLimits()

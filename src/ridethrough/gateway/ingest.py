@@ -113,7 +113,6 @@ class PipelineInput:
         self.start_ns = start_ns  # every reading that has arrived since then has reached `producer`
         self.problems: dict[str, str] = {}  # why each input is blocked; empty while it works
         self.max_lead_ns = context.config.max_lead_ms * 10**6
-        self.allowed_lateness_ms = context.config.allowed_lateness_ms
         self.streams = StreamTable(self.declare_gap, self.read_time_ns, self.max_lead_ns)
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value
         self.required_metrics: BoolArray = np.zeros((0, 0), np.bool_)  # by source and by metric of the schema
@@ -139,6 +138,11 @@ class PipelineInput:
     @property
     def graph(self) -> CompiledGraph:
         return self.producer.view.graph
+
+    @property
+    def allowed_lateness_ms(self) -> int:
+        """Unless it is configured, it follows the pipeline's deadline."""
+        return int(self.producer.core.sealer.allowed_lateness_ms)
 
     @property
     def close_error(self) -> RidethroughError | None:
@@ -292,12 +296,19 @@ class PipelineInput:
         for (stream, _), part in zip(parts, kept_parts, strict=True):
             self.streams.record_rows(stream, part.sources, part.timestamps)
         kept = concatenate_readings(kept_parts)
-        self.record_outcomes(kept, self.producer.add_readings(*kept[:4], input=parts[0][0].input).outcomes, report)
+        self.record_outcomes(kept, self.add_readings(*kept[:4], parts[0][0]), report)
         self.count_report(protocol, report)
         if report.hint and protocol not in self._logged_hints:
             self._logged_hints.add(protocol)
             logger.warning("readings were refused", extra={"pipeline": self.name, "hint": report.hint})
         return report
+
+    def add_readings(
+        self, sources: IndexArray, metrics: IndexArray, timestamps: IntArray, values: FloatArray, stream: InputStream
+    ) -> OutcomeArray:
+        """The producer converts its columns to 64 bits, and would do so twice for the sources."""
+        columns = sources.astype(np.int64), metrics if np.count_nonzero(metrics) else 0, timestamps, values
+        return self.producer.add_readings(*columns, input=stream.input).outcomes
 
     def prepare_readings(
         self, stream: InputStream, readings: Readings, report: IngestReport, is_copy: bool = False

@@ -16,7 +16,7 @@ from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
 from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.overload import INTERVAL_S, OverloadController, read_busy_seconds
+from ridethrough.gateway.overload import OverloadController, read_busy_seconds
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.shedding import Shedder
 from ridethrough.model.documents.messages import quote_value
@@ -87,9 +87,9 @@ class InputRegistry:
         """Adjust the shed sources of all pipelines to the load, until cancelled."""
         controller, shedder = self._context.overload, Shedder()
         while True:
-            await asyncio.sleep(INTERVAL_S)
+            await asyncio.sleep(interval_s := controller.interval_s)
             controller.close_interval(read_busy_seconds(), time.monotonic(), shedder.admitted_share)
-            shedder.apply_budget(self.list_pipelines(), controller.budget)
+            shedder.apply_budget(self.list_pipelines(), controller.budget, interval_s)
 
     def find_link(self, owner: int) -> Link | None:
         """Return the connection to another member gateway."""

@@ -5,36 +5,28 @@ cannot choose among its sources. `SourceRanking` takes the combination that keep
 """
 
 import contextlib
+import math
 import time
-from collections import deque
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 
-INTERVAL_S = 0.5
-SATURATED_UTILIZATION = 0.95
-MIN_SATURATED_UTILIZATION = 0.75  # below it, a growing lag is the sender's or the network's
-TARGET_LAG_SHARE = 0.3  # of the deadline
-# Shares of the deadline: the lag is held this far above the senders' own, if that is steady and leaves such a margin.
-_SENDER_LAG_MARGIN, _MIN_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SHARE, _MAX_SENDER_LAG_SPREAD = 0.25, 0.2, 0.55, 0.15
-_SENDER_LAG_SAMPLE_COUNT = 3
-# A busy gateway raises its budget by this factor per interval, after this many with a lag that far below the target.
-_PROBE_FACTOR, _MIN_PROBE_DELAY, _MAX_PROBE_DELAY, _PROBE_LAG_MARGIN = 1.1, 3, 120, 0.1
-# For this many intervals after a handover, shedding starts only above this share of the deadline.
-_HANDOVER_INTERVAL_COUNT, _HANDOVER_LAG_SHARE = 6, 0.7
-_MIN_GAIN, _MAX_GAIN = 0.15, 0.5
-_MAX_BACKLOG_S = 30.0  # a larger lag is more likely a wrong timestamp
-_FULL_QUEUE_LAG_S = 1.5
-_MAX_DRAIN_SHARE = 0.5  # of the capacity; the expired part of a backlog is skipped at a fraction of its cost
-_MIN_PROGRESS = 0.5  # bounds the effect of one noisy interval on the budget
-_UTILIZATION_PROBE_STEP = 0.002
-_LAG_HISTORY_LENGTH = 20
-_MIN_LAG_GROWTH_S = 0.15
-_MIN_LAGGING_SHARE = 0.9
+MIN_INTERVAL_S, MAX_INTERVAL_S = 0.1, 0.5
+HORIZON = 5  # intervals in a deadline, and in an estimate of the throughput
+# Shares of the deadline: the backlog that is held while shedding, and the most that a saturated gateway's senders lag.
+TARGET_BACKLOG_SHARE, MAX_SENDER_LAG_SHARE = 0.2, 0.55
+# From these utilizations on, a gateway may be what delays a sender that waits for each reply; and it never sleeps.
+BUSY_UTILIZATION, SATURATED_UTILIZATION = 0.75, 0.95
+_IDLE_UTILIZATION = 0.5  # replaces BUSY_UTILIZATION while shedding, which does not shorten such a sender's own time
+_CONFIRMATION_COUNT = 3  # intervals with a backlog before shedding starts; a stall's backlog shrinks in the last two
+_MAX_LAG_S = 30.0  # beyond two deadlines; a larger lag is more likely a wrong timestamp
+_MIN_FACTOR = 0.5  # bounds what a backlog takes from the budget, because its expired part is skipped cheaply
+_MIN_PROGRESS = 0.1
 _MIN_CHANGE = 0.02  # of the budget; each change costs the affected sources a window
-_MIN_BUDGET = 0.01
 _MIN_ADMITTED_SHARE = 0.02  # of the best stream; its most valuable sources add little to the cost of reading it
 _STREAM_CHANGE_GAIN = 1.15
 _CANDIDATE_COUNT = 24
@@ -48,115 +40,91 @@ def read_busy_seconds() -> float:
     return time.thread_time() + waiting_ns / 1e9
 
 
-def _clip(value: float, minimum: float, maximum: float) -> float:
-    return min(max(value, minimum), maximum)
+class _Sample(NamedTuple):
+    """One interval."""
+
+    duration_s: float
+    busy_s: float
+    admitted_share: float
+    lag_s: float  # the mean of its readings
+
+
+def _measure_throughput(samples: Sequence[_Sample]) -> tuple[float, float]:
+    """Return the share of the offered load that was processed after the first of `samples`, and the utilization."""
+    duration_s, busy_s, shares, _ = map(sum, zip(*samples[1:], strict=True))
+    progress = max(1 - (samples[-1].lag_s - samples[0].lag_s) / duration_s, _MIN_PROGRESS)  # event time per second
+    share = (shares + (samples[0].admitted_share - samples[-1].admitted_share) / 2) / (len(samples) - 1)
+    return share * progress, max(busy_s / duration_s, 1e-3)
 
 
 class OverloadController:
     """Maintains `budget`, the share of the offered load that the gateway can process on time.
 
-    While it sheds, it holds the lag at TARGET_LAG_SHARE. That backlog keeps the gateway from idling.
-    Lag alone would shed for a sender with a slow link or clock. Utilization alone would shed while a backlog drains.
-    A sender that waits for each reply saturates the gateway below full utilization. That shows as a lag of nearly all
-    input that keeps growing, and the utilization at that time becomes the limit.
-    On crowded cores a gateway can be fully busy at any load. So a lag that is steady while it is idle
-    counts as the senders' own, which shedding cannot reduce, and raises the target. Without a backlog, it then also
-    probes for a larger budget, and doubles the delay before that after each probe that exceeds the target.
+    The *backlog* is the lag that has arisen while the gateway was busy. The rest is the senders' own, which shedding
+    cannot reduce. The budget is the measured throughput, corrected so that the backlog approaches its target within
+    two deadlines. That backlog keeps the gateway from idling, and without it the same correction probes for more.
     """
 
     def __init__(self, busy_seconds: float, now: float) -> None:
         self.budget = 1.0
         self._start_time, self._busy_seconds = now, busy_seconds
-        self._utilization = 0.0  # of the previous interval
-        self._max_utilization = 1.0
-        self._excess_lags = deque([0.0, 0.0], _LAG_HISTORY_LENGTH)  # seconds above the target, by interval
-        self._capacity = 1.0  # the smoothed budget at which the lag would stay constant
-        self._admitted_share = 1.0  # of the previous interval
-        self._probe_delay, self._timely_count = _MIN_PROBE_DELAY, 0  # intervals
-        self._handover_count = 0  # remaining intervals
-        self._target_share = TARGET_LAG_SHARE
-        self._lag_shares: deque[float] = deque(maxlen=_SENDER_LAG_SAMPLE_COUNT)  # of the deadline, by interval
-        self._weighted_lag = self._weighted_share = 0.0
-        self._reading_count = self._lagging_count = 0
+        self._samples: list[_Sample] = []
+        self._sender_lag_s = math.inf
+        self._deadline_s = math.inf  # the shortest of the latest interval's readings
+        self._reading_count, self._lag_sum, self._tolerated_lag_sum = 0, 0.0, 0.0
+
+    @property
+    def interval_s(self) -> float:
+        """The time until the next call of `close_interval`."""
+        return min(max(self._deadline_s / HORIZON, MIN_INTERVAL_S), MAX_INTERVAL_S)
 
     def record_batch(self, reading_count: int, lag_s: float, deadline_s: float) -> None:
         """`lag_s` is the age of the batch's newest reading."""
-        excess_lag_s = min(max(lag_s, 0), 2 * deadline_s + _MAX_BACKLOG_S) - self._target_share * deadline_s
-        self._weighted_share += reading_count * _clip(lag_s / deadline_s, 0, 1)
+        lag_s = min(max(lag_s, 0), 2 * deadline_s + _MAX_LAG_S)
+        self._deadline_s = min(self._deadline_s, deadline_s) if self._reading_count else deadline_s
         self._reading_count += reading_count
-        self._lagging_count += reading_count * (excess_lag_s > 0)
-        self._weighted_lag += reading_count * excess_lag_s
-
-    def record_handover(self) -> None:
-        """Requests wait while their shards change owners. That one backlog says nothing about the capacity."""
-        self._handover_count = _HANDOVER_INTERVAL_COUNT
+        self._lag_sum += reading_count * lag_s
+        self._tolerated_lag_sum += reading_count * min(lag_s, MAX_SENDER_LAG_SHARE * deadline_s)
 
     def close_interval(self, busy_seconds: float, now: float, admitted_share: float) -> None:
         """`admitted_share` is the part of the offered load that the current selection costs."""
-        duration_s = now - self._start_time
-        utilization = (busy_seconds - self._busy_seconds) / duration_s
-        excess_lag_s = self._weighted_lag / self._reading_count if self._reading_count else 0.0
-        mean_utilization = (utilization + self._utilization) / 2  # the load varies within a window
-        if mean_utilization >= MIN_SATURATED_UTILIZATION and self._is_falling_behind(excess_lag_s):
-            self._max_utilization, is_saturated = min(mean_utilization, 1.0), True
-        else:
-            if excess_lag_s <= 0:
-                self._max_utilization = min(self._max_utilization + _UTILIZATION_PROBE_STEP, 1.0)
-            is_saturated = min(utilization, self._utilization) >= SATURATED_UTILIZATION * self._max_utilization
-        is_tolerated = self._handover_count > 0 and self._weighted_share < _HANDOVER_LAG_SHARE * self._reading_count
-        self._handover_count = max(self._handover_count - 1, 0)
-        if self._should_probe(is_saturated, excess_lag_s):
-            self.budget = self._capacity = min(self.budget * _PROBE_FACTOR, 1.0)
-        elif self.budget < 1 or (is_saturated and excess_lag_s > 0 and not is_tolerated):
-            progress = 1 - (excess_lag_s - self._excess_lags[-1]) / duration_s  # event time per elapsed time
-            capacity = (admitted_share + self._admitted_share) / 2 * _clip(progress, _MIN_PROGRESS, 1 / _MIN_PROGRESS)
-            load = _clip(mean_utilization / self._max_utilization, _MIN_BUDGET, 1)
-            self._update_budget(capacity / load, excess_lag_s if is_saturated else min(excess_lag_s, 0), 1 - load)
-        if self._reading_count:
-            self._update_target(is_idle=self.budget == 1 and mean_utilization < MIN_SATURATED_UTILIZATION)
-        self._admitted_share = admitted_share
-        self._start_time, self._busy_seconds, self._utilization = now, busy_seconds, utilization
-        self._excess_lags.append(excess_lag_s)
-        self._weighted_lag, self._weighted_share, self._reading_count, self._lagging_count = 0.0, 0.0, 0, 0
-
-    def _should_probe(self, is_saturated: bool, excess_lag_s: float) -> bool:
-        if excess_lag_s > 0:
-            if self._timely_count >= self._probe_delay:
-                self._probe_delay = min(2 * self._probe_delay, _MAX_PROBE_DELAY)
-            self._timely_count = 0
-        max_weighted_share = self._reading_count * (self._target_share - _PROBE_LAG_MARGIN)
-        if self.budget == 1 or not is_saturated or self._weighted_share >= max_weighted_share:
-            if self.budget == 1 and not is_saturated:
-                self._probe_delay, self._timely_count = _MIN_PROBE_DELAY, 0
-            return False
-        self._timely_count += 1
-        return self._timely_count >= self._probe_delay
-
-    def _update_target(self, is_idle: bool) -> None:
-        """Lower the target with the lag, or raise it with the senders' own."""
-        shares = self._lag_shares
-        shares.append(self._weighted_share / self._reading_count)
-        target_share = min(shares) + _SENDER_LAG_MARGIN if min(shares) > _MIN_SENDER_LAG_SHARE else TARGET_LAG_SHARE
-        is_steady = len(shares) == shares.maxlen and max(shares) - min(shares) <= _MAX_SENDER_LAG_SPREAD
-        if target_share < self._target_share or (is_idle and is_steady and min(shares) <= _MAX_SENDER_LAG_SHARE):
-            self._target_share = target_share
-
-    def _update_budget(self, capacity: float, excess_lag_s: float, idle_share: float) -> None:
-        """The gain grows with the error, so that noise changes little and an overload is ended quickly."""
-        gain = _clip(abs(excess_lag_s) + idle_share, _MIN_GAIN, _MAX_GAIN)
-        self._capacity += (gain if self.budget < 1 else 1) * (capacity - self._capacity)
-        drain_share = _clip(gain * excess_lag_s, -2 * _MIN_CHANGE, _MAX_DRAIN_SHARE)
-        budget = _clip(self._capacity / (1 + drain_share), _MIN_BUDGET, 1)
+        duration_s, busy_s = now - self._start_time, busy_seconds - self._busy_seconds
+        if not self._reading_count:  # the interval continues
+            if duration_s > HORIZON * self.interval_s:
+                self.budget = 1.0
+            return
+        sample = _Sample(duration_s, busy_s, admitted_share, self._lag_sum / self._reading_count)
+        self._samples = [*self._samples[-HORIZON:], sample]
+        self._update_sender_lag(sample)
+        self._start_time, self._busy_seconds = now, busy_seconds
+        self._reading_count, self._lag_sum, self._tolerated_lag_sum = 0, 0.0, 0.0
+        if len(self._samples) < _CONFIRMATION_COUNT:
+            return
+        latest = self._samples[-_CONFIRMATION_COUNT:]
+        if self.budget == 1:
+            if min(item.lag_s for item in latest) <= self._sender_lag_s + TARGET_BACKLOG_SHARE * self._deadline_s:
+                return
+            self._samples = latest
+        is_idle = _measure_throughput(latest)[1] < BUSY_UTILIZATION  # then the older samples are of a higher load
+        budget = self._compute_budget(latest if is_idle else self._samples)
         if budget == 1 or abs(budget / self.budget - 1) > _MIN_CHANGE:
             self.budget = budget
 
-    def _is_falling_behind(self, excess_lag_s: float) -> bool:
-        """A sender's queue is bounded, so a lag that is already large need not grow further."""
-        lags = self._excess_lags
-        if self._lagging_count <= _MIN_LAGGING_SHARE * self._reading_count:
-            return False
-        is_growing = lags[-2] < lags[-1] < excess_lag_s and lags[-1] > min(lags) + _MIN_LAG_GROWTH_S
-        return is_growing or (self.budget < 1 and excess_lag_s > _FULL_QUEUE_LAG_S)
+    def _update_sender_lag(self, sample: _Sample) -> None:
+        utilization = sample.busy_s / sample.duration_s
+        is_idle = utilization < (BUSY_UTILIZATION if self.budget == 1 else _IDLE_UTILIZATION)
+        if is_idle and sample.lag_s >= self._samples[-2:][0].lag_s:
+            self._sender_lag_s = sample.lag_s
+        limit_s = self._tolerated_lag_sum / self._reading_count if utilization >= SATURATED_UTILIZATION else math.inf
+        self._sender_lag_s = min(self._sender_lag_s, sample.lag_s, limit_s)
+
+    def _compute_budget(self, samples: Sequence[_Sample]) -> float:
+        throughput, utilization = _measure_throughput(samples)
+        backlog_share = (samples[-1].lag_s - self._sender_lag_s) / self._deadline_s
+        if backlog_share < TARGET_BACKLOG_SHARE / 2:  # the input has limited the throughput
+            throughput = max(throughput / utilization, self.budget)
+        factor = max(1 + (TARGET_BACKLOG_SHARE - backlog_share) / 2, _MIN_FACTOR)
+        return min(throughput * factor, 1.0)
 
 
 class SourceRanking:

@@ -8,18 +8,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.gateway.ingest import PipelineInput
-from ridethrough.gateway.overload import INTERVAL_S, SourceRanking
-from ridethrough.model.arrays import FloatArray, compute_offsets
+from ridethrough.gateway.overload import SourceRanking
+from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets
 
 logger = logging.getLogger(__name__)
 
-_RATE_DECAY = 0.75  # per interval
-_MIN_RATE = 1e-3
-_SOURCE_WINDOW_COST = 10  # sealing and sending one, in readings
+_HALF_LIFE_S = 1.0  # of the reading counts, which therefore hold the readings of about 1.5 s
+_SOURCE_WINDOW_COST = 3  # sealing and sending one, in readings
 
 
 def _compute_source_cost(pipeline: PipelineInput) -> float:
-    return _SOURCE_WINDOW_COST * INTERVAL_S * 1000 / pipeline.graph.window_ms
+    return _SOURCE_WINDOW_COST * 1.5 * _HALF_LIFE_S * 1000 / pipeline.graph.window_ms
 
 
 class Shedder:
@@ -28,11 +27,12 @@ class Shedder:
         self._budget = 1.0
         self._ranking: SourceRanking | None = None
         self._ranked_columns: tuple[NDArray[Any], ...] = ()
-        # Readings per interval. Known rates are frozen during an overload, because noise would reorder the sources.
-        self._rates: dict[PipelineInput, FloatArray] = {}
+        self._count_age_s = 0.0
+        self._rates: dict[PipelineInput, IntArray] = {}  # frozen during an overload: noise would reorder the sources
 
-    def apply_budget(self, pipelines: Sequence[PipelineInput], budget: float) -> None:
-        self._rates = {pipeline: self._update_rates(pipeline) for pipeline in pipelines}
+    def apply_budget(self, pipelines: Sequence[PipelineInput], budget: float, elapsed_s: float = 0.0) -> None:
+        """Call this in each interval. Without an overload, it reads the sources only once in `_HALF_LIFE_S`."""
+        self._rates = {item: self._update_rates(item) for item in pipelines if min(budget, self._budget) < 1}
         if budget != self._budget and pipelines:
             self._select_sources(pipelines, budget)
         else:
@@ -41,17 +41,20 @@ class Shedder:
                     pipeline.set_shed_sources(is_shed)
         if (budget < 1) != (self._budget < 1):
             logger.warning("overloaded; shedding sources" if budget < 1 else "no longer shedding sources")
-        self._budget = budget
+        self._budget, self._count_age_s = budget, self._count_age_s + elapsed_s
+        if self._count_age_s >= _HALF_LIFE_S:
+            self._count_age_s = 0.0
+            for pipeline in pipelines:
+                counts = pipeline.streams.reading_counts
+                # Shed sources are not counted, and the next overload must not take them for slow ones.
+                counts[:] = np.maximum(counts, self._rates.get(pipeline, 0)) >> 1
 
-    def _update_rates(self, pipeline: PipelineInput) -> FloatArray:
+    def _update_rates(self, pipeline: PipelineInput) -> IntArray:
         pipeline.get_schema()
-        counts, rates = pipeline.streams.reading_counts, self._rates.get(pipeline, np.zeros(0))
+        counts, rates = pipeline.streams.reading_counts, self._rates.get(pipeline, NO_INDICES)
         if len(rates) < len(counts):
             rates = np.pad(rates, (0, len(counts) - len(rates)))
-        updated = rates if self._budget < 1 else _RATE_DECAY * rates + (1 - _RATE_DECAY) * counts
-        updated = np.where(rates < _MIN_RATE, counts, updated)
-        counts[:] = 0
-        return updated
+        return np.where(rates, rates, counts)
 
     def _select_sources(self, pipelines: Sequence[PipelineInput], budget: float) -> None:
         groups, fixed_costs = zip(*(pipeline.streams.group_sources() for pipeline in pipelines), strict=True)
@@ -60,7 +63,7 @@ class Shedder:
         rows = (streams >= 0).nonzero()[0]
         is_shed, self.admitted_share = np.zeros(len(streams), np.bool_), 1.0
         if budget < 1 and len(rows):
-            columns = (
+            columns: tuple[NDArray[Any], NDArray[Any], NDArray[Any]] = (
                 np.concatenate([pipeline.source_values for pipeline in pipelines])[rows],
                 np.concatenate([self._rates[pipeline] + _compute_source_cost(pipeline) for pipeline in pipelines])[
                     rows

@@ -9,7 +9,8 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from ridethrough.gateway.formats.name_table import NameTable, find_names
+from ridethrough.gateway.formats.digest import compute_fingerprint
+from ridethrough.gateway.formats.name_table import ColumnCache, NameTable, find_names
 from ridethrough.gateway.formats.readings import (
     EXPIRED,
     MAX_INLINE_BYTES,
@@ -28,6 +29,7 @@ MAX_MESSAGE_COUNT = 1000
 # Each delta of a dictionary creates a copy of it, so the decoded size can be far above the encoded size.
 MAX_EXPANSION_FACTOR = 16
 _RECORD_BATCH_HEADER = 3
+_MIN_CACHED_NAME_COUNT = 256
 _REQUIRED_COLUMNS = ["source", "timestamp_ns", "value"]
 _USED_COLUMNS = ["metric", *_REQUIRED_COLUMNS]  # any other is ignored
 
@@ -57,9 +59,9 @@ def _decode_stream(data: bytes, schema: Schema) -> Readings:
         if _is_expired(timestamps, schema):
             sources = np.full(len(values), EXPIRED, np.int32)
             return Readings(sources, sources, timestamps, values)
-        sources, unknown_sources = _find_column_names(table, "source", schema.source_table)
+        sources, unknown_sources = _find_column_names(table, "source", schema.source_columns, schema.source_table)
         if "metric" in table.column_names:
-            metrics, unknown_metrics = _find_column_names(table, "metric", schema.metric_table)
+            metrics, unknown_metrics = _find_column_names(table, "metric", schema.metric_columns, schema.metric_table)
         else:
             metrics, unknown_metrics = resolve_names(schema.metrics, [None])
             metrics = metrics.repeat(table.num_rows)
@@ -142,7 +144,6 @@ def _read_table(data: bytes) -> pa.Table:
         for name, array in arrays:
             if name in _USED_COLUMNS:
                 _check_view_lengths(array)
-                array.validate(full=True)
         batches.append(batch)
     return pa.Table.from_batches(batches, reader.schema)
 
@@ -191,27 +192,41 @@ def _get_column_without_nulls(table: pa.Table, name: str) -> pa.ChunkedArray:
     return table[name]
 
 
-def _find_column_names(table: pa.Table, name: str, name_table: NameTable) -> tuple[IndexArray, tuple[str, ...]]:
+def _find_column_names(
+    table: pa.Table, name: str, cache: ColumnCache, name_table: NameTable
+) -> tuple[IndexArray, tuple[str, ...]]:
     column = _get_column_without_nulls(table, name)
     parts = []
     dictionaries: dict[Hashable, IndexArray] = {}
     for chunk in column.chunks:
         if not pa.types.is_dictionary(chunk.type):
-            parts.append(_find_names(chunk, name_table))
+            parts.append(_find_cached_names(chunk, name_table, cache))
         elif chunk.dictionary.null_count:
             raise InvalidInputError(f"the dictionary of column {name} has null values")
         else:
             if (key := _identify_dictionary(chunk)) not in dictionaries:
-                dictionaries[key] = _find_names(chunk.dictionary, name_table)
+                dictionaries[key] = _find_cached_names(chunk.dictionary, name_table, cache)
             codes = chunk.indices.to_numpy()
             if len(codes) and not 0 <= codes.min() <= codes.max() < len(dictionaries[key]):
                 raise InvalidInputError(f"column {name} has a dictionary index that is out of bounds")
-            parts.append(dictionaries[key][codes])
+            parts.append(dictionaries[key].take(codes))
     indices = parts[0] if len(parts) == 1 else np.concatenate(parts)
     return indices, list_unknown_names(indices, lambda row: column[row].as_py())
 
 
+def _find_cached_names(names: pa.Array, table: NameTable, cache: ColumnCache) -> IndexArray:
+    """A periodic sender repeats its columns and dictionaries of names. Finding a name costs ten times its digest."""
+    if len(names) < _MIN_CACHED_NAME_COUNT:
+        return _find_names(names, table)
+    digests = (compute_fingerprint(memoryview(buffer).cast("B")) for buffer in names.buffers() if buffer)
+    key = names.type, names.offset, len(names), *digests
+    if (indices := cache.get_indices(key)) is None:
+        cache.add_indices(key, indices := _find_names(names, table))
+    return indices.copy()
+
+
 def _find_names(names: pa.Array, table: NameTable) -> IndexArray:
+    names.validate(full=True)
     if not len(names):
         return np.zeros(0, np.int32)
     if pa.types.is_string_view(names.type):

@@ -1,6 +1,6 @@
 """Looks up encoded names without creating a Python object for each."""
 
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ from ridethrough.solver.jit import compile_inline, compile_kernel
 ByteArray = NDArray[np.uint8]
 
 UNKNOWN = -1
+MAX_CACHED_INDICES = 2**22  # 16 MiB
 _SLOTS_PER_NAME = 2
 _MULTIPLIER = 0x1E3779B97F4A7C15
 
@@ -23,6 +24,23 @@ class NameTable(NamedTuple):
     data: ByteArray  # the names, concatenated
     offsets: IntArray
     slots: IndexArray  # each holds a name's index, or UNKNOWN
+
+
+class ColumnCache:
+    """The indices of recent columns of names. A decoder's thread may use it, so each change is one operation."""
+
+    def __init__(self) -> None:
+        self._columns: dict[Hashable, IndexArray] = {}
+        self._size = 0
+
+    def get_indices(self, key: Hashable) -> IndexArray | None:
+        return self._columns.get(key)
+
+    def add_indices(self, key: Hashable, indices: IndexArray) -> None:
+        if self._size + len(indices) > MAX_CACHED_INDICES:
+            self._columns, self._size = {}, 0
+        self._columns[key] = indices
+        self._size += len(indices)
 
 
 def build_name_table(names: Sequence[str | None]) -> NameTable:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.gateway.formats.name_table import UNKNOWN as UNKNOWN
-from ridethrough.gateway.formats.name_table import NameTable, build_name_table
+from ridethrough.gateway.formats.name_table import ColumnCache, NameTable, build_name_table
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.solver.jit import compile_kernel
 
@@ -41,6 +41,8 @@ class Schema:
     version: int = 0
     source_table: NameTable = field(default_factory=lambda: build_name_table([]))
     metric_table: NameTable = field(default_factory=lambda: build_name_table([]))
+    source_columns: ColumnCache = field(default_factory=ColumnCache)
+    metric_columns: ColumnCache = field(default_factory=ColumnCache)
     angle_metrics: Sequence[str] = ()
     # A decoder may skip the readings that these two exclude.
     is_shed: BoolArray = field(default_factory=lambda: np.zeros(0, np.bool_))  # by source; empty if none is
@@ -59,6 +61,7 @@ class Schema:
         self.metrics = metrics
         self.source_table = build_name_table([name if name in self.sources else None for name in source_names])
         self.metric_table = build_name_table([name if name in metrics else None for name in self.metric_names])
+        self.source_columns, self.metric_columns = ColumnCache(), ColumnCache()  # last, as a decoder reads them first
 
 
 @compile_kernel

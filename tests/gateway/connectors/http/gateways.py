@@ -1,6 +1,7 @@
 """Forwarders and producers in memory, under the placer's own shard plans. Every leaf is stale, and counts any row."""
 
 from collections import defaultdict, deque
+from unittest.mock import Mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -46,6 +47,11 @@ def make_operation(sources, times_ms, watermark_ms=None, metric=0):
         return operation
     watermark_sources = np.unique(sources).astype(np.int64)
     return operation._replace(watermark_ns=(START_MS + watermark_ms) * 10**6, watermark_sources=watermark_sources)
+
+
+def make_lone_membership(record):
+    """Of a gateway that is no member and always has a lease."""
+    return Mock(is_enabled=False, owner=1, record=record, has_lease=lambda _: True, hears_placers=lambda _: True)
 
 
 class PeerLink:

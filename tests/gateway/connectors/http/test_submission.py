@@ -76,11 +76,10 @@ async def test_a_long_replay_sends_heartbeats_between_its_steps_and_loses_no_rea
     for time_ms in range(1000, 3300, 100):
         await submit_body(cluster, backup, make_operation(SOURCES, [time_ms]))
         if time_ms == 2500:
-            assert not backup.calls.mock_calls and not backup.overload.record_handover.called
+            assert not backup.calls.mock_calls
             cluster.crash_gateway(primary)
             cluster.commit(failed=[primary.owner])
         cluster.run_for(100)
-    backup.overload.record_handover.assert_called_once()
     names = [name for name, _, _ in backup.calls.mock_calls]
     assert len(names) > 4 and names == ["send_heartbeat", "flush_links"] * (len(names) // 2)
     assert all(cluster.rows[2, f"sub-{source}"] == {(10, 1023)} for source in SOURCES)

@@ -15,7 +15,7 @@ from aiohttp import web
 
 from ridethrough.gateway.config import IngestLimits
 from ridethrough.gateway.connectors.http.limits import ExpiringMap, TokenBucket
-from ridethrough.gateway.connectors.http.request_log import compute_body_digest
+from ridethrough.gateway.formats.digest import compute_fingerprint
 from ridethrough.gateway.formats.readings import UNKNOWN
 from ridethrough.gateway.http_errors import HttpError, parse_query
 from ridethrough.gateway.ingest import FORMAT_COSTS, InputFormat, load_decoder
@@ -66,11 +66,14 @@ class IngestHandlers:
             http = await self._inputs.open_input(request.match_info["pipeline"])
             pipeline, text = http.pipeline, parameters.watermark_ns
             watermark_ns = None if text is None else pipeline.parse_watermark(text)
-            digest = await compute_body_digest(body)
+            if input_format == "json" and pipeline.http_mapping is not None:
+                decode = http.get_mapped_decoder(pipeline.http_mapping).decode_body
             readings = await decode(body, pipeline.get_request_schema(watermark_ns))
             stream = http.open_stream(_get_client_key(request), parameters.redundant)
             stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
-            return create_json_response(await http.submit_readings(readings, watermark_ns, stream, digest))
+            return create_json_response(
+                await http.submit_readings(readings, watermark_ns, stream, compute_fingerprint(body))
+            )
 
     async def post_watermark(self, request: web.Request) -> web.Response:
         usage = self._admit_request(request)

@@ -1,18 +1,9 @@
 """The reports of applied HTTP requests, by the digest of their body. Reads no clock."""
 
-import asyncio
-import hashlib
 from collections import OrderedDict
-
-from ridethrough.gateway.formats.readings import MAX_INLINE_BYTES
 
 MAX_LOG_BYTES = 32 * 2**20
 _ENTRY_BYTES = 200  # the memory of an entry without its report
-
-
-async def compute_body_digest(body: bytes) -> bytes:
-    is_small = len(body) <= MAX_INLINE_BYTES
-    return (hashlib.sha256(body) if is_small else await asyncio.to_thread(hashlib.sha256, body)).digest()
 
 
 class RequestLog:

@@ -20,15 +20,17 @@ from ridethrough.gateway.connectors.http.refused_ranges import encode_refused_ra
 from ridethrough.gateway.connectors.http.request_log import RequestLog
 from ridethrough.gateway.connectors.http.shard_map import ShardMap
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.gateway.formats.mapped_json import MappedDecoder
 from ridethrough.gateway.formats.readings import Readings
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import IngestReport, PipelineInput
 from ridethrough.gateway.membership import Membership
-from ridethrough.gateway.overload import INTERVAL_S
+from ridethrough.gateway.overload import MAX_INTERVAL_S
 from ridethrough.gateway.streams import NO_STREAM, InputStream
 from ridethrough.model.arrays import NO_INDICES, IndexArray, IntArray
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARDED_HTTP, InputKey
+from ridethrough.model.field_mapping import FieldMapping
 from ridethrough.transport.node import Instant
 from ridethrough.transport.tcp import TcpNetwork
 
@@ -47,7 +49,7 @@ def _apply_readings(pipeline: PipelineInput, stream: InputStream, operation: Ope
     """Raise `HttpError` if none can be applied."""
     pipeline.record_early_readings(operation.sources, operation.timestamps)
     pipeline.streams.record_rows(stream, operation.sources, operation.timestamps)
-    return pipeline.producer.add_readings(*operation[:4], input=stream.input).outcomes
+    return pipeline.add_readings(*operation[:4], stream)
 
 
 class _PrimaryInput(ShardProducer):
@@ -59,7 +61,6 @@ class _PrimaryInput(ShardProducer):
         self._pipeline = pipeline
         self._forwarder = forwarder
         self._network = network
-        self._map: ShardMap | None = None
 
     def admit_readings(self, operation: Operation, is_copy: bool) -> IntArray | None:
         is_shed = self._pipeline.get_schema().is_shed
@@ -79,9 +80,6 @@ class _PrimaryInput(ShardProducer):
 
     def record_map(self, shard_map: ShardMap) -> None:
         """Only its primary may shed a source, because no other gateway could declare the gap in time."""
-        previous, self._map = self._map, shard_map
-        if previous is not None and previous.shards != shard_map.shards and (previous.peers or shard_map.peers):
-            self._pipeline.overload.record_handover()
         is_shed, table = self._pipeline.get_schema().is_shed, self._pipeline.streams
         streams = [stream for stream in table.streams.values() if stream.input == self.input]
         is_remote = ~shard_map.is_primary & np.isin(table.source_streams, [stream.index for stream in streams])
@@ -109,6 +107,7 @@ class HttpInput:
         self._forwarder = forwarder
         self._network = network
         self._is_closed = False
+        self._mapped_decoder: tuple[FieldMapping, MappedDecoder] | None = None
         self._next_log_time = -math.inf
         key = SHARDED_HTTP if membership.is_enabled else EXCLUSIVE_HTTP
         self._primary_input = _PrimaryInput(pipeline, forwarder, network, key)
@@ -125,6 +124,11 @@ class HttpInput:
             return self._primary_input.shared_stream
         key = REDUNDANT_HTTP if is_redundant else self._primary_input.input
         return self.pipeline.streams.open_stream((client_key, key), self.pipeline.start_ns, key)
+
+    def get_mapped_decoder(self, mapping: FieldMapping) -> MappedDecoder:
+        if self._mapped_decoder is None or self._mapped_decoder[0] != mapping:
+            self._mapped_decoder = mapping, MappedDecoder(mapping)
+        return self._mapped_decoder[1]
 
     def is_client_shed(self, stream: InputStream) -> bool:
         """The shared stream also has the sources of other primaries."""
@@ -227,7 +231,7 @@ class HttpInput:
 
     def _record_shed_sources(self, sources: IntArray) -> None:
         """A backup does not learn when shedding ends, nor how far the shed readings led the clock."""
-        until_ns = self.pipeline.read_time_ns() + int(2 * INTERVAL_S * 1e9) + self.pipeline.max_lead_ns
+        until_ns = self.pipeline.read_time_ns() + int(2 * MAX_INTERVAL_S * 1e9) + self.pipeline.max_lead_ns
         self._shards.update_map(self._network.read_clock())
         self._shards.primary.record_backup_gap(until_ns, sources)
         self._network.schedule_advance()
