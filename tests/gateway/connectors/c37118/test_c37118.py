@@ -486,8 +486,8 @@ def test_polling_verifies_the_checksum_of_a_large_frame(size):
     generator, poller = np.random.default_rng(size), SocketPoller(1)
     poller.sockets[["id_code", "frame_size"]] = STREAM_ID, size
     poller.buffer[:size] = list(encode_raw_frame(FrameType.DATA, STREAM_ID, 0, 0, generator.bytes(size - 16)))
-    assert poller.find_frames(0, 0, size)[1] == size
+    assert poller.find_frames(0, 0, size) == size
     for position in [1, *range(size - 140, size), *generator.integers(size, size=50)]:
         poller.buffer[position] ^= 1
-        assert poller.find_frames(0, 0, size)[1] == 0
+        assert poller.find_frames(0, 0, size) == 0
         poller.buffer[position] ^= 1

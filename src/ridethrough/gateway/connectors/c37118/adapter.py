@@ -1,6 +1,7 @@
 """Reads all of a gateway's devices. Devices and pipelines come and go while the others keep their connections."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from itertools import islice
@@ -32,6 +33,7 @@ _MAX_DEADLINE_SHARE = 0.2  # of the poll interval
 _SOCKETS_PER_BATCH = 2000
 _HANDSHAKE_INTERVAL_S = 0.005  # between the reads of connections that await their configuration
 _MAX_HANDSHAKE_COUNT = 1024  # the latest ones; an earlier device that has not answered is read with all others
+_MAX_DEFERRAL_S = 2.0  # of the first frames of started devices, while other devices wait to be connected
 _CHECK_INTERVAL_S = 0.5
 _UNMAPPED_STANDBY_S = 3.0  # no result shows whether another gateway has a device without known sources
 
@@ -54,6 +56,7 @@ class DeviceAdapter:
         self._free_indices: list[int] = []
         self._shard_ids: IntArray = np.zeros(0, np.int64)  # by index; 0 for a pinned device or a free index
         self._applied_shedding: list[object] = []
+        self._burst_time = math.inf  # since which attempts have been queued
         self._has_changed = asyncio.Event()
         metrics.registry.register(DeviceCollector(self.devices.values()))
 
@@ -102,6 +105,7 @@ class DeviceAdapter:
                 await self._has_changed.wait()
             start_time = time.monotonic()
             self._connections.advance(start_time)
+            self._burst_time = min(self._burst_time, start_time) if self._connections.has_queued_attempts else math.inf
             if start_time >= next_check_time:
                 next_check_time = start_time + _CHECK_INTERVAL_S
                 self._check_devices(start_time)
@@ -170,7 +174,10 @@ class DeviceAdapter:
         """Read every connection, and return the monotonic time of the next poll."""
         receiver = self._receiver
         self._apply_shedding()
-        await self._read_devices(indices := receiver.list_open_indices())
+        indices = receiver.list_open_indices()
+        if self._burst_time <= start_time < self._burst_time + _MAX_DEFERRAL_S:
+            indices = receiver.select_streaming(indices)  # a started device's frames can wait in its socket
+        await self._read_devices(indices)
         receiver.send_delayed_commands()
         receiver.check_silence(indices, start_time)
         now, interval_s = time.monotonic(), min(len(indices) / _READS_PER_SECOND, MAX_POLL_INTERVAL_S)
@@ -178,8 +185,8 @@ class DeviceAdapter:
             feed.stream.poll_duration_s = now - start_time
             interval_s = min(interval_s, _MAX_DEADLINE_SHARE * feed.pipeline.graph.deadline_ms / 1000)
         interval_s = max(interval_s, MIN_POLL_INTERVAL_S)
-        if self._connections.has_queued_attempts:  # a started device's frames can wait in its socket
-            return now + 2 * MAX_POLL_INTERVAL_S
+        if self._connections.has_queued_attempts:  # so that the attempts get at least half of the time
+            return now + max(interval_s, now - start_time)
         return now if now >= start_time + interval_s else now + interval_s - self._read_time() % interval_s + 0.001
 
     def _check_devices(self, now: float) -> None:

@@ -84,11 +84,10 @@ class SocketPoller:
         )
         return count, self._frames[:frame_count], self._remainders[:remainder_count]
 
-    def find_frames(self, device: int, start: int, end: int) -> tuple[IntArray, int]:
-        """Return the ordinary data frames with which `buffer[start:end]` begins, and their end."""
+    def find_frames(self, device: int, start: int, end: int) -> int:
+        """Return the end of the ordinary data frames with which `buffer[start:end]` begins."""
         tables = self.sockets, self._status_offsets, self._quotient
-        frame_count, start = _find_frames(self.buffer, start, end, device, *tables, self._frames, 0)
-        return self._frames[:frame_count], start
+        return _find_frames(self.buffer, start, end, device, *tables, self._frames, 0)[1]
 
 
 @compile_inline

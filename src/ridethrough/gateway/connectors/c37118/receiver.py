@@ -6,6 +6,8 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import groupby
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -19,12 +21,14 @@ from ridethrough.gateway.connectors.c37118.polling import CLOSED, SocketPoller
 from ridethrough.gateway.connectors.c37118.session import PmuSession
 from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.model.arrays import NO_INDICES, IntArray
+from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets
 
 CLOSED_BY_DEVICE = "the device closed the connection"
 SHED = "the gateway is overloaded and has shed its sources"
 _REQUEST_INTERVAL_S = 0.1  # between the configuration requests of one connection
 _PROBE_INTERVAL_S = 1.0
+_MAX_STEP_COUNT = 3  # single frames that a session gets from one read, before it gets all of the rest
+_get_configuration = itemgetter(1)
 
 # By device, in monotonic seconds.
 _TIMES_DTYPE = np.dtype(
@@ -50,9 +54,9 @@ class FrameReceiver:
         self._metrics, self._log, self._read_time = metrics, log, read_time
         self._poller = SocketPoller(0)
         self._commanded: dict[int, Device] = {}  # those with an unsent command
-        # The frames that sessions have verified, to be decoded together: their bytes, and each one's device and offset.
+        # The frames that sessions have verified, to be decoded together.
         self._pending_data = bytearray()
-        self._pending_frames: list[int] = []
+        self._pending_runs: list[int] = []  # the device, the frame count and the frame size of each
         self._pending_devices: set[int] = set()
 
     def reserve_devices(self, count: int) -> None:
@@ -105,6 +109,9 @@ class FrameReceiver:
     def list_open_indices(self) -> IntArray:
         return np.flatnonzero(self._poller.sockets["descriptor"] != CLOSED)
 
+    def select_streaming(self, indices: IntArray) -> IntArray:
+        return indices[self.times["streaming"][indices] < math.inf]
+
     def receive_batch(self, indices: IntArray) -> int:
         """Read a prefix of the devices `indices`, and return its length."""
         for feed in self.feeds.values():
@@ -146,39 +153,44 @@ class FrameReceiver:
 
     def _decode_pending(self, index: int | None = None) -> None:
         """With `index`, do so only if that device has a pending frame, before its tables change."""
-        if self._pending_frames and (index is None or index in self._pending_devices):
-            data, frames = self._pending_data, np.array(self._pending_frames).reshape(-1, 2)
-            self._pending_data, self._pending_frames, self._pending_devices = bytearray(), [], set()
+        if self._pending_runs and (index is None or index in self._pending_devices):
+            data, (indices, counts, sizes) = self._pending_data, np.array(self._pending_runs).reshape(-1, 3).T
+            self._pending_data, self._pending_runs, self._pending_devices = bytearray(), [], set()
+            frames = np.column_stack([indices.repeat(counts), compute_offsets(sizes.repeat(counts))[:-1]])
             self._decode_frames(np.frombuffer(data, np.uint8), frames)
 
     def _handle_remainder(self, device: Device, start: int, end: int) -> None:
-        """Every read of a backlog splits a frame. The session gets only that frame, or it would never catch up."""
-        assert device.session is not None
-        buffer, frame_end = self._poller.buffer, start + device.session.missing_byte_count
-        if start < frame_end < end:
-            self._run_session(device, buffer[start:frame_end].tobytes())
-            start = frame_end
-            if device.session is None:
-                return
-            if device.is_streaming and device.session.is_steady:
-                self._decode_pending(device.index)
-                frames, start = self._poller.find_frames(device.index, start, end)
-                if len(frames):
-                    self._decode_frames(buffer, frames)
-                if start == end:
-                    return
-        self._run_session(device, buffer[start:end].tobytes())
-
-    def _run_session(self, device: Device, data: bytes) -> None:
-        session, index = device.session, device.index
+        """A session costs far more per frame than the poller, which therefore verifies the runs of ordinary frames."""
+        session, data, cause = device.session, self._poller.buffer.data, "" if start < end else CLOSED_BY_DEVICE
         assert session is not None
-        commands, frames, dropped = session.output
-        cause = "" if data else CLOSED_BY_DEVICE
         try:
-            session.receive_data(data)
+            for step in range(_MAX_STEP_COUNT, -1, -1):
+                if (
+                    session.accepts_verified_frames
+                    and (stop := self._poller.find_frames(device.index, start, end)) > start
+                ):
+                    session.receive_verified_frames(data[start:stop].tobytes())
+                    self.times["probe"][device.index], start = time.monotonic() + _PROBE_INTERVAL_S, stop
+                if start == end:
+                    break
+                size = session.missing_byte_count or int.from_bytes(data[start + 2 : start + 4])  # FRAMESIZE
+                stop, configuration = min(start + size, end) if step and size else end, session.configuration
+                session.receive_data(data[start:stop].tobytes())
+                if session.configuration is not configuration and session.configuration is not None:
+                    self._poller.configure_socket(device.index, session.configuration)
+                if (start := stop) == end:
+                    break
         except FrameError as error:
-            dropped["malformed"] += 1
+            session.output.dropped["malformed"] += 1
             cause = str(error)
+        self._drain_session(device, session)
+        if cause:
+            self.close_connection(device, cause)
+        elif session.output.commands:
+            self._send_commands(device)
+
+    def _drain_session(self, device: Device, session: PmuSession) -> None:
+        index, (_, frames, dropped) = device.index, session.output
         if "configuration" in dropped:
             self._decode_pending(index)
             for feed in self.feeds.values():
@@ -188,16 +200,15 @@ class FrameReceiver:
             self._metrics.dropped_messages.labels(PROTOCOL, reason).inc(count)
         if session.configuration is not None and index in self.unconfigured:
             del self.unconfigured[index]
-            self.times["due"][index] = due_time = (
-                time.monotonic() + compute_period_ns(session.configuration.data_rate) / 1e9
-            )
-            self.times["probe"][index] = due_time + _PROBE_INTERVAL_S
-        for frame, configuration in frames:
-            if configuration is not device.configuration:
+            due_time = time.monotonic() + compute_period_ns(session.configuration.data_rate) / 1e9
+            self.times["due"][index], self.times["probe"][index] = due_time, due_time + _PROBE_INTERVAL_S
+        for _, group in groupby(frames, key=_get_configuration) if frames else ():
+            run = list(group)
+            if (configuration := run[0][1]) is not device.configuration:
                 self._adopt_configuration(device, configuration)
             self._pending_devices.add(index)
-            self._pending_frames += index, len(self._pending_data)
-            self._pending_data += frame
+            self._pending_runs += index, len(run), configuration.data_frame_size
+            self._pending_data += b"".join([frame for frame, _ in run])
         if frames and not device.is_streaming:
             device.is_streaming, device.failure, self.times["streaming"][index] = True, "", time.monotonic()
             self._log.write_line(logging.INFO, "PMU stream started", device)
@@ -207,16 +218,11 @@ class FrameReceiver:
             self._adopt_configuration(device, latest)
         frames.clear()
         self._poller.is_steady[index] = device.is_streaming and session.is_steady
-        if cause:
-            self.close_connection(device, cause)
-        elif commands:
-            self._send_commands(device)
 
     def _adopt_configuration(self, device: Device, configuration: Configuration) -> None:
         previous, device.configuration = device.configuration, configuration  # the next comparison is then by identity
         if configuration != previous:
             self._decode_pending(device.index)
-            self._poller.configure_socket(device.index, configuration)
             self.times["period"][device.index] = compute_period_ns(configuration.data_rate) / 1e9
             self.map_device(device)
 

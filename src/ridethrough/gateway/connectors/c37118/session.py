@@ -45,6 +45,7 @@ class PmuSession:
         self._change_bits = 0  # a station without valid data keeps a set bit, because a concentrator fills its STAT
         self._has_streamed = False  # a data frame has been released
         self._is_confirmed = False  # a configuration has followed a data frame
+        self._backlog_count = 0  # further held frames that had arrived when the confirmation was requested
         self._needs_gap = False  # released frames may have had another configuration
         # The count of the held frames before a transition that the pending reply may predate.
         self._transition_index: int | None = None
@@ -54,6 +55,12 @@ class PmuSession:
         """Whether the caller may itself decode the next data frames that have the configured size and no bit 10."""
         is_pending = self._held_frames or self._change_bits or self._needs_gap
         return self._has_streamed and not (is_pending or self._splitter.remainder)
+
+    @property
+    def accepts_verified_frames(self) -> bool:
+        """Whether the caller may pass the next frames to `receive_verified_frames`, if they qualify."""
+        is_pending = self._is_changed or self._change_bits or self._needs_gap or self._transition_index is not None
+        return not (is_pending or self._splitter.remainder or (self._has_streamed and self._held_frames))
 
     @property
     def missing_byte_count(self) -> int:
@@ -73,6 +80,17 @@ class PmuSession:
                 self._handle_data_frame(frame)
             elif frame_type == FrameType.CONFIGURATION_2:
                 self._handle_configuration(decode_configuration(frame))
+
+    def receive_verified_frames(self, data: bytes) -> None:
+        """Like `receive_data`, but for data frames with a valid checksum, the configured size and no bit 10."""
+        assert self.configuration is not None
+        size, is_first = self.configuration.data_frame_size, not (self._has_streamed or self._held_frames)
+        self._held_frames += [data[start : start + size] for start in range(0, len(data), size)]
+        self._backlog_count = len(self._held_frames) - 1 if is_first else self._backlog_count
+        if not self._has_streamed:
+            self._request_configuration()
+        if len(self._held_frames) > self._get_max_held_count():
+            self._release_frames(self.configuration)
 
     def repeat_request(self) -> None:
         """Ask again for data, and for an outstanding configuration, whose reply may have had a wrong checksum.
@@ -119,12 +137,13 @@ class PmuSession:
 
     def _release_frames(self, configuration: Configuration | None, count: int | None = None) -> None:
         """Output the first `count` held frames, by default all. Drop those that `configuration` does not describe."""
-        for frame in self._held_frames[:count]:
+        if frames := self._held_frames[:count]:
+            size = configuration.data_frame_size if configuration else 0
+            described = [(frame, configuration) for frame in frames if configuration and len(frame) == size]
+            self.output.frames.extend(described)
             self._has_streamed = True
-            if configuration is not None and len(frame) == configuration.data_frame_size:
-                self.output.frames.append((frame, configuration))
-            else:
-                self.output.dropped["configuration"] += 1
+            if len(described) < len(frames):
+                self.output.dropped["configuration"] += len(frames) - len(described)
         del self._held_frames[:count]
 
     def _handle_data_frame(self, frame: bytes) -> None:
@@ -135,13 +154,17 @@ class PmuSession:
             self._needs_gap = False
             return
         self._held_frames.append(frame)
-        # A device that answers no request while it streams gets half a second of frames to confirm its configuration.
-        max_count = 0 if self._has_streamed or configuration is None else min(max(configuration.data_rate // 2, 1), 100)
         is_pending = is_flagged or self._is_changed or self._transition_index is not None
-        if not is_pending and len(self._held_frames) == max_count + 1:
+        if not is_pending and len(self._held_frames) == self._get_max_held_count() + 1:
             self._release_frames(configuration)
         else:
             self._request_configuration()
+
+    def _get_max_held_count(self) -> int:
+        """A device that answers no request while it streams gets half a second to confirm its configuration."""
+        if self._has_streamed or self.configuration is None:
+            return 0
+        return min(self._backlog_count + min(max(self.configuration.data_rate // 2, 1), 100), _MAX_HELD_FRAMES - 1)
 
     def _track_change_bits(self, frame: bytes, configuration: Configuration) -> bool:
         """Record a transition of STAT bit 10. Return whether `frame` has that bit or an unexpected size."""
