@@ -23,13 +23,13 @@ from ridethrough.gateway.connectors.c37118.receiver import SHED, FrameReceiver
 from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.model.arrays import IntArray
+from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch.connectors import ShardReport
 
 MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.02, 0.1
 _READS_PER_SECOND = 20_000  # above this, the poll interval grows
-_MAX_DEADLINE_SHARE = 0.2  # of the poll interval
+_MAX_DEADLINE_SHARE, _MAX_BUSY_INTERVAL_S = 0.4, 0.4  # for the interval while handshakes wait; otherwise half of it
 _SOCKETS_PER_BATCH = 2000
 _HANDSHAKE_INTERVAL_S = 0.005  # between the reads of connections that await their configuration
 _MAX_HANDSHAKE_COUNT = 1024  # the latest ones; an earlier device that has not answered is read with all others
@@ -56,7 +56,6 @@ class DeviceAdapter:
         self._free_indices: list[int] = []
         self._shard_ids: IntArray = np.zeros(0, np.int64)  # by index; 0 for a pinned device or a free index
         self._applied_shedding: list[object] = []
-        self._burst_time = math.inf  # since which attempts have been queued
         self._has_changed = asyncio.Event()
         metrics.registry.register(DeviceCollector(self.devices.values()))
 
@@ -97,26 +96,34 @@ class DeviceAdapter:
         self._connections.close()
 
     async def run(self) -> None:
-        """Connect and poll until cancelled."""
-        next_poll_time = next_check_time = 0.0
+        """Connect and poll until cancelled. Between the polls, each iteration takes a short step of the handshakes."""
+        poll_time = next_check_time = 0.0
+        burst_time, interval_s = math.inf, MIN_POLL_INTERVAL_S  # since when attempts have been queued
+        receiver, connections, starting = self._receiver, self._connections, NO_INDICES.copy()
         while True:
-            if not self._receiver.feeds:
+            if not receiver.feeds:
                 self._has_changed.clear()
                 await self._has_changed.wait()
-            start_time = time.monotonic()
-            self._connections.advance(start_time)
-            self._burst_time = min(self._burst_time, start_time) if self._connections.has_queued_attempts else math.inf
-            if start_time >= next_check_time:
-                next_check_time = start_time + _CHECK_INTERVAL_S
-                self._check_devices(start_time)
-            if start_time >= next_poll_time:
-                next_poll_time = await self._poll_devices(start_time)
-            elif unconfigured := self._receiver.unconfigured:
+            connections.advance(now := time.monotonic())
+            burst_time = min(burst_time, now) if connections.has_queued_attempts else math.inf
+            if now >= next_check_time:
+                next_check_time = now + _CHECK_INTERVAL_S
+                self._check_devices(now)
+            is_busy = connections.has_queued_attempts or len(starting) > 0
+            if now >= poll_time + (self._compute_max_interval() if is_busy else interval_s):
+                others = await self._poll_streaming_devices(now)
+                poll_time, starting = now, starting if len(starting) else others
+                interval_s = self._compute_interval(time.monotonic() - now)
+            elif unconfigured := receiver.unconfigured:
                 await self._read_devices(np.fromiter(islice(reversed(unconfigured), _MAX_HANDSHAKE_COUNT), np.int64))
-            delay_s = next_poll_time - time.monotonic()
-            if self._connections.is_connecting or self._receiver.unconfigured:
+            if len(starting) and not burst_time <= now < burst_time + _MAX_DEFERRAL_S:
+                count = receiver.receive_batch(starting[:_SOCKETS_PER_BATCH])
+                receiver.check_silence(starting[:count], now)
+                starting = starting[count:]
+            delay_s = poll_time + interval_s - time.monotonic()
+            if connections.is_connecting or receiver.unconfigured:
                 delay_s = min(delay_s, _HANDSHAKE_INTERVAL_S)
-            await asyncio.sleep(0 if self._connections.has_queued_attempts else delay_s)
+            await asyncio.sleep(0 if connections.has_queued_attempts or len(starting) else delay_s)
 
     def collect_reports(self, now: float) -> dict[int, ShardReport]:
         """Return the report of each shard, by ID. A device is pending until it has streamed for a whole window."""
@@ -170,24 +177,30 @@ class DeviceAdapter:
         while len(indices := indices[self._receiver.receive_batch(indices[:_SOCKETS_PER_BATCH]) :]):
             await asyncio.sleep(0)
 
-    async def _poll_devices(self, start_time: float) -> float:
-        """Read every connection, and return the monotonic time of the next poll."""
+    async def _poll_streaming_devices(self, start_time: float) -> IntArray:
+        """Read the connections that have delivered frames, and return the indices of the other open ones."""
         receiver = self._receiver
         self._apply_shedding()
-        indices = receiver.list_open_indices()
-        if self._burst_time <= start_time < self._burst_time + _MAX_DEFERRAL_S:
-            indices = receiver.select_streaming(indices)  # a started device's frames can wait in its socket
-        await self._read_devices(indices)
+        streaming, others = receiver.split_open_indices()
+        await self._read_devices(streaming)
         receiver.send_delayed_commands()
-        receiver.check_silence(indices, start_time)
-        now, interval_s = time.monotonic(), min(len(indices) / _READS_PER_SECOND, MAX_POLL_INTERVAL_S)
+        receiver.check_silence(streaming, start_time)
         for feed in receiver.feeds.values():
-            feed.stream.poll_duration_s = now - start_time
-            interval_s = min(interval_s, _MAX_DEADLINE_SHARE * feed.pipeline.graph.deadline_ms / 1000)
-        interval_s = max(interval_s, MIN_POLL_INTERVAL_S)
-        if self._connections.has_queued_attempts:  # so that the attempts get at least half of the time
-            return now + max(interval_s, now - start_time)
-        return now if now >= start_time + interval_s else now + interval_s - self._read_time() % interval_s + 0.001
+            feed.stream.poll_duration_s = time.monotonic() - start_time
+        return others
+
+    def _compute_max_interval(self) -> float:
+        """Return the poll interval while handshakes wait, which get the time that rarer polls save."""
+        deadline_ms = min((feed.pipeline.graph.deadline_ms for feed in self._receiver.feeds.values()), default=0)
+        return min(_MAX_DEADLINE_SHARE * deadline_ms / 1000, _MAX_BUSY_INTERVAL_S)
+
+    def _compute_interval(self, poll_duration_s: float) -> float:
+        """Return the time from a poll's start to the next one's, which follows a multiple of the interval."""
+        interval_s = min(len(self._receiver.connected) / _READS_PER_SECOND, MAX_POLL_INTERVAL_S)
+        interval_s = max(min(interval_s, self._compute_max_interval() / 2), MIN_POLL_INTERVAL_S)
+        if poll_duration_s >= interval_s:
+            return poll_duration_s
+        return poll_duration_s + interval_s - self._read_time() % interval_s + 0.001
 
     def _check_devices(self, now: float) -> None:
         self._log.report_omitted()

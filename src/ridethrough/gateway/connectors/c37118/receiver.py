@@ -17,7 +17,7 @@ from ridethrough.gateway.connectors.c37118.devices import PROTOCOL, Device, Devi
 from ridethrough.gateway.connectors.c37118.feed import PipelineFeed
 from ridethrough.gateway.connectors.c37118.frames import Command, Configuration, FrameError, encode_command
 from ridethrough.gateway.connectors.c37118.measurements import FrameDecoder, compute_period_ns
-from ridethrough.gateway.connectors.c37118.polling import CLOSED, SocketPoller
+from ridethrough.gateway.connectors.c37118.polling import SocketPoller
 from ridethrough.gateway.connectors.c37118.session import PmuSession
 from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -106,11 +106,10 @@ class FrameReceiver:
             else:
                 feed.remove_device(device.index)
 
-    def list_open_indices(self) -> IntArray:
-        return np.flatnonzero(self._poller.sockets["descriptor"] != CLOSED)
-
-    def select_streaming(self, indices: IntArray) -> IntArray:
-        return indices[self.times["streaming"][indices] < math.inf]
+    def split_open_indices(self) -> tuple[IntArray, IntArray]:
+        """Return the connections that have delivered data frames, and the others."""
+        is_streaming = self.times["streaming"] < math.inf
+        return np.flatnonzero(is_streaming), np.flatnonzero((self.times["due"] < math.inf) & ~is_streaming)
 
     def receive_batch(self, indices: IntArray) -> int:
         """Read a prefix of the devices `indices`, and return its length."""
