@@ -108,8 +108,10 @@ class Dispatcher:
             return
         if len(outcomes) and part.is_repeat:  # the sender knows of no earlier attempt
             outcomes = np.where(outcomes == REPLAYED, np.uint8(Outcome.ACCEPTED), outcomes)
-            if not self._map.is_member and np.isin(outcomes, (Outcome.LATE, Outcome.NOT_OWNER)).any():
-                part.request.error = UNREACHABLE_REASON  # the former owner, which had no backup, may have accepted them
+            # The earlier attempt may have counted: a log omits due windows, and a non-member has no backup.
+            unknown = (Outcome.LATE,) if self._map.is_member else (Outcome.LATE, Outcome.NOT_OWNER)
+            if np.isin(outcomes, unknown).any():
+                part.request.error = UNREACHABLE_REASON
         self._record_outcomes(part.request, part.rows, outcomes)
         del self._attempts[sequence], self._parts[part]
         part.request.part_count -= 1
