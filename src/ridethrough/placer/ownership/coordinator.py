@@ -72,7 +72,11 @@ class ClaimCoordinator:
         self._claimants[registration] = None
 
     def handle_close(self, link: Link, now: Instant) -> None:
-        if registration := self._registry.registrations.get(link):
+        """A claimant that has accepted readings still gets its grant, so that its successor is fenced."""
+        state = self._controller.state
+        if (registration := self._registry.registrations.get(link)) and (
+            state is None or _is_awaited(registration, state.epoch.find_ownership(registration.pipeline))
+        ):
             self._claimants.pop(registration, None)
         self._registry.remove_link(link, now.monotonic)
 
