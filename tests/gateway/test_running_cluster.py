@@ -356,8 +356,6 @@ async def test_members_cover_no_window_that_lacks_an_early_reading_from_before_a
         body = encode_json(make_rows(early_ns + 1, dict.fromkeys("bcd", 900)))
         assert (await gateway.send_request("POST", path, body))[1]["accepted"] == 3
         async with ridethrough.connect(cluster.client_config) as client:
-            async with contextlib.aclosing(client.watch_epochs()) as records:
-                await anext(item async for item in records if item.epoch.find_ownership("redeployed").groups)
             await client.admin.undeploy("redeployed")
 
         async def is_undeployed():

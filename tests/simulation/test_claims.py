@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from ridethrough.client.producer.claims import CLAIM_TIMEOUT, REFUSAL_PERIOD
 from ridethrough.client.producer.source_state import SourceState
 from ridethrough.model.epoch import CauseKind
-from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, InputKey, InputKind
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARDED_HTTP, InputKey, InputKind
 from ridethrough.placer.api import requests
 from ridethrough.placer.ownership.registry import DEAD_OWNER_TIMEOUT
 from tests.simulation.claimants import PIPELINE, run_cluster
@@ -335,3 +335,38 @@ def test_a_far_future_timestamp_that_is_refused_as_not_owner_costs_only_itself(c
     assert second.send(ALL, 2.0).accepted == 6
     second.set_watermark(3)
     assert cluster.get_result(2) == (ALL, 6.0)
+
+
+def test_a_claimant_that_crashes_before_its_grant_fences_its_successor(cluster):
+    first, second = cluster.open_producer(), cluster.open_producer()
+    cluster.run_until(1.1)
+    for source in ALL[:5]:  # uses up the burst of epochs, so that the last claim waits for a batch
+        assert first.send([source], 1.0).accepted == 1
+        cluster.run_for(0.04)
+    assert first.get_states([4]) == [SourceState.PENDING]
+    first.crash()
+    cluster.run_until(1.7)
+    second.set_watermark(1)
+    assert second.send([4], 1.7, 10.0).accepted == second.send([5], 1.0, 10.0).accepted == 1
+    second.set_watermark(2)
+    assert cluster.get_result(1) == ([5], 10.0)
+
+
+@pytest.mark.xfail(reason="W78: a cut-off producer cannot learn of another's grant", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted(cluster, is_owner):
+    first = open_owner(cluster, ALL if is_owner else [0])
+    cluster.network.block_routes(cluster.list_routes(first, (*cluster.placers, *cluster.workers)))
+    second = cluster.open_producer()
+    if (first.send([1], 1.1).accepted, second.send([1], 1.0, 10.0).accepted) != (1, 1):
+        pytest.fail("both producers must accept their reading")
+    second.set_watermark(2)
+    assert cluster.get_result(1) in (([], 0.0), ([1], 11.0))
+
+
+@pytest.mark.parametrize(("input", "late_count"), [(SHARDED_HTTP, 1), (KAFKA, 0), (REDUNDANT_HTTP, 0)])
+def test_a_shard_s_start_time_binds_only_forwarded_readings(cluster, input, late_count):
+    producer = cluster.open_producer()
+    producer.core.claims.fences.defer_fence(np.array(ALL), np.full(6, cluster.convert_time(2)))
+    assert producer.send([0], 1.0, input=input).late == late_count
+    assert producer.send([0], 2.0, input=input).accepted == 1

@@ -21,22 +21,11 @@ def test_no_covered_window_lacks_or_repeats_an_acknowledged_reading(first_seed):
         check_schedule(draw_ownership_schedule(seed))
 
 
-def expect_failure(seed, retry_timeout, reason):
-    """It is not strict: any change in the number of messages changes a seed's events, which can hide an open defect."""
-    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=False)
-    return pytest.param(seed, retry_timeout, marks=mark)
-
-
-UNOWNED_ACCEPTANCE = "a Python producer that is cut off accepts a source that the placers grant to another"
-
-
 @pytest.mark.parametrize(
     ("seed", "retry_timeout"),
     [
         *((seed, 0.1) for seed in (14, 18, 40, 59, 113, 128, 143, 147, 261, 301)),
         *((seed, 0.04) for seed in (40, 59, 113, 143, 147, 261, 301, 411, 421)),
-        expect_failure(411, 0.1, UNOWNED_ACCEPTANCE),
-        expect_failure(421, 0.1, UNOWNED_ACCEPTANCE),
     ],
 )
 def test_a_schedule_that_has_found_a_defect_violates_no_promise(monkeypatch, seed, retry_timeout):

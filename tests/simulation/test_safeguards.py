@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.client.producer.claims import ClaimTable
+from ridethrough.client.producer.claim_fences import ClaimFences
 from ridethrough.client.producer.layout import FIRST_TIME, NEVER
 from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.gateway.connectors.http.primary import Primary
@@ -175,7 +175,7 @@ def test_gateways_that_count_as_replicas_cover_parts_of_a_split_source(monkeypat
 
 
 def test_a_successor_that_ignores_fences_covers_a_window_that_its_predecessor_began(monkeypatch, expect_violation):
-    monkeypatch.setattr(ClaimTable, "_apply_fences", lambda *_: None)
+    monkeypatch.setattr(ClaimFences, "apply_fences", lambda *_: None)
     expect_violation(Promise.EXACT_COVERAGE, "", list_receiver_faults("moving_producers"))
 
 

@@ -134,11 +134,28 @@ def test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_windo
     assert actual in (None, accepted)
 
 
-@pytest.mark.xfail(reason="the first complete copy counts, and nothing is united", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(("lost_tick", "lag"), [(34, 1), (39, 3), (39, 7)])
+AFTER_REPORT_TIME = pytest.mark.xfail(reason="W71: the whole copy is too late", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("lost_tick", "lag"),
+    [
+        (30, 2),
+        (34, 1),
+        (39, 2),
+        pytest.param(39, 3, marks=AFTER_REPORT_TIME),
+        pytest.param(39, 7, marks=AFTER_REPORT_TIME),
+    ],
+)
 def test_a_window_includes_a_reading_that_one_replica_misses_without_declaring_a_gap(lost_tick, lag):
     actual, accepted = find_window_sum(Schedule(route_lossy(lost_tick, lag=lag)), 3)
     assert actual in (None, accepted)
+
+
+def test_a_window_is_covered_at_the_report_time_if_every_replica_misses_the_same_reading():
+    senders = Senders(Schedule(lambda tick: {} if tick == 34 else route_both(tick)), is_redundant=True).run_schedule()
+    assert senders.get_sums() == dict.fromkeys(range(1, 7), WHOLE_SUM) | {3: WHOLE_SUM - 16}
+    assert [round(result.latency_ms) for result in senders.results][:4] == [160, 160, 450, 160]
 
 
 @pytest.mark.xfail(reason="a late refusal does not withdraw a sealed copy", raises=AssertionError, strict=True)

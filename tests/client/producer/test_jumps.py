@@ -128,3 +128,26 @@ def test_a_wrong_timestamp_of_an_irregular_source_costs_only_readings_that_are_r
 def test_a_wrong_timestamp_of_an_irregular_source_truncates_no_window():
     covered = run_sender([(1200, 0), (1200, 700), (1210, 1200), (1220, 750), (1220, 990), (1300, 1300)])
     assert covered.get(0, (4,))[0] == 4
+
+
+@pytest.mark.parametrize("wrong_ms", [1110, 4100])
+def test_a_leading_timestamp_truncates_no_first_window(wrong_ms):
+    arrivals = [*list_arrivals(0, 1200, 20, lag_ms=5000), (5210, wrong_ms + 1)]
+    assert run_sender(arrivals, 10_000)[0][0] == 50
+
+
+@pytest.mark.parametrize("count", [1, 2, 8])
+def test_a_declared_rate_shows_a_jump_from_the_first_reading_on(count):
+    sealer = Sealer(rate=10, min_completeness=0.1, deadline_ms=5000)
+    for offset in (*range(0, 100 * count, 100), 1301, *range(100 * count, 1200, 100)):
+        assert sealer.send_readings([0], [offset], [1], wall_time=START + 3).accepted == 1
+    assert list_covered_counts(sealer.collect_sealed(START + 3)[0]) == [10]
+
+
+@pytest.mark.parametrize(("pattern", "lead_ms"), [("dense", 2000), ("uniform", 3000)])
+@pytest.mark.parametrize("seed", range(5))
+def test_a_timestamp_far_beyond_an_irregular_source_s_intervals_truncates_no_window(pattern, lead_ms, seed):
+    times = np.array([0, *draw_times(pattern, np.random.default_rng(seed))])
+    first_ms, count = times[times >= 20_000][0], np.count_nonzero(times // 1000 == 20)
+    arrivals = [(time + 5000, time) for time in times[times < 22_000].tolist()]
+    assert run_sender([*arrivals, (first_ms + 5000, first_ms + lead_ms + 1)], 10_000)[20][0] == count

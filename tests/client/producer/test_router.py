@@ -132,3 +132,35 @@ def test_a_row_waits_until_its_source_s_release_limit_has_reached_the_window_s_e
         pair.set_watermark(1)
         pair.run_until(seconds)
         assert list(pair.get_root_partial().summary.covered) == expected
+
+
+@pytest.mark.parametrize(("has_gap", "latency_ms"), [(True, 450), (False, 900)])
+def test_an_unsealed_source_delays_its_result_until_the_release_only_if_it_can_still_be_covered(has_gap, latency_ms):
+    pair = ProducerPair(make_pipeline(1, 2))
+    send_window(pair, 0, [0, 1])
+    if has_gap:
+        pair.producers[0].record_gap(WINDOW * 10**9 + 1, np.array([1]), pair.now)
+    pair.run_until(1)
+    pair.set_watermark(1, [0])
+    result = pair.wait_for_result(0)
+    assert result.missing_reasons == {"sub-1": "incomplete"} and result.latency_ms == pytest.approx(latency_ms, abs=11)
+
+
+def test_a_stalled_producer_sends_nothing_for_the_windows_that_are_due():
+    pair = ProducerPair(make_pipeline(1, 2, window_ms=100, deadline_ms=250))
+    pair.add_readings(0, 0, {0: 1})
+    pair.run_until(0.3)
+    pair.now, pair.delivered = Instant(5.01, WINDOW + 5.01), []
+    assert pair.add_readings(0, 0, dict.fromkeys(range(300, 5000, 10), 1)).late == 440
+    pair.set_watermark(5)
+    pair.run_at(5.01)
+    assert sorted(frame.window - 10 * WINDOW for frame in pair.list_delivered(RowFrame)) == [47, 48, 49]
+
+
+@pytest.mark.parametrize(("deadline_ms", "lateness_ms"), [(1000, 100), (250, 56), (100, 22)])
+def test_the_default_allowed_lateness_follows_the_deadline(deadline_ms, lateness_ms):
+    pair = ProducerPair(make_pipeline(1, 1, window_ms=100, deadline_ms=deadline_ms))
+    pair.run_until(0.1 + lateness_ms // 10 / 100 + 0.01)
+    pair.add_readings(0, 0, {0: 1, 99 + lateness_ms: 1})
+    assert pair.add_readings(0, 0, {50: 1, 100 + lateness_ms: 1}).accepted == 2
+    assert pair.add_readings(0, 0, {60: 1}).late == 1

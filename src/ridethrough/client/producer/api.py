@@ -114,7 +114,7 @@ class Producer:
                 f"sources, timestamps and values must have equal lengths, got {len(indices)}, {len(times)} and "
                 f"{len(numbers)}"
             )
-        if not (is_accepted := self.core.claims.accepts_sources(indices, self.core.input)):
+        if not (is_accepted := self.core.claims.table.accepts_sources(indices, self.core.input)):
             await self.acquire_sources(indices)
             self._require_not_superseded(indices)
             if metric not in self.metrics:

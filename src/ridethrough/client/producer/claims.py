@@ -7,21 +7,25 @@ until the pipeline's next generation. experiments/models/source_fencing.pml chec
 
 import math
 from collections.abc import Callable
-from typing import Protocol
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 from pyroaring import BitMap
 
-from ridethrough.client.producer.kernel_inputs import convert_input, has_only_value
+from ridethrough.client.producer.claim_fences import ClaimFences
 from ridethrough.client.producer.leaf_fences import LeafFencer
-from ridethrough.client.producer.reducer import StreamReducer
-from ridethrough.client.producer.source_state import SourceState
+from ridethrough.client.producer.source_claims import (
+    CLAIM_TIMEOUT,
+    NO_INPUT,
+    SEVERAL_INPUTS,
+    SourceClaims,
+    SourceHolder,
+    mark_granted,
+)
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
-from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, Fence, InputKey, Ownership, may_supersede
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, InputKey, Ownership, may_supersede
 from ridethrough.transport.messages import (
     Claim,
     ClaimAcknowledgement,
@@ -34,55 +38,13 @@ from ridethrough.transport.messages import (
 from ridethrough.transport.node import Instant, Link
 from ridethrough.transport.pool import LinkPool
 
-CLAIM_TIMEOUT = 2.0  # seconds after which no call waits for a claim, and no reading is accepted without a grant
-CLAIM_INTERVAL = 0.02  # sources that appear within this time share a message
 RETRY_INTERVAL = 0.2  # of a message to the placers, which a new leader lacks
 MAX_IDLE_TIME = 0.5  # between calls of `advance`, unless the process has stalled
 REFUSAL_PERIOD = 1.0  # after which a refused source is claimed again
 
-NO_INPUT, SEVERAL_INPUTS = -1, -2
-_SOURCE_TYPE = np.dtype(
-    [
-        ("claimed", np.int32),  # the input through which this producer has or needs the source
-        ("recorded", np.int32),  # the input of its group in the epoch
-        ("is_member", np.bool_),  # whether that group includes this producer
-        ("was_granted", np.bool_),  # since it was claimed
-        ("is_superseded", np.bool_),
-        ("suspended_for", np.int32),  # the input of a fence request in this generation
-        ("wait_time", np.float64),  # since which a reading has needed a grant or the leaves' answer
-        ("refusal_end", np.float64),
-        ("refused_ns", np.int64),  # readings before this time have been refused
-        ("unconfirmed_ns", np.int64),  # the greatest of its fences; the leaves are asked while it exceeds the next
-        ("confirmed_ns", np.int64),
-        ("shard", np.int32),  # the ID of the connector shard through which this producer gets it, or 0
-        ("needs_binding", np.bool_),  # its group in the epoch does not name that shard
-    ]
-)
-_NEW_SOURCE = np.array(
-    [(NO_INPUT, NO_INPUT, False, False, False, NO_INPUT, math.inf, -math.inf, 0, 0, 0, 0, False)], _SOURCE_TYPE
-)
-
-
-class SourceHolder(Protocol):
-    """The part of `ProducerCore` that claims act on."""
-
-    sealer: StreamReducer
-
-    def convert_to_own(self, sources: BitMap) -> IntArray: ...
-
-    def convert_to_pipeline(self, sources: IntArray) -> BitMap: ...
-
-    def describe_fences(self, sources: IntArray, now: Instant) -> tuple[Fence, ...]: ...
-
-    def apply_fence(self, fence: Fence, now: Instant) -> None: ...
-
-    def drop_sources(self, sources: IntArray, now: Instant) -> None: ...
-
-    def flush_windows(self, now: Instant) -> object: ...
-
 
 class ClaimTable:
-    """Source indices are the producer's own. An input is numbered by its position in `_inputs`."""
+    """Source indices are the producer's own."""
 
     def __init__(self, holder: SourceHolder, placers: LinkPool, leaves: LeafFencer, registration: Claim) -> None:
         """`registration` is the claim without sources, which names the owner and the pipeline."""
@@ -90,32 +52,29 @@ class ClaimTable:
         self.is_release_acknowledged = False
         # Set by a shard's owner, to apply what it has from the shard's previous owner. It is silent until then.
         self.prepare_answer: Callable[[Instant], None] | None = None
-        self._holder, self._placers, self._leaves = holder, placers, leaves
-        self._inputs: list[InputKey] = []
-        self._input_indices: dict[InputKey, int] = {}
-        self._sources = _NEW_SOURCE[:0].copy()
-        self._accepted = np.zeros(0, np.int32)  # by source: the input whose readings are accepted now
+        self.table = SourceClaims()
+        self.fences = ClaimFences(self.table, holder, leaves)
+        self._holder, self._placers = holder, placers
+        self._batching_delay = 0.0  # sources that appear within this time share a message
         self._view: PipelineView | None = None
         self._ownership = Ownership(registration.pipeline)
         self._requests: list[tuple[Link, FenceRequest]] = []  # of another version, which may arrive later
         self._registration_epoch = math.inf  # from which every grant has been preceded by a request to this owner
-        self._is_optimistic = self._has_superseded_sources = self._needs_leaf_requests = False
+        self._is_optimistic = self._has_superseded_sources = False
         self._release: Release | None = None
         self._active_time = math.inf
         self._last_send_time = self._next_send_time = -math.inf
 
     def set_view(self, view: PipelineView, source_count: int, now: Instant) -> None:
-        previous, self._view = self._view, view
+        previous, self._view, self._batching_delay = self._view, view, self._holder.sealer.schedule.batching_delay
         version, self._ownership = self._version, view.record.epoch.find_ownership(self.registration.pipeline)
         self.registration = replace(
             self.registration, catalog_digest=view.deployment.catalog_digest, generation=self._ownership.generation
         )
         if previous and (previous.record.epoch.placement != view.record.epoch.placement):
-            self._needs_leaf_requests = True
+            self.fences.needs_leaf_requests = True
         if previous is None or version != self._version:
-            added_count = source_count - len(self._sources)
-            self._sources = np.append(self._sources, _NEW_SOURCE.repeat(added_count))
-            self._accepted = np.append(self._accepted, np.full(added_count, NO_INPUT, np.int32))
+            self.table.resize_table(source_count)
             self._read_groups(previous is None, now)
             self._schedule_claims()
         self._update_optimism(now)
@@ -129,62 +88,34 @@ class ClaimTable:
 
     def reset_sources(self) -> None:
         """Call this before the first reading, and `set_view` afterwards."""
-        self._view, self._sources, self._accepted = None, self._sources[:0], self._accepted[:0]
-
-    def get_states(self, sources: IndexArray, key: InputKey, now: float) -> NDArray[np.int8]:
-        """Return the `SourceState` of each of `sources`."""
-        rows, index = self._sources[sources], self._get_input_index(key)
-        is_accepted, is_claimed = self._accepted[sources] == index, rows["claimed"] == index
-        is_foreign = (rows["claimed"] != NO_INPUT) | (rows["refusal_end"] > now)
-        is_foreign |= (rows["recorded"] != NO_INPUT) & (rows["recorded"] != index)
-        is_foreign |= (rows["recorded"] == index) & ~rows["is_member"] & (not key.is_shared)
-        conditions = {
-            SourceState.GRANTED: is_accepted & _mark_granted(rows),
-            SourceState.PENDING: is_accepted,
-            SourceState.WAITING: is_claimed,
-            SourceState.SUPERSEDED: rows["is_superseded"],
-            SourceState.FOREIGN: is_foreign,
-        }
-        return np.select(list(conditions.values()), list(conditions), SourceState.UNCLAIMED).astype(np.int8)
-
-    def mark_claimed(self) -> BoolArray:
-        is_claimed: BoolArray = self._sources["claimed"] != NO_INPUT
-        return is_claimed
+        self._view = None
+        self.table.resize_table(0)
 
     def list_superseded(self, sources: IntArray) -> IntArray:
-        is_superseded = self._sources["is_superseded"]
+        is_superseded = self.table.rows["is_superseded"]
         return np.unique(sources[is_superseded[sources]]) if self._has_superseded_sources else NO_INDICES
-
-    def mark_other_inputs(self, sources: IndexArray, key: InputKey) -> BoolArray:
-        claimed = self._sources["claimed"][sources]
-        is_other: BoolArray = (claimed != NO_INPUT) & (claimed != self._get_input_index(key))
-        return is_other
-
-    def accepts_sources(self, sources: IndexArray, key: InputKey) -> bool:
-        """Whether the readings of all `sources` are accepted now, without a further claim."""
-        return has_only_value(self._accepted, convert_input(sources, np.int64), self._get_input_index(key))
 
     def claim_sources(self, sources: IndexArray, key: InputKey, now: Instant) -> BoolArray | None:
         """Mark the `sources` whose readings must be refused now, or return None if there is none.
 
         An index that is not in the catalog is neither claimed nor marked.
         """
-        if self.accepts_sources(sources, key):
+        if self.table.accepts_sources(sources, key):
             return None
-        index = self._get_input_index(key)
-        is_missing = self._accepted.take(sources, mode="clip") != index
-        is_missing &= (sources >= 0) & (sources < len(self._accepted))
+        index = self.table.get_input_index(key)
+        is_missing = self.table.accepted.take(sources, mode="clip") != index
+        is_missing &= (sources >= 0) & (sources < len(self.table.accepted))
         missing = self._holder.convert_to_own(self._holder.convert_to_pipeline(sources[is_missing].astype(np.int64)))
         if self._release is None:
             self._add_claims(missing, index, now)
-        is_refused = np.zeros(len(self._accepted), np.bool_)
-        is_refused[missing] = self._accepted[missing] != index
+        is_refused = np.zeros(len(self.table.accepted), np.bool_)
+        is_refused[missing] = self.table.accepted[missing] != index
         return is_refused.take(sources, mode="clip") & is_missing if is_refused.any() else None
 
     def bind_sources(self, sources: IndexArray | IntArray, shards: IntArray | int) -> None:
         """Record the connector shard of each source, or 0. The placers then move the sources with their shards."""
-        previous, self._sources["shard"][sources] = self._sources["shard"][sources], shards
-        if (self._sources["shard"][sources] != previous).any():
+        previous, self.table.rows["shard"][sources] = self.table.rows["shard"][sources], shards
+        if (self.table.rows["shard"][sources] != previous).any():
             self._update_bindings()
             self._schedule_claims()
 
@@ -193,19 +124,15 @@ class ClaimTable:
 
         While any claim is overdue, a wait would probably only make the readings of the granted sources late.
         """
-        if self._has_overdue_claim(now):
+        if self.table.has_overdue_claim(now):
             return False
-        is_claimed = self._sources["claimed"][sources] == self._get_input_index(key)
-        return bool((self._sources["wait_time"][sources[is_claimed]] + CLAIM_TIMEOUT > now).any())
-
-    def record_refusals(self, sources: IndexArray, timestamps: IntArray) -> None:
-        """No window of these readings is whole, should their sources be accepted later."""
-        np.maximum.at(self._sources["refused_ns"], sources, timestamps + 1)
+        is_claimed = self.table.rows["claimed"][sources] == self.table.get_input_index(key)
+        return bool((self.table.rows["wait_time"][sources[is_claimed]] + CLAIM_TIMEOUT > now).any())
 
     def release_sources(self, keeps_sources: bool, now: Instant) -> None:
         """Accept no further reading, and tell the placers what this producer has sealed and accepted."""
-        own, owner = self._list_own_sources(np.arange(len(self._sources))), self.registration
-        fences = self._describe_fences(own, now)
+        own, owner = self.table.list_own_sources(np.arange(len(self.table.rows))), self.registration
+        fences = self.fences.describe_fences(own, now)
         self._release = Release(owner.owner, owner.pipeline, owner.catalog_digest, fences, keeps_sources)
         self.is_release_acknowledged = not (fences or (len(own) and not keeps_sources))
         self._update_acceptance(own, now)
@@ -221,33 +148,28 @@ class ClaimTable:
                 self._update_optimism(now)
             case ClaimRefusal() if message.catalog_digest == self.registration.catalog_digest:
                 sources = self._holder.convert_to_own(message.sources)
-                rows = self._sources[sources]
-                sources = sources[(rows["claimed"] == self._get_input_index(message.input)) & ~_mark_granted(rows)]
-                self._sources["refusal_end"][sources] = now.monotonic + REFUSAL_PERIOD
+                rows = self.table.rows[sources]
+                sources = sources[(rows["claimed"] == self.table.get_input_index(message.input)) & ~mark_granted(rows)]
+                self.table.rows["refusal_end"][sources] = now.monotonic + REFUSAL_PERIOD
                 self._remove_claims(sources, now)
             case FenceRequest():
                 self._answer_request(link, message, now)
 
     def record_leaf_reply(self, reply: LeafFenceReply, sender: str | int | None, now: Instant) -> None:
-        if not self._needs_leaf_requests:  # otherwise it answers an obsolete request
-            self._leaves.record_reply(reply, sender)
-            self._confirm_sources(now)
+        self._update_acceptance(self.fences.record_leaf_reply(reply, sender, now), now)
 
     def advance(self, now: Instant) -> float:
         """Return the time of the next call."""
         if self._view is None:
             return math.inf
         self._discount_stall(now.monotonic)
-        if self._needs_leaf_requests:
-            self._needs_leaf_requests = False
-            unconfirmed = np.flatnonzero(self._sources["unconfirmed_ns"] > self._sources["confirmed_ns"])
-            self._leaves.start_requests(self._view, self._holder.convert_to_pipeline(unconfirmed))
-            self._confirm_sources(now)
+        if self.fences.needs_leaf_requests:
+            self._update_acceptance(self.fences.request_confirmations(self._view, now), now)
         if now.monotonic >= self._next_send_time:
             has_sent = self._send_claims(now)
             self._last_send_time = now.monotonic if has_sent else self._last_send_time
             self._next_send_time = now.monotonic + RETRY_INTERVAL if has_sent else math.inf
-        return min(self._next_send_time, self._leaves.send_requests(now.monotonic))
+        return min(self._next_send_time, self.fences.leaves.send_requests(now.monotonic))
 
     @property
     def is_optimistic(self) -> bool:
@@ -256,7 +178,7 @@ class ClaimTable:
 
     @property
     def needs_advance(self) -> bool:
-        return self._needs_leaf_requests or self._next_send_time <= self._last_send_time + CLAIM_INTERVAL
+        return self.fences.needs_leaf_requests or self._next_send_time <= self._last_send_time + self._batching_delay
 
     @property
     def _version(self) -> tuple[bytes, int]:
@@ -265,42 +187,28 @@ class ClaimTable:
     def _discount_stall(self, now: float) -> None:
         """The time for which the caller has blocked the event loop makes no claim overdue."""
         if now > self._active_time + MAX_IDLE_TIME:
-            wait_times = self._sources["wait_time"]
+            wait_times = self.table.rows["wait_time"]
             wait_times[wait_times < now] = np.minimum(wait_times[wait_times < now] + now - self._active_time, now)
         self._active_time = now
 
-    def _get_input_index(self, key: InputKey) -> int:
-        if (index := self._input_indices.setdefault(key, len(self._inputs))) == len(self._inputs):
-            self._inputs.append(key)
-        return index
-
-    def _split_by_input(self, sources: IntArray) -> list[tuple[InputKey, IntArray]]:
-        """Group `sources` by their claimed input, or else by their recorded one."""
-        rows = self._sources[sources]
-        indices = np.where(rows["claimed"] == NO_INPUT, rows["recorded"], rows["claimed"])
-        return [(self._inputs[index], sources[indices == index]) for index in np.unique(indices).tolist() if index >= 0]
-
-    def _list_own_sources(self, sources: IntArray) -> IntArray:
-        return sources.compress((self._sources["claimed"][sources] != NO_INPUT) | self._sources["is_member"][sources])
-
     def _read_groups(self, is_first_view: bool, now: Instant) -> None:
-        table, owner = self._sources, self.registration.owner
+        table, owner = self.table.rows, self.registration.owner
         table["recorded"], table["is_member"], table["suspended_for"] = NO_INPUT, False, NO_INPUT
         for group in self._ownership.groups:
             sources = self._holder.convert_to_own(group.sources)
-            table["recorded"][sources] = self._get_input_index(group.input)
+            table["recorded"][sources] = self.table.get_input_index(group.input)
             table["is_member"][sources] = owner in group.owners or not group.owners
             if is_first_view and group.owners == (owner,) and not group.input.is_shared:  # of an earlier process
-                self._require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6, now)
+                self.fences.require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6, now)
         self._update_bindings()
         self._withdraw_moved_claims(now)
         claimed = np.flatnonzero(table["claimed"] != NO_INPUT)
-        is_granted = _mark_granted(table[claimed])
+        is_granted = mark_granted(table[claimed])
         table["was_granted"][claimed] |= is_granted
         lost = claimed[~is_granted & table["was_granted"][claimed]]
-        for key, sources in self._split_by_input(lost):
-            taken = sources[~self._mark_joinable(sources, key)]
-            superseding = [index for index, other in enumerate(self._inputs) if may_supersede(other, key)]
+        for key, sources in self.table.split_by_input(lost):
+            taken = sources[~self.table.mark_joinable(sources, key)]
+            superseding = [index for index, other in enumerate(self.table.inputs) if may_supersede(other, key)]
             table["is_superseded"][taken] = np.isin(table["recorded"][taken], superseding)
             table["wait_time"][sources] = np.minimum(table["wait_time"][sources], now.monotonic)
             self._remove_claims(taken, now)
@@ -309,13 +217,13 @@ class ClaimTable:
         is_listed[self._holder.convert_to_own(self._holder.convert_to_pipeline(claimed))] = True
         table["wait_time"][~is_listed] = math.inf  # an update has removed the source
         claimed = claimed[table["claimed"][claimed] != NO_INPUT]
-        pending = claimed[is_listed[claimed] & ~_mark_granted(table[claimed])]  # also those that an update has restored
+        pending = claimed[is_listed[claimed] & ~mark_granted(table[claimed])]  # also those that an update has restored
         table["wait_time"][pending] = np.minimum(table["wait_time"][pending], now.monotonic)
-        self._apply_fences(claimed, now)
+        self.fences.apply_fences(claimed, self._ownership, now)
         self._update_acceptance(claimed, now)
 
     def _update_bindings(self) -> None:
-        table = self._sources
+        table = self.table.rows
         table["needs_binding"] = table["shard"] != 0
         for group in self._ownership.groups if table["needs_binding"].any() else ():
             if group.shards:
@@ -324,22 +232,17 @@ class ClaimTable:
 
     def _withdraw_moved_claims(self, now: Instant) -> None:
         """Give up the sources whose shard now has other owners."""
-        table, owner = self._sources, self.registration.owner
+        table, owner = self.table.rows, self.registration.owner
         if self._view is not None and len(bound := np.flatnonzero((table["shard"] != 0) & (table["claimed"] >= 0))):
             own = [shard.id for shard in self._view.record.epoch.connector_shards if owner in shard.owners]
             moved = bound[~np.isin(table["shard"][bound], own)]
             table["needs_binding"][moved] = False
-            self._remove_claims(moved[~_mark_granted(table[moved])], now)
+            self._remove_claims(moved[~mark_granted(table[moved])], now)
 
     def _split_by_shard(self, sources: IntArray) -> dict[int, BitMap]:
-        shards = self._sources["shard"][sources]
+        shards = self.table.rows["shard"][sources]
         keys = np.unique(shards).tolist()
         return {key: self._holder.convert_to_pipeline(sources[shards == key]) for key in keys if key}
-
-    def _mark_joinable(self, sources: IntArray, key: InputKey) -> BoolArray:
-        recorded = self._sources["recorded"][sources]
-        is_joinable: BoolArray = (recorded == NO_INPUT) | ((recorded == self._get_input_index(key)) & key.is_shared)
-        return is_joinable
 
     def _mark_active(self, sources: IntArray, now: Instant) -> BoolArray:
         """Mark the `sources` that have accepted readings in an open window."""
@@ -348,15 +251,15 @@ class ClaimTable:
         return sealer.find_fence_times(sources)[1] > expiry_ns
 
     def _add_claims(self, sources: IntArray, index: int, now: Instant) -> None:
-        table, rows = self._sources, self._sources[sources]
+        table, rows = self.table.rows, self.table.rows[sources]
         is_recorded = (rows["recorded"] == index) & rows["is_member"]
-        is_free = (rows["claimed"] == NO_INPUT) | (_mark_granted(rows) & ~self._mark_active(sources, now))
+        is_free = (rows["claimed"] == NO_INPUT) | (mark_granted(rows) & ~self._mark_active(sources, now))
         is_free &= ~rows["is_superseded"] & (is_recorded | (rows["refusal_end"] <= now.monotonic))
         added = sources[is_free & (rows["claimed"] != index)]
         self._remove_claims(added[table["claimed"][added] != NO_INPUT], now)
         table["claimed"][added] = index
-        table["was_granted"][added] = _mark_granted(table[added])
-        self._apply_fences(added, now)
+        table["was_granted"][added] = mark_granted(table[added])
+        self.fences.apply_fences(added, self._ownership, now)
         sources = sources[table["claimed"][sources] == index]
         if len(started := sources[table["wait_time"][sources] == math.inf]):
             table["wait_time"][started] = now.monotonic
@@ -365,76 +268,36 @@ class ClaimTable:
 
     def _remove_claims(self, sources: IntArray, now: Instant) -> None:
         if len(sources):
-            table, self._accepted[sources] = self._sources, NO_INPUT
+            table, self.table.accepted[sources] = self.table.rows, NO_INPUT
             table["claimed"][sources], table["wait_time"][sources] = NO_INPUT, math.inf
             table["was_granted"][sources] = False
             self._holder.drop_sources(sources, now)
 
-    def _apply_fences(self, sources: IntArray, now: Instant) -> None:
-        for key, own in self._split_by_input(sources) if self._ownership.fences else ():
-            listed = self._holder.convert_to_pipeline(own)
-            for fence in self._ownership.fences:
-                if fence.is_binding(key) and fence.sources.intersect(listed):
-                    if fence.closed_ns or fence.start_ns:
-                        self._holder.apply_fence(replace(fence, sources=fence.sources & listed), now)
-                    if fence.unconfirmed_ns:  # all of its sources, since the next call may need another one
-                        others = self._holder.convert_to_own(fence.sources - listed)
-                        others = others[self._sources["claimed"][others] == NO_INPUT]
-                        fenced = np.append(others, self._holder.convert_to_own(fence.sources & listed))
-                        self._require_confirmation(fenced, fence.unconfirmed_ns, now)
-
-    def _require_confirmation(self, sources: IntArray, unconfirmed_ns: int, now: Instant) -> None:
-        if len(sources := sources[self._sources["unconfirmed_ns"][sources] < unconfirmed_ns]):
-            self._sources["unconfirmed_ns"][sources], self._needs_leaf_requests = unconfirmed_ns, True
-            self._holder.sealer.require_replay(sources, now.wall)
-
-    def _confirm_sources(self, now: Instant) -> None:
-        answered, fences = self._leaves.take_answers()
-        if answered:
-            for fence in fences:
-                self._holder.apply_fence(fence, now)
-            sources = self._holder.convert_to_own(answered)
-            self._sources["confirmed_ns"][sources] = self._sources["unconfirmed_ns"][sources]
-            self._update_acceptance(sources, now)
-
-    def _has_overdue_claim(self, now: float) -> bool:
-        return bool(((self._sources["wait_time"] + CLAIM_TIMEOUT <= now) & ~_mark_granted(self._sources)).any())
-
     def _update_optimism(self, now: Instant) -> None:
         """An owner that the leader cannot ask must not acknowledge readings that another owner's copy lacks."""
         self._discount_stall(now.monotonic)
-        table, is_overdue = self._sources, self._has_overdue_claim(now.monotonic)
+        table, is_overdue = self.table.rows, self.table.has_overdue_claim(now.monotonic)
         is_registered = self._view is not None and self._view.record.epoch.number >= self._registration_epoch
         was_optimistic, self._is_optimistic = self._is_optimistic, is_registered and not is_overdue
         if self._is_optimistic != was_optimistic:
             self._update_acceptance(np.flatnonzero(table["claimed"] != NO_INPUT), now)
 
     def _update_acceptance(self, sources: IntArray, now: Instant) -> None:
-        table, sealer = self._sources, self._holder.sealer
-        for key, own in self._split_by_input(sources[table["claimed"][sources] != NO_INPUT]):
-            rows, index = table[own], self._get_input_index(key)
-            is_granted, was_accepted = _mark_granted(rows), self._accepted[own] == index
+        table, sealer = self.table.rows, self._holder.sealer
+        for key, own in self.table.split_by_input(sources[table["claimed"][sources] != NO_INPUT]):
+            rows, index = table[own], self.table.get_input_index(key)
+            is_granted, was_accepted = mark_granted(rows), self.table.accepted[own] == index
             # A load balancer gives two such gateways parts of one source, and one of them may be cut off.
             is_optimistic = self._is_optimistic and key != EXCLUSIVE_HTTP
-            is_accepted = is_granted | (self._mark_joinable(own, key) & is_optimistic)
+            is_accepted = is_granted | (self.table.mark_joinable(own, key) & is_optimistic)
             is_accepted &= (rows["suspended_for"] == NO_INPUT) | ((rows["suspended_for"] == index) & key.is_shared)
             is_accepted &= (rows["unconfirmed_ns"] <= rows["confirmed_ns"]) & (self._release is None)
-            self._accepted[own] = np.where(is_accepted, index, NO_INPUT)
+            self.table.accepted[own] = np.where(is_accepted, index, NO_INPUT)
             table["wait_time"][own[is_accepted & is_granted]] = math.inf
             if len(stopped := own[was_accepted & ~is_accepted]):  # its open windows must never be sealed as whole
                 sealer.declare_gap(sealer.find_fence_times(stopped)[1], stopped, now.wall)
             if len(resumed := own[is_accepted & ~was_accepted & (rows["refused_ns"] > 0)]):
                 sealer.declare_gap(table["refused_ns"][resumed], resumed, now.wall)
-
-    def _describe_fences(self, sources: IntArray, now: Instant) -> tuple[Fence, ...]:
-        fences = []
-        for key, own in self._split_by_input(sources):
-            fences += [replace(fence, input=key) for fence in self._holder.describe_fences(own, now)]
-            rows = self._sources[own]
-            if len(unconfirmed := own[rows["unconfirmed_ns"] > rows["confirmed_ns"]]):
-                unconfirmed_ns = int(rows["unconfirmed_ns"].max())
-                fences.append(Fence(self._holder.convert_to_pipeline(unconfirmed), 0, 0, unconfirmed_ns, key))
-        return tuple(fences)
 
     def _answer_request(self, link: Link, request: FenceRequest, now: Instant) -> None:
         if self._view is None or (request.catalog_digest, request.generation) != self._version:
@@ -445,28 +308,30 @@ class ClaimTable:
             self.prepare_answer(now)
         elif self._ownership.find_forwarded_sources(self.registration.owner).intersect(request.sources):
             return
-        table, index = self._sources, self._get_input_index(request.input)
+        table, index = self.table.rows, self.table.get_input_index(request.input)
         sources = self._holder.convert_to_own(request.sources)
-        is_retained = self._mark_active(sources, now) & _mark_granted(table[sources])
+        is_retained = self._mark_active(sources, now) & mark_granted(table[sources])
         is_retained &= np.isin(
             table["claimed"][sources],
-            [position for position, key in enumerate(self._inputs) if not may_supersede(request.input, key)],
+            [position for position, key in enumerate(self.table.inputs) if not may_supersede(request.input, key)],
         )
         if request.input.is_shared:  # this producer is or becomes another owner of that input
             is_retained &= table["claimed"][sources] != index
         retained, sources = sources[is_retained], sources[~is_retained]
         is_first = np.isin(table["suspended_for"][sources], (NO_INPUT, index))
         table["suspended_for"][sources] = np.where(is_first, index, SEVERAL_INPUTS)
-        if len(own := self._list_own_sources(sources)):
+        if len(own := self.table.list_own_sources(sources)):
             self._holder.flush_windows(now)  # the leaves refuse these rows after the grant
             self._update_acceptance(own, now)
-        own = own[self._accepted[own] == NO_INPUT]
+        own = own[self.table.accepted[own] == NO_INPUT]
         link.send(
-            FenceReply(request.sequence, self._holder.convert_to_pipeline(retained), self._describe_fences(own, now))
+            FenceReply(
+                request.sequence, self._holder.convert_to_pipeline(retained), self.fences.describe_fences(own, now)
+            )
         )
 
     def _schedule_claims(self) -> None:
-        self._next_send_time = min(self._next_send_time, self._last_send_time + CLAIM_INTERVAL)
+        self._next_send_time = min(self._next_send_time, self._last_send_time + self._batching_delay)
 
     def _send_claims(self, now: Instant) -> bool:
         """Return whether a message awaits an answer."""
@@ -476,9 +341,9 @@ class ClaimTable:
             return not self.is_release_acknowledged
         self._withdraw_moved_claims(now)
         self._update_optimism(now)
-        table = self._sources
-        is_needed = (table["wait_time"] < math.inf) & (~_mark_granted(table) | (table["suspended_for"] != NO_INPUT))
-        is_needed |= table["needs_binding"] & (table["claimed"] != NO_INPUT) & _mark_granted(table)
+        table = self.table.rows
+        is_needed = (table["wait_time"] < math.inf) & (~mark_granted(table) | (table["suspended_for"] != NO_INPUT))
+        is_needed |= table["needs_binding"] & (table["claimed"] != NO_INPUT) & mark_granted(table)
         claims = [
             replace(
                 self.registration,
@@ -486,14 +351,9 @@ class ClaimTable:
                 sources=self._holder.convert_to_pipeline(sources),
                 shards=self._split_by_shard(sources),
             )
-            for key, sources in self._split_by_input(np.flatnonzero(is_needed))
+            for key, sources in self.table.split_by_input(np.flatnonzero(is_needed))
         ]
         claims += [self.registration] if self._registration_epoch == math.inf else []
         for claim in claims:
             self._placers.broadcast(claim)
         return bool(claims)
-
-
-def _mark_granted(rows: NDArray[np.void]) -> BoolArray:
-    is_granted: BoolArray = (rows["claimed"] == rows["recorded"]) & rows["is_member"]
-    return is_granted

@@ -3,9 +3,9 @@
 import numpy as np
 
 from ridethrough.client.producer import layout
-from ridethrough.client.producer.jumps import find_omitted_time, record_timestamps
+from ridethrough.client.producer.jumps import find_omitted_time, lacks_reading, record_timestamps
 from ridethrough.client.producer.layout import NEVER, NO_CELL, State
-from ridethrough.client.producer.sealed_rows import ROW_INSUFFICIENT
+from ridethrough.client.producer.sealed_rows import ROW_DEFERRED, ROW_INSUFFICIENT
 from ridethrough.client.producer.timestamps import free_block
 from ridethrough.model.arrays import FloatArray, IntArray
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS, MAX_WINDOW_READINGS
@@ -119,6 +119,7 @@ def collect_window(
             continue
         is_whole = first_time != NEVER and 0 < whole_time <= start_ns and properties[layout.GAP_END] <= start_ns
         checks_jumps = properties[layout.WATERMARK] < end_ns
+        has_replicas = checks_jumps and properties[layout.SOURCE_FLAGS] & layout.HAS_REPLICAS != 0
         total, flags, raw_start = 0, wire.ROW_HAS_RAW, raw_end
         for metric in range(metric_count):
             index, first = source * np.uint64(metric_count) + np.uint64(metric), 1 + metric * moment_width
@@ -142,10 +143,10 @@ def collect_window(
                     is_whole = False
                 if checks_jumps and find_omitted_time(state, index, end_ns, history[index, layout.EVENT_TIME]):
                     is_whole = False
+                flags |= ROW_DEFERRED if has_replicas and lacks_reading(state, index, cell) else 0
             if cells[cell, layout.START] == start_ns:
                 _remove_cell(state, index, cell)
-                if checks_jumps and properties[layout.SOURCE_FLAGS] & layout.HAS_REPLICAS:
-                    is_whole &= history[index, layout.OMITTED_TIME] < start_ns
+                is_whole &= not (has_replicas and history[index, layout.OMITTED_TIME] >= start_ns)
         if total and is_whole:
             scalars[layout.INCOMPLETE_COUNT] += flags & ROW_INSUFFICIENT != 0
             rows[row, 0], row = selected[position] | flags, row + np.uint64(1)

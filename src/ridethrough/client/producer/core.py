@@ -109,7 +109,7 @@ class ProducerCore:
 
     def get_source_states(self, sources: IndexArray, now: Instant, input: InputKey | None = None) -> NDArray[np.int8]:
         """Return the `SourceState` of each of `sources`."""
-        return self.claims.get_states(sources, input or self.input, now.monotonic)
+        return self.claims.table.get_states(sources, input or self.input, now.monotonic)
 
     def add_readings(
         self,
@@ -123,14 +123,14 @@ class ProducerCore:
     ) -> SendReport:
         """Claim `sources`, and accept the valid readings of those that need no grant or have one.
 
-        `is_accepted` asserts that `claims.accepts_sources` has just returned True.
+        `is_accepted` asserts that `claims.table.accepts_sources` has just returned True.
         """
         is_refused = None if is_accepted else self.claims.claim_sources(sources, input or self.input, now)
         report = self.sealer.add_readings(sources, timestamps, values, metrics, now.wall, input is not None, is_refused)
         if is_refused is not None:
             max_ns = int(now.wall * 1e9) + int(self._time_limits[1] * 10**6)
             is_gap = is_refused & (timestamps <= max_ns)  # a later one is wrong, and must cost only itself
-            self.claims.record_refusals(sources[is_gap], timestamps[is_gap])
+            self.claims.table.record_refusals(sources[is_gap], timestamps[is_gap])
         return report
 
     def set_watermark(
@@ -252,7 +252,7 @@ class ProducerCore:
     def _exclude_other_inputs(
         self, times: IntArray | int, sources: IndexArray, input: InputKey | None
     ) -> tuple[IntArray | int, IndexArray]:
-        if input is None or not (is_other := self.claims.mark_other_inputs(sources, input)).any():
+        if input is None or not (is_other := self.claims.table.mark_other_inputs(sources, input)).any():
             return times, sources
         return times[~is_other] if isinstance(times, np.ndarray) and times.ndim else times, sources[~is_other]
 
@@ -293,15 +293,14 @@ class ProducerCore:
     def _report_unsealed(self, schedule: WindowSchedule, now: Instant) -> float:
         """Report the latest window whose report time has passed, and return the next such time.
 
-        A late producer skips the earlier ones, and a window whose result has been released.
+        A late producer skips the earlier ones.
         """
         window = math.floor((now.wall - schedule.slack / 2) * 1000 / schedule.window_ms + 1e-3) - 1
         if not window <= self._reported_window <= window + 1:  # the slack varies, and the clock may step back
             self._reported_window = window
             self.send_sealed(now)
-            if now.wall < schedule.get_release_time(window):
-                unsealed = self.sealer.report_unsealed(window, self._is_reported)
-                self._send_frames(self._router.route_rows(unsealed, now.wall), now)
+            unsealed = self.sealer.report_unsealed(window, self._is_reported)
+            self._send_frames(self._router.route_reports(unsealed, now.wall), now)
         return now.monotonic + schedule.get_report_time(self._reported_window + 1) - now.wall
 
     def _handle_clock_step(self, view: PipelineView, step: float, now: Instant) -> None:
@@ -332,7 +331,7 @@ class ProducerCore:
 
     def _update_links(self, view: PipelineView, now: Instant) -> None:
         """Keep links to exactly the workers of the claimed and owned sources, so that no window waits for one."""
-        is_linked = self._router.is_owned | self.claims.mark_claimed()
+        is_linked = self._router.is_owned | self.claims.table.mark_claimed()
         if self._linked != (linked := (view.record.placement_digest, is_linked.tobytes())):
             self._linked = linked
             addresses = find_link_addresses(view, self._pipeline_indices[is_linked])

@@ -18,6 +18,7 @@ MIN_INTERVAL_COUNT = 8  # fewer show no pattern
 MAX_INTERVAL_COUNT = 64  # the weight of the earlier intervals against new ones
 SPREAD_FACTOR = 6  # times the excess of the longest interval over the mean; more while there are few intervals
 STEADY_JUMP_RATIO = 4  # a jump needs this many times its length, or a window, without another
+MAX_REGULAR_RATIO = 3  # of the longest interval to the mean; a regular series may have lost single readings
 MAX_SCANNED_CELLS, MAX_SCANNED_LENGTH = 16, 256  # of one series and of one cell, in each check for a jump
 
 
@@ -128,6 +129,25 @@ def find_omitted_time(state: State, index: np.uint64, end_ns: int, event_time: i
         return 0
     interval = _check_jump(state, index, earlier, previous, following)
     return int(previous + interval) if interval and previous + interval < end_ns else 0
+
+
+@compile_kernel
+def lacks_reading(state: State, index: np.uint64, cell: np.uint64) -> bool:
+    """Whether a regular series has skipped a timestamp in its earliest `cell`, which has readings."""
+    history, cells, arena = state[1], state[3], state[4]
+    last, _, _, count, mean, longest = _load_statistics(history, index)
+    if count < MIN_INTERVAL_COUNT or longest > MAX_REGULAR_RATIO * mean:
+        return False
+    head, end, later = cells[cell, layout.BLOCK] >> 1, cells[cell, layout.END], cells[cell, layout.LATER_CELL]
+    following = (
+        arena[cells[later, layout.BLOCK] >> 1] if cells[later, layout.COUNT] else history[index, layout.EVENT_TIME]
+    )
+    skipped = arena[head] - last if arena[head] - mean >= cells[cell, layout.START] else 0
+    if arena[end - 1] + mean < cells[cell, layout.START] + state[7][layout.WINDOW_NS]:
+        skipped = max(skipped, following - arena[end - 1])
+    for position in range(head + 1, end):
+        skipped = max(skipped, arena[position] - arena[position - 1])
+    return bool(2 * skipped > 3 * mean)
 
 
 @compile_inline

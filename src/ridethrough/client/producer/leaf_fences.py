@@ -15,8 +15,6 @@ from ridethrough.model.epoch.owners import Fence
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.messages import LeafFenceReply, LeafFenceRequest
 
-REQUEST_INTERVAL = 0.5  # seconds; a worker ignores a request for a pipeline version that it does not have
-
 
 class LeafFencer:
     """Sources are indices into the catalog of the view that `start_requests` was last given."""
@@ -62,7 +60,9 @@ class LeafFencer:
         if self._view is None or not self._requested:
             return math.inf
         if now >= self._next_request_time:
-            self._next_request_time, epoch = now + REQUEST_INTERVAL, self._view.record.epoch
+            # A worker ignores a request for a pipeline version that it does not have.
+            interval = self._endpoint.get_schedule(self._view.graph).acknowledgement_interval
+            self._next_request_time, epoch = now + interval, self._view.record.epoch
             for slot, sources in self._unanswered.items():
                 if sources:
                     request = LeafFenceRequest(epoch.number, self._view.graph.schema_digest, sources)

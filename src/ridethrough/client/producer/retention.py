@@ -30,13 +30,14 @@ class RetainedWindow:
         self.window = window
         self.released: list[SealedRows] = []
         self.held: list[SealedRows] = []  # by their sources' release limits
-        self.unsealed: list[SealedRows] = []  # with reports that a later part may supersede
+        self.deferred: list[SealedRows] = []  # until the report time
+        self.unsealed: list[SealedRows] = []  # the reports at the report time, which a later part may supersede
         self.unacknowledged: dict[int, SentFrame] = {}  # those with rows, by the `id` of the frame
         self.send_time = 0.0  # the Unix time of the latest frame
         self._acknowledged: list[tuple[bytes, RoutingTable]] = []  # the rows of each such frame
 
     def convert_parts(self, convert: Callable[[SealedRows], SealedRows]) -> None:
-        for parts in (self.released, self.held, self.unsealed):
+        for parts in (self.released, self.held, self.deferred, self.unsealed):
             parts[:] = [part for part in map(convert, parts) if not part.is_empty]
 
     def record_acknowledgement(self, frame: RowFrame) -> None:
@@ -44,7 +45,9 @@ class RetainedWindow:
             self._acknowledged.append((frame.rows, sent.table))
 
     def list_row_sources(self, parts: Iterable[SealedRows] | None = None) -> IntArray:
-        words = np.concatenate([NO_INDICES, *(part.rows[:, 0] for part in parts or (*self.released, *self.held))])
+        words = np.concatenate(
+            [NO_INDICES, *(part.rows[:, 0] for part in parts or (*self.released, *self.held, *self.deferred))]
+        )
         sources: IntArray = words[words & ROW_INSUFFICIENT == 0] & wire.INDEX_MASK
         return sources
 
@@ -54,7 +57,7 @@ class RetainedWindow:
             view = table.view
             rows = find_receivers(view.record.epoch, view.deployment, view.graph, table.pipeline_indices[sources])[0]
             is_waiting &= (np.bincount(rows, minlength=len(sources)) > 0) & ~self.mark_received(sources, len(is_owned))
-        if not (self.held or self.unacknowledged):
+        if not (self.held or self.deferred or self.unacknowledged):
             return is_waiting
         is_pending = np.zeros(len(is_owned), np.bool_)
         for frame, address, sent_table in self.unacknowledged.values():
@@ -62,8 +65,8 @@ class RetainedWindow:
             if sent_table is not table:
                 sent = np.intersect1d(sent, table.list_sources(sent_table.incarnations[address]))
             is_pending[sent] = True
-        if self.held:
-            is_pending[self.list_row_sources(self.held)] = True
+        if self.held or self.deferred:
+            is_pending[self.list_row_sources((*self.held, *self.deferred))] = True
         return is_waiting | (is_pending[sources] & table.has_edges[sources])
 
     def mark_received(self, sources: IntArray, source_count: int) -> BoolArray:

@@ -12,11 +12,10 @@ import numpy as np
 from ridethrough.client.producer.layout import NEVER
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentFrame
 from ridethrough.client.producer.routing import SOURCE_SHIFT, RoutingTable, compile_routes, mark_owned_sources
-from ridethrough.client.producer.sealed_rows import SealedRows, concatenate_rows
-from ridethrough.model.arrays import BoolArray, IndexArray, IntArray, extend_array
+from ridethrough.client.producer.sealed_rows import ROW_DEFERRED, SealedRows, concatenate_rows
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, extend_array
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.window_schedule import WindowSchedule
-from ridethrough.operators import table_format as wire
 from ridethrough.transport.messages import RowFrame
 
 TARGET_FRAME_BYTES = 2 << 20  # only a frame with one source's raw readings, or with reports, may exceed twice this
@@ -36,6 +35,7 @@ class TableRouter:
         self._previous: RoutingTable | None = None  # until the replay
         self._draining: list[tuple[int, RoutingTable]] = []  # with the last window of each
         self._windows: dict[int, RetainedWindow] = {}
+        self._reported_window = -1
         self._release_limits: IntArray | None = None  # by source, in nanoseconds; for output commit
 
     def list_addresses(self) -> set[str]:
@@ -87,20 +87,31 @@ class TableRouter:
     def route_rows(self, sealed: SealedRows, wall_time: float) -> Frames:
         if sealed.is_empty or sealed.window < self._schedule.find_first_open_window(wall_time):
             return []
-        if (retained := self._windows.get(sealed.window)) is None:
-            retained = self._windows[sealed.window] = RetainedWindow(sealed.window)
-        if len(sealed.reports) and sealed.reports[0] >> wire.KIND_SHIFT & wire.UNSEALED:
-            retained.unsealed = [sealed]
-        else:
-            if self._release_limits is not None and not self._mark_released(sealed.window, sealed.list_sources()).all():
-                is_released = self._mark_released(sealed.window, slice(None))
-                retained.held.append(sealed.select_sources(~is_released))
-                if (sealed := sealed.select_sources(is_released)).is_empty:
-                    return []
-            retained.released.append(sealed)
-            retained.send_time = wall_time
-        draining = (table for window, table in self._draining if sealed.window <= window)
-        return self._create_frames(retained, sealed, [self._table, *draining])
+        retained = self._retain_window(sealed.window)
+        if sealed.window > self._reported_window and (is_deferred := sealed.rows[:, 0] & ROW_DEFERRED != 0).any():
+            retained.deferred.append(sealed.take_rows(is_deferred.nonzero()[0])._replace(reports=NO_INDICES))
+            sealed = sealed.take_rows((~is_deferred).nonzero()[0])
+        if self._release_limits is not None and not self._mark_released(sealed.window, sealed.list_sources()).all():
+            is_released = self._mark_released(sealed.window, slice(None))
+            retained.held.append(sealed.select_sources(~is_released))
+            sealed = sealed.select_sources(is_released)
+        if sealed.is_empty:
+            return []
+        retained.released.append(sealed)
+        retained.send_time = wall_time
+        return self._create_frames(retained, sealed, self._list_tables(sealed.window))
+
+    def route_reports(self, unsealed: SealedRows, wall_time: float) -> Frames:
+        """Call this at a window's report time. It also returns the frames of the rows that were deferred until then."""
+        self._reported_window, frames = unsealed.window, []
+        for retained in [item for item in self._windows.values() if item.deferred and item.window <= unsealed.window]:
+            deferred, retained.deferred = concatenate_rows(retained.deferred), []
+            frames += self.route_rows(deferred, wall_time)
+        if not unsealed.is_empty and wall_time < self._schedule.get_release_time(unsealed.window):
+            retained = self._retain_window(unsealed.window)
+            retained.unsealed = [unsealed]
+            frames += self._create_frames(retained, unsealed, self._list_tables(unsealed.window))
+        return frames
 
     def set_release_limits(self, sources: IndexArray, limits_ns: IntArray | int, wall_time: float) -> Frames:
         """Hold back the windows of `sources` that end after `limits_ns`, and return the frames that this releases."""
@@ -152,6 +163,14 @@ class TableRouter:
             is_in_transit, is_lost = retained.mark_undelivered(retained.list_row_sources(), self._table, self.is_owned)
             undelivered_count += int(np.count_nonzero(is_in_transit | is_lost))
         return undelivered_count
+
+    def _retain_window(self, window: int) -> RetainedWindow:
+        if (retained := self._windows.get(window)) is None:
+            retained = self._windows[window] = RetainedWindow(window)
+        return retained
+
+    def _list_tables(self, window: int) -> list[RoutingTable]:
+        return [self._table, *(table for last_window, table in self._draining if window <= last_window)]
 
     def _mark_sources(self, sources: IntArray) -> BoolArray:
         is_marked = np.zeros(len(self.is_owned), np.bool_)

@@ -12,6 +12,8 @@ from ridethrough.operators import table_format as wire
 
 # The row has too few readings for its pipeline version, so it is sent as an INCOMPLETE entry. No frame has this flag.
 ROW_INSUFFICIENT = 1 << wire.KIND_SHIFT - 1
+# A replica may have a reading that this row lacks, so it waits until the report time. No frame has this flag.
+ROW_DEFERRED = ROW_INSUFFICIENT >> 1
 NO_RAW = np.zeros((0, 2))
 
 

@@ -133,7 +133,10 @@ def seal_expired(state: State, expiry_ns: int) -> None:
 
 @compile_kernel
 def report_unsealed(state: State, is_reported: BoolArray, window: int, reports: IntArray) -> int:
-    """List the sources that have not sealed `window`, if they are observed or `is_reported`. Return their number."""
+    """List the sources that have not sealed `window`, if they are observed or `is_reported`. Return their number.
+
+    The report of a source with a gap is final, because no reading can make that window whole.
+    """
     series, history, sources, cells = state[:4]
     start_ns, report_count = window * state[7][layout.WINDOW_NS], 0
     for source in range(len(sources)):
@@ -146,6 +149,7 @@ def report_unsealed(state: State, is_reported: BoolArray, window: int, reports: 
                     while cell != NO_CELL and cells[cell, layout.START] < start_ns:
                         cell = cells[cell, layout.LATER_CELL]
                     kind = wire.INCOMPLETE if cells[cell, layout.START] == start_ns else kind
-            reports[report_count] = (kind | wire.UNSEALED) << wire.KIND_SHIFT | source
+            kind |= wire.UNSEALED if sources[source, layout.GAP_END] <= start_ns else 0
+            reports[report_count] = kind << wire.KIND_SHIFT | source
             report_count += is_observed
     return report_count

@@ -104,7 +104,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     recent_history: tuple[bytes, ...] = ()  # for the placers: the encoded entries of the last epochs, up to this one
     gateways: tuple[GatewayMember, ...] = ()
     ownerships: tuple[Ownership, ...] = ()  # of the deployments that have had a claim, or have shards
-    # The recently undeployed pipelines with forwarded sources, each with the time until which readings were accepted.
+    # The recently undeployed pipelines that had shards, each with the time before which readings may be acknowledged.
     undeployed_shards: tuple[tuple[str, int], ...] = ()  # Unix nanoseconds
     connector_digest: bytes = b""  # of the connector document; empty without connectors
     connector_shards: tuple[ConnectorShard, ...] = ()

@@ -11,7 +11,7 @@ from pyroaring import BitMap
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.epoch.membership import LEASE_MS, GatewayMember
-from ridethrough.model.epoch.owners import SHARDED_HTTP, Shard
+from ridethrough.model.epoch.owners import Shard
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
 from ridethrough.placer.gateways.connector_owners import OwnerPlanner, ShardReports
 from ridethrough.placer.gateways.members import RETENTION_MS, GatewayChange, mark_down, remove_expired, update_members
@@ -48,7 +48,7 @@ def _list_undeployed_shards(previous: Epoch, specification: Specification, now_m
     """A deployment under the same name may give a source a primary that has no record of its early readings."""
     end_times = {name: end_ns for name, end_ns in previous.undeployed_shards if end_ns > now_ms * 10**6}
     for item in previous.ownerships:
-        if item.pipeline not in specification.pipelines and any(group.input == SHARDED_HTTP for group in item.groups):
+        if item.shards and item.pipeline not in specification.pipelines:
             lead_ms = max((member.max_lead_ms for member in previous.gateways), default=0)
             end_times[item.pipeline] = (now_ms + LEASE_MS + lead_ms) * 10**6
     return end_times

@@ -208,6 +208,7 @@ class PipelineForwarder:
         is_unknown = is_gained & ~has_log & (shard_map.join_epochs > 0)
         until_ns = np.where(is_unknown, np.maximum(start_times, bound_ns), start_times + delay_ns)
         self._producer.close_windows(until_ns[is_gained], is_gained.nonzero()[0], now)
+        self.primary.record_backup_gap(bound_ns, is_unknown.nonzero()[0])  # the fence of an unclaimed source waits
 
 
 class Forwarder:

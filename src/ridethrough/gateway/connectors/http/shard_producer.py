@@ -81,8 +81,7 @@ class ShardProducer:
 
     def close_windows(self, until_ns: IntArray, sources: IntArray, now: Instant) -> None:
         """Cover no window that starts before `until_ns`, and refuse its readings: a predecessor may have covered it."""
-        for time_ns in np.unique(until_ns[until_ns > 0]).tolist():
-            self.sealer.apply_fence(sources[until_ns == time_ns], time_ns, time_ns)
+        self.core.claims.fences.defer_fence(sources, until_ns)  # it binds no other input
         self._wake()
 
     def replay_log(self, backup: Backup, sources: IntArray, operations: list[Operation], now: Instant) -> None:
