@@ -4,10 +4,12 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
 import numpy as np
+from pyroaring import BitMap
 
 from ridethrough.gateway.connectors.kafka.binding import Instant, Timing
 from ridethrough.gateway.connectors.kafka.tracker import TopicTracker
 from ridethrough.gateway.formats.readings import Readings
+from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.window_schedule import WindowSchedule
 
 MS = 10**6
@@ -176,7 +178,8 @@ class ShardedTopic:
         if fault in ("crash", "pause"):
             return
         if fault != "cut":
-            gateway.tracker.set_shards([tuple(owners) for owners in self.shards], gateway.owner)
+            shards = [ConnectorShard(key + 1, BitMap(), key, 0, tuple(item)) for key, item in enumerate(self.shards)]
+            gateway.tracker.set_shards(shards, gateway.owner)
             gateway.read_brokers(now_ms, fault == "stall")
         gateway.release_rows(now_ms)
         indices = {item.owner: position for position, item in enumerate(self.gateways)}

@@ -31,9 +31,9 @@ _MAX_STALL_S = 3.0
 _LEAD_MARGIN_NS = 10**9  # the producer reads the clock later
 # The usual count falls quickly and rises slowly, so it stays near the lowest count of a source with jitter.
 _FALLING_GAIN, _RISING_GAIN = 1 / 2, 1 / 64
-# The columns of a series' state. It may seal the windows before OPEN_WINDOW, which starts at START_TIME. The counts are
-# of the released readings of that window and the next ones.
-_OPEN_WINDOW, _START_TIME, _FIRST_COUNT, _COLUMN_COUNT = 0, 1, 2, 8
+# The columns of a series' head, which is all that most readings touch. It may seal the windows before START_TIME. COUNT
+# is that of the released readings in the window that starts then. So many later windows are counted too.
+_START_TIME, _COUNT, _LATER_WINDOW_COUNT = 0, 1, 5
 _GROUP, _RESPONSIVE, _ALL = range(3)  # the sets of partitions for which a row can wait, each within the next
 
 
@@ -63,7 +63,8 @@ class _Tables(NamedTuple):
     is_held: BoolArray  # by source; it remains set until all batches are examined again
     declared_counts: IntArray  # by source: readings per metric and window, or 0
     usual_counts: FloatArray  # source by metric; at most the declared count
-    series: IntArray  # source by metric by column
+    heads: IntArray  # source by metric by column
+    later_counts: IntArray  # source by metric by window
 
 
 @dataclass
@@ -90,14 +91,16 @@ class SourceBinding:
         self.seen_count = 0  # of the sources whose partition is known
         self._progress, self._groups = progress, groups
         self._batches: list[Batch] = []  # in the order of arrival
-        indices, flags, series = np.zeros(0, np.int32), np.zeros(0, np.bool_), np.zeros((0, 0, _COLUMN_COUNT), np.int64)
-        self._tables = _Tables(indices, indices, flags, flags, np.zeros(0, np.int64), np.zeros((0, 0)), series)
+        indices, flags = np.zeros(0, np.int32), np.zeros(0, np.bool_)
+        series = np.zeros((0, 0, 2), np.int64), np.zeros((0, 0, _LATER_WINDOW_COUNT), np.int64)
+        self._tables = _Tables(indices, indices, flags, flags, np.zeros(0, np.int64), np.zeros((0, 0)), *series)
         self._seen_sources = indices  # in the order in which their partitions became known
 
     def set_pipeline(self, timing: Timing, declared_counts: IntArray, metric_count: int) -> None:
         """The source and metric counts may only grow."""
         old, padding = self._tables, (0, len(declared_counts) - len(self._tables.partitions))
-        series_padding = padding, (0, metric_count - old.series.shape[1])
+        series_padding = padding, (0, metric_count - old.heads.shape[1])
+        is_kept = timing.window_ns == self.timing.window_ns
         usual_counts = np.pad(old.usual_counts, series_padding, constant_values=np.nan)
         usual_counts[np.pad(old.declared_counts, padding) != declared_counts] = np.nan
         self._tables = old._replace(
@@ -106,7 +109,8 @@ class SourceBinding:
             is_held=np.pad(old.is_held, padding),
             declared_counts=declared_counts,
             usual_counts=np.where(np.isnan(usual_counts), declared_counts[:, None], usual_counts),
-            series=np.pad(old.series, (*series_padding, (0, 0))) * (timing.window_ns == self.timing.window_ns),
+            heads=np.pad(old.heads, (*series_padding, (0, 0))) * is_kept,
+            later_counts=np.pad(old.later_counts, (*series_padding, (0, 0))) * is_kept,
         )
         self.timing, self._seen_sources = timing, np.pad(self._seen_sources, padding)
 
@@ -148,7 +152,8 @@ class SourceBinding:
         """The marked partitions are no longer read, or are read from the start of the open windows."""
         self._batches = [item for item in self._batches if item.partition < 0 or not is_changed[item.partition]]
         is_affected = np.append(is_changed, is_changed.all())[self._tables.partitions]
-        self._tables.series[is_affected], self._tables.is_bound[is_affected] = 0, False
+        for table in (self._tables.heads, self._tables.later_counts, self._tables.is_bound):
+            table[is_affected] = 0
 
     def release_rows(self, now: Instant) -> list[Batch]:
         """Return the rows that need not wait. Pass all of the readings to the producer before any watermark."""
@@ -176,7 +181,7 @@ class SourceBinding:
         for batch in self._batches:
             limits = *self._compute_limits(batch, now, proofs), expired_window
             if limits != batch.limits or is_forced:
-                batch.limits, is_held = limits, np.empty(len(batch.rows.sources), np.bool_)
+                batch.limits, is_held = limits, np.zeros(len(batch.rows.sources), np.bool_)
                 group = self._groups.get_group(batch.partition)
                 settings = timing.window_ns, timing.lateness_ns, latest_ns, group, int(batch.is_watermark)
                 held_count, is_advanced = _hold_rows(
@@ -243,12 +248,13 @@ def load_kernels() -> None:
 
 
 @compile_inline
-def _open_window(state: IntArray, window: int, window_ns: int) -> None:
-    step = window - state[_OPEN_WINDOW]
-    if step > 0:
-        for column in range(_FIRST_COUNT, _COLUMN_COUNT):
-            state[column] = state[column + step] if column + step < _COLUMN_COUNT else 0
-        state[_OPEN_WINDOW], state[_START_TIME] = window, window * window_ns
+def _open_window(head: IntArray, later_counts: IntArray, window: int, window_ns: int) -> None:
+    if window * window_ns > head[_START_TIME]:
+        step = 1 if (window - 1) * window_ns == head[_START_TIME] else window - head[_START_TIME] // window_ns
+        head[_START_TIME] = window * window_ns
+        head[_COUNT] = later_counts[step - 1] if step <= _LATER_WINDOW_COUNT else 0
+        for column in range(_LATER_WINDOW_COUNT):
+            later_counts[column] = later_counts[column + step] if column + step < _LATER_WINDOW_COUNT else 0
 
 
 @compile_inline
@@ -266,24 +272,62 @@ def _advance_series(
     is_foreign = first != UNSEEN and tables.groups[first] != group
     awaited, is_sealing = _ALL if is_foreign else _GROUP if tables.is_bound[source] else _RESPONSIVE, False
     for metric in range(first_metric, end_metric):
-        state = tables.series[source, metric]
-        _open_window(state, limits[-1], window_ns)
-        is_sealing |= window > state[_OPEN_WINDOW]
-        for column in range(_FIRST_COUNT, min(_FIRST_COUNT + window - state[_OPEN_WINDOW], _COLUMN_COUNT)):
-            if 0 < state[column] <= tables.usual_counts[source, metric] - 0.5:
+        head, later_counts = tables.heads[source, metric], tables.later_counts[source, metric]
+        _open_window(head, later_counts, limits[-1], window_ns)
+        is_sealing |= window * window_ns > head[_START_TIME]
+        for step in range(_LATER_WINDOW_COUNT + 1):
+            if head[_START_TIME] + step * window_ns >= window * window_ns:
+                break
+            if 0 < (later_counts[step - 1] if step else head[_COUNT]) <= tables.usual_counts[source, metric] - 0.5:
                 awaited = _ALL
     if not is_sealing:
         return 0
     if window > limits[awaited]:
         return -1
     for metric in range(first_metric, end_metric):
-        state, usual = tables.series[source, metric], tables.usual_counts[source, metric]
-        if tables.is_bound[source] and state[_FIRST_COUNT] and window > state[_OPEN_WINDOW]:
-            change = min(state[_FIRST_COUNT], tables.declared_counts[source]) - usual
+        head, usual = tables.heads[source, metric], tables.usual_counts[source, metric]
+        if tables.is_bound[source] and head[_COUNT] and window * window_ns > head[_START_TIME]:
+            change = min(head[_COUNT], tables.declared_counts[source]) - usual
             tables.usual_counts[source, metric] += change * (_FALLING_GAIN if change < 0 else _RISING_GAIN)
-        _open_window(state, window, window_ns)
+        _open_window(head, tables.later_counts[source, metric], window, window_ns)
     tables.is_bound[source] = first != UNSEEN
     return 1
+
+
+@compile_inline
+def _count_open_readings(
+    heads: IntArray, rows: tuple[IndexArray, IndexArray, IntArray], start: int, window_ns: int, latest_ns: int
+) -> int:
+    """Count the rows from `start` on while each is in its series' first open window. Return the first other row."""
+    sources, metrics, timestamps = rows
+    for row in range(np.uint64(start), np.uint64(len(sources))):
+        if sources[row] < 0 or metrics[row] < 0 or timestamps[row] > latest_ns:
+            return int(np.int64(row))
+        source, metric = np.uint64(sources[row]), np.uint64(metrics[row])
+        if np.uint64(timestamps[row] - heads[source, metric, _START_TIME]) >= np.uint64(window_ns):
+            return int(np.int64(row))
+        heads[source, metric, _COUNT] += 1
+    return len(sources)
+
+
+@compile_inline
+def _admit_reading(
+    tables: _Tables, source: int, metric: int, timestamp: int, settings: tuple[int, ...], limits: tuple[int, ...]
+) -> int:
+    """Count a valid reading unless it must wait. Return as `_advance_series` does."""
+    (window_ns, lateness_ns), head, outcome = settings[:2], tables.heads[source, metric], 0
+    if timestamp >= head[_START_TIME] + window_ns + lateness_ns:
+        window = (timestamp - lateness_ns) // window_ns
+        outcome = _advance_series(tables, source, metric, metric + 1, window, settings, limits)
+    offset, step = timestamp - head[_START_TIME], 0
+    while offset >= window_ns and step <= _LATER_WINDOW_COUNT:  # faster than a division
+        offset, step = offset - window_ns, step + 1
+    if outcome >= 0 and offset >= 0 and step <= _LATER_WINDOW_COUNT:
+        if step:
+            tables.later_counts[source, metric, step - 1] += 1
+        else:
+            head[_COUNT] += 1
+    return outcome
 
 
 @compile_kernel
@@ -297,24 +341,20 @@ def _hold_rows(
     is_held: BoolArray,
 ) -> tuple[int, bool]:
     """Mark the rows that must wait. Return their count, and whether a source with held rows has advanced."""
-    (window_ns, lateness_ns, latest_ns, _, is_watermark), series = settings, tables.series
-    held_count, has_advanced = 0, False
-    for row in range(len(sources)):
+    (window_ns, _, latest_ns, _, is_watermark), heads = settings, tables.heads
+    held_count, has_advanced, row = 0, False, -1
+    while True:
+        row += 1
+        if not is_watermark:
+            row = _count_open_readings(heads, (sources, metrics, timestamps), row, window_ns, latest_ns)
+        if row >= len(sources):
+            return held_count, has_advanced
         source, metric, timestamp, outcome = sources[row], metrics[row], timestamps[row], 0
         if is_watermark:
-            outcome = _advance_series(tables, source, 0, series.shape[1], timestamp // window_ns, settings, limits)
+            outcome = _advance_series(tables, source, 0, heads.shape[1], timestamp // window_ns, settings, limits)
         elif source >= 0 and metric >= 0 and 0 <= timestamp <= latest_ns:  # the producer refuses any other
-            if timestamp >= series[np.uint64(source), np.uint64(metric), _START_TIME] + window_ns + lateness_ns:
-                window = (timestamp - lateness_ns) // window_ns
-                outcome = _advance_series(tables, source, metric, metric + 1, window, settings, limits)
-            offset, column = timestamp - series[np.uint64(source), np.uint64(metric), _START_TIME], _FIRST_COUNT
-            while offset >= window_ns and column < _COLUMN_COUNT:  # faster than a division
-                offset, column = offset - window_ns, column + 1
-            if outcome >= 0 and offset >= 0 and column < _COLUMN_COUNT:
-                series[np.uint64(source), np.uint64(metric), np.uint64(column)] += 1
-        is_held[row] = outcome < 0
+            outcome = _admit_reading(tables, source, metric, timestamp, settings, limits)
         if outcome < 0:
-            tables.is_held[source], held_count = True, held_count + 1
+            is_held[row], tables.is_held[source], held_count = True, True, held_count + 1
         elif outcome:
             has_advanced |= tables.is_held[source]
-    return held_count, has_advanced

@@ -104,6 +104,10 @@ class PipelineFeed:
     def release_rows(self) -> None:
         """Pass the rows that need not wait to the producer. Its failure affects no other pipeline of the topic."""
         batches = self._binding.release_rows(Instant(time.monotonic_ns(), self.pipeline.read_time_ns()))
+        sources, shard_ids = self._tracker.collect_shard_changes(self.pipeline.name)
+        if shard_ids.any():  # a pinned connector's shard has the ID 0
+            self.pipeline.producer.core.claims.bind_sources(sources, shard_ids)
+            self.pipeline.producer.schedule_advance()
         try:
             self._submit_batches(batches)
         except RidethroughError as error:

@@ -68,7 +68,7 @@ class TopicReader:
         """`shards` are all of the connector's, in the order of their indices. A pinned connector has None."""
         self._shards = shards
         if self._session is not None and shards is not None:
-            self._session.tracker.set_shards([shard.owners for shard in shards], self._peers.owner)
+            self._session.tracker.set_shards(shards, self._peers.owner)
 
     def collect_progress(self) -> dict[int, tuple[int, bool]]:
         """Return, by own shard, its count of readings so far, and whether its replay has ended."""

@@ -9,7 +9,7 @@ position that depends on them, and a receiver that has missed a report ignores t
 journal/kafka-shards.md has the reasons and the limits.
 """
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -20,6 +20,7 @@ from ridethrough.gateway.connectors.kafka.groups import PartitionGroups
 from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
 from ridethrough.model.data.result import convert_bitmap, convert_sources
+from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.transport.messages import PartitionReport, SeenSources
 
 HEARTBEAT_INTERVAL_NS = 500 * 10**6  # a report without news shows that an earlier one was lost
@@ -36,6 +37,7 @@ class _Pipeline:
     catalog_indices: IntArray = field(default_factory=NO_INDICES.copy)  # of each of the binding's sources, or -1
     own_indices: IndexArray = field(default_factory=NO_INDICES.copy)  # the inverse
     watermarks: list[tuple[int, BitMap]] = field(default_factory=list)  # for the next reports
+    shard_progress: tuple[object, int] = None, 0  # the shards and the seen count of the last `collect_shard_changes`
 
     def encode_sources(self, sources: IndexArray) -> BitMap:
         indices = self.catalog_indices[sources]
@@ -68,14 +70,16 @@ class TopicTracker:
     def __init__(self, connector: bytes = b"") -> None:
         self.progress, self.groups = PartitionProgress(), PartitionGroups()
         self.is_owned: BoolArray = np.ones(1, np.bool_)  # by shard
+        self._shard_ids = np.zeros(1, np.int64)
         self._connector, self._owner, self._generation = connector, 0, 0
         self._pipelines: dict[str, _Pipeline] = {}
         self._peers: dict[int, _Peer] = {}
         self._split_times: list[int] = []
         self._needs_replay = False
 
-    def set_shards(self, owners: Sequence[Collection[int]], owner: int) -> None:
-        """`owners` has the gateways of each shard, and `owner` is this one."""
+    def set_shards(self, shards: Sequence[ConnectorShard], owner: int) -> None:
+        """`shards` are in the order of their indices, and `owner` is this gateway."""
+        owners, self._shard_ids = [shard.owners for shard in shards], np.array([shard.id for shard in shards])
         self._owner, self.is_owned = owner, np.array([owner in gateways for gateways in owners], np.bool_)
         others = sorted({gateway for gateways in owners for gateway in gateways} - {owner})
         self._peers = {gateway: self._peers.get(gateway) or _Peer() for gateway in others}
@@ -108,6 +112,14 @@ class TopicTracker:
 
     def get_shard(self, partition: int) -> int:
         return self.groups.get_group(partition) % len(self.is_owned)
+
+    def collect_shard_changes(self, name: str) -> tuple[IndexArray, IntArray]:
+        """Return the sources whose shard may have changed since the last call, and the ID of each one's shard."""
+        pipeline, shard_ids = self._pipelines[name], self._shard_ids[self.groups.lowest % len(self._shard_ids)]
+        version, start = pipeline.shard_progress
+        pipeline.shard_progress = current = (self._generation, shard_ids.tobytes()), pipeline.binding.seen_count
+        sources, partitions = pipeline.binding.list_seen_sources(start if version == current[0] else 0)
+        return sources, shard_ids[partitions]
 
     def add_watermark(self, name: str, partition: int, timestamp_ns: int, sources: IndexArray, now_ns: int) -> None:
         pipeline = self._pipelines[name]
