@@ -45,6 +45,9 @@ ProducerCountOption = Annotated[
 GatewaysOption = Annotated[
     list[str] | None, typer.Option("--gateway", metavar="CLUSTER", help="Also start a gateway in this cluster.")
 ]
+KafkaTopicOption = Annotated[
+    str, typer.Option("--kafka", metavar="HOST:PORT/TOPIC", help="The existing topic of --ingest kafka.")
+]
 IngestOption = Annotated[IngestKind, typer.Option(help="How the load enters. All but producer need --gateway.")]
 TraceOption = Annotated[bool, typer.Option("--trace", help="Report the phases of a window and of each repair.")]
 MinCoverageOption = Annotated[float, typer.Option(min=0, max=1, help="Coverage at which a window is delivered.")]
@@ -178,6 +181,7 @@ def run_scenario_file(
     settings: SettingsOption = None,
     load: LoadOption = None,
     ingest: IngestOption = "producer",
+    kafka_topic: KafkaTopicOption = "",
     gateways: GatewaysOption = None,
     producer_count: ProducerCountOption = None,
     producer_clusters: Annotated[
@@ -209,6 +213,7 @@ def run_scenario_file(
         ),
         load=parse_assignments("--load", load, LoadProfile),
         ingest=ingest,
+        kafka_topic=kafka_topic,
         producer_count=producer_count,
         producer_copies=producer_copies,
         min_coverage=min_coverage,

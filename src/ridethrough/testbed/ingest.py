@@ -1,17 +1,35 @@
 """Connects a scenario's load generators to its gateways."""
 
-from ridethrough.model.connectors import ConnectorDocument
+import importlib.util
+import re
+
+from ridethrough.model.connectors import ConnectorDocument, KafkaConnector
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.testbed.hosting.topology import NodeKind, Topology
 from ridethrough.testbed.load.kinds import IngestKind
 from ridethrough.testbed.load.model import LoadModel
 
 
-def validate_ingest(ingest: IngestKind, gateway_count: int, producer_copies: int) -> None:
+def validate_ingest(ingest: IngestKind, gateway_count: int, producer_copies: int, kafka_topic: str = "") -> None:
+    if (ingest == "kafka") != bool(kafka_topic) or not re.fullmatch(r"([^/]+:\d+/[\w.-]+)?", kafka_topic):
+        raise InvalidInputError("--ingest kafka and --kafka HOST:PORT/TOPIC need each other; the topic must exist")
     if ingest != "producer" and not gateway_count:
         raise InvalidInputError(f"--ingest {ingest} needs at least one --gateway CLUSTER")
     if ingest != "producer" and producer_copies != 1:
         raise InvalidInputError(f"--producer-copies is {producer_copies}; with --ingest {ingest} it must be 1")
+
+
+def build_kafka_document(kafka_topic: str, pipeline_name: str) -> ConnectorDocument:
+    """`kafka_topic` is HOST:PORT/TOPIC. The format is that of `create_encoder`."""
+    broker, topic = kafka_topic.split("/")
+    connector = KafkaConnector(
+        name="readings",
+        brokers=(broker,),
+        topic=topic,
+        format="arrow" if importlib.util.find_spec("pyarrow") else "json",
+        pipelines=(pipeline_name,),
+    )
+    return ConnectorDocument(connectors=(connector,))
 
 
 def build_connectors(model: LoadModel, topology: Topology) -> ConnectorDocument:

@@ -26,7 +26,7 @@ from ridethrough.testbed.history.observation import describe_inventory, record_r
 from ridethrough.testbed.history.recorder import RecorderConfig, run_recorder
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
-from ridethrough.testbed.ingest import build_connectors, validate_ingest
+from ridethrough.testbed.ingest import build_connectors, build_kafka_document, validate_ingest
 from ridethrough.testbed.injector import Injector
 from ridethrough.testbed.load.generator import GeneratorConfig, choose_process_count, run_generator
 from ridethrough.testbed.load.kinds import IngestKind
@@ -58,6 +58,7 @@ class ScenarioOptions:
     producer_count: int | None = None  # by default from the pipeline's rate; `cluster.producer_clusters` overrides it
     producer_copies: int = 1  # redundant producers of each source
     ingest: IngestKind = "producer"  # any other kind sends through the gateways of `cluster.gateway_clusters`
+    kafka_topic: str = ""  # for the ingest `kafka`: HOST:PORT/TOPIC
     min_coverage: float = 1.0
     data_directory: Path | None = None  # keeps the logs and the store; by default temporary
     history_directory: Path | None = None  # by default inside the data directory
@@ -190,7 +191,9 @@ class ScenarioRun:
 
     def _create_cluster_options(self) -> ClusterOptions:
         options = self._options
-        validate_ingest(options.ingest, len(options.cluster.gateway_clusters), options.producer_copies)
+        validate_ingest(
+            options.ingest, len(options.cluster.gateway_clusters), options.producer_copies, options.kafka_topic
+        )
         share_count = choose_process_count(self._pipeline) if options.producer_count is None else options.producer_count
         clusters = options.cluster.producer_clusters or (None,) * share_count * options.producer_copies
         if options.producer_copies < 1 or len(clusters) % options.producer_copies:
@@ -224,6 +227,8 @@ class ScenarioRun:
                 raise
             # The other hosts have seen the commit and will run the scenario, so this host must record it.
             self._options.report_progress(f"{error}; continuing, because the deployment was committed")
+        if kafka_topic := self._options.kafka_topic:
+            await client.admin.apply_connectors(build_kafka_document(kafka_topic, self._pipeline.name))
         if self._options.ingest == "c37118":
             model = LoadModel(PipelineIndex(self._pipeline), self._profile)
             await client.admin.apply_connectors(build_connectors(model, self.cluster.topology))
@@ -263,6 +268,7 @@ class ScenarioRun:
                 producer_id=node.name,
                 gateway_urls=tuple(map(self.cluster.get_gateway_url, range(len(options.cluster.gateway_clusters)))),
                 device_address=self.cluster.topology.get_address(node, "devices"),
+                kafka_topic=options.kafka_topic,
             )
             await self.cluster.launch_node(node, run_generator, generator_config)
         if self._fleet is None:

@@ -42,6 +42,7 @@ class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     producer_id: str | None = None  # for `producer`: equal after a restart
     gateway_urls: tuple[str, ...] = ()  # for `http` and `redundant-http`
     device_address: str = ""  # for `c37118`: the HOST:PORT to listen on
+    kafka_topic: str = ""  # for `kafka`: HOST:PORT/TOPIC
 
 
 class LoadTotals(msgspec.Struct):
@@ -92,6 +93,11 @@ async def _open_senders(
         devices = plan_concentrators(model, config.share_index, config.share_count)
         await stack.enter_async_context(serve_concentrators(model, devices, config.device_address))
         return [ConcentratorSender([item for item in devices if item.group_index == key]) for key in range(len(groups))]
+    if config.ingest == "kafka":
+        from ridethrough.testbed.load.kafka_sender import open_kafka_senders
+
+        (broker, topic), share = config.kafka_topic.split("/"), (config.share_index, config.share_count)
+        return await stack.enter_async_context(open_kafka_senders(broker, topic, share, pipeline, groups))
     client = await stack.enter_async_context(ridethrough.connect(config.client))
     context = client.producer(pipeline.name, redundant=config.is_redundant, id=config.producer_id)
     producer = await stack.enter_async_context(context)
@@ -116,9 +122,8 @@ async def _generate_load(
             if writer and config.share_index == 0:
                 writer.append(definition)
             start_time, duration = read_true_time(), math.inf if config.duration_s is None else config.duration_s
-            sender = ShareSender(
-                model, senders, writer, totals, start_time, start_time + duration, config.ingest in _BALANCED_KINDS
-            )
+            is_acknowledged = config.ingest in (*_BALANCED_KINDS, "kafka")
+            sender = ShareSender(model, senders, writer, totals, start_time, start_time + duration, is_acknowledged)
             if writer:
                 share = config.share_index, config.share_count
                 writer.append(

@@ -5,4 +5,4 @@ from typing import Literal
 SignalKind = Literal["white", "autocorrelated", "trending", "quantized", "cross-correlated"]
 # `http` posts each request to one gateway, and `redundant-http` to all of them. `haproxy` is like `http`, with
 # that load balancer between each generator and the gateways.
-IngestKind = Literal["producer", "http", "haproxy", "redundant-http", "c37118"]
+IngestKind = Literal["producer", "http", "haproxy", "redundant-http", "c37118", "kafka"]
