@@ -36,7 +36,6 @@ HOLD_TIMEOUT = 2.0  # seconds for which a frame may wait for an epoch or a lease
 LEASE_GRACE_PERIOD = 0.5  # seconds for which requests wait for a lease that a stall has let expire
 BACKLOG_END = 0  # the `sequence` of an empty frame that follows the operations that waited for an epoch
 CLAIM_POLL_INTERVAL = 0.005
-CLOCK_SEAL_INTERVAL = 0.005  # between the checks for windows that the producer's timer has sealed
 
 
 class PipelineForwarder:
@@ -119,16 +118,16 @@ class PipelineForwarder:
                 self.primary.apply_operation(operation, reply, now)
         self.primary.send_frames(self._find_link)
         self.primary.collect_commits(now.monotonic)
-        next_time = self.dispatcher.expire_requests(now.monotonic)
+        next_time, schedule = self.dispatcher.expire_requests(now.monotonic), self._producer.core.schedule
         if self._incoming.timeout_time > now.monotonic:  # otherwise it waits for the lease
             next_time = min(next_time, self._incoming.timeout_time)
         if self._incoming.has_operations and not self._membership.is_enabled:
             next_time = min(next_time, now.monotonic + CLAIM_POLL_INTERVAL)
         if self.map.peers and self._membership.is_enabled:
-            seal_delay = max(self._producer.sealer.clock_seal_time - now.wall, CLOCK_SEAL_INTERVAL)
+            # The producer's timer seals by the timestamps that were ahead of the clock.
+            seal_delay = max(self._producer.sealer.clock_seal_time - now.wall, schedule.batching_delay)
             next_time = min(next_time, now.monotonic + seal_delay)
-        graph = self.map.view.graph
-        expiry_ns = graph.find_first_open_window(now.wall) * graph.window_ms * 10**6
+        expiry_ns = schedule.find_first_open_window(now.wall) * schedule.window_ms * 10**6
         self.primary.log.remove_expired(expiry_ns)
         self.backup.log.remove_expired(expiry_ns)
         return next_time
@@ -188,7 +187,8 @@ class PipelineForwarder:
             self._take_over_sources(is_gained & shard_map.is_forwarded, now)
             backup.log.remove_sources(is_gained)
             if previous is not None and previous.shards != shard_map.shards and self._membership.is_enabled:
-                self._incoming.wait_for_backlogs(shard_map.epoch_number, len(shard_map.peers), now.monotonic)
+                timeout_time = now.monotonic + self._producer.core.schedule.short_wait
+                self._incoming.wait_for_backlogs(shard_map.epoch_number, len(shard_map.peers), timeout_time)
         self._has_new_primaries |= previous is None or previous.shards != shard_map.shards
         backup.synced_epochs[shard_map.is_primary] = shard_map.epoch_number
         self._producer.record_map(shard_map)

@@ -88,6 +88,7 @@ class Primary:
         self._sessions: dict[int, _Session] = {}  # by route label
         self._commits: deque[_Commit] = deque()
         self._logged_error = ""
+        self._compared_version = -1  # the `fence_version` of the producer that the sent fences reflect
         self._confirmed_times = NO_INDICES  # a backup knows that the windows before this time are closed
         self._backup_gaps = NO_INDICES  # bind only a backup, which lacks the producer's record of refused readings
         self._unlogged_ends = NO_INDICES  # the log may lack accepted readings before this time
@@ -117,7 +118,7 @@ class Primary:
                     session.sources, session.copies_log = sources, not has_lost_peer
                     session.restart()
                 is_replicated[sources] = True
-        is_tracked = is_replicated & shard_map.is_forwarded
+        is_tracked, self._compared_version = is_replicated & shard_map.is_forwarded, -1
         for sent in (self._sent_closed_times, self._sent_gaps):
             sent[:] = np.where(is_tracked, np.where(sent == NEVER, 0, sent), NEVER)
         is_open = ~shard_map.is_forwarded | (shard_map.is_primary & ~is_replicated)
@@ -168,11 +169,14 @@ class Primary:
         self._commits.append(_Commit(operation, outcomes, reply, now.monotonic + MAX_REQUEST_TIMEOUT, labels))
 
     def record_backup_gap(self, until_ns: IntArray | int, sources: IndexArray) -> None:
-        np.maximum.at(self._backup_gaps, sources, until_ns)
+        if len(sources):
+            np.maximum.at(self._backup_gaps, sources, until_ns)
+            self._compared_version = -1
 
     def send_frames(self, find_link: Callable[[int], Link | None]) -> None:
         changed = NO_INDICES
-        if self._sessions:
+        if self._sessions and self._compared_version != self._producer.sealer.fence_version:
+            self._compared_version = self._producer.sealer.fence_version
             gaps = np.maximum(self._producer.sealer.gap_ends, self._backup_gaps)
             changed = (
                 (self._producer.sealer.sealed_until > self._sent_closed_times) | (gaps > self._sent_gaps)

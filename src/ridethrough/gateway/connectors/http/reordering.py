@@ -16,8 +16,6 @@ from ridethrough.transport.node import Link
 
 Reply = Callable[[OutcomeArray | None], None]  # None refuses the operation, which may have been applied nevertheless
 
-BACKLOG_TIMEOUT = 0.1  # seconds; a gateway may have failed too, or lag
-
 
 def _find_typical_time(operation: Operation) -> float:
     return float(np.median(operation.timestamps)) if len(operation.timestamps) else operation.watermark_ns
@@ -30,8 +28,9 @@ class ReorderBuffer:
         self._epoch_number = self._peer_count = 0
         self._finished_peers: set[Link] = set()
 
-    def wait_for_backlogs(self, epoch_number: int, peer_count: int, now: float) -> None:
-        self.timeout_time = now + BACKLOG_TIMEOUT
+    def wait_for_backlogs(self, epoch_number: int, peer_count: int, timeout_time: float) -> None:
+        """A gateway may have failed too, or lag, so the wait ends at `timeout_time`."""
+        self.timeout_time = timeout_time
         self._epoch_number, self._peer_count, self._finished_peers = epoch_number, peer_count, set()
 
     def record_backlog_end(self, peer: Link, epoch_number: int) -> None:
