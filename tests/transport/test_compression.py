@@ -86,7 +86,7 @@ def test_a_message_larger_than_the_retained_base_is_expanded_whole():
         assert receiver.expand_message(sender.compress_message(message)) == ENCODER.encode(message)
 
 
-@pytest.mark.parametrize("row_count", [1000, 1001, 5003])
+@pytest.mark.parametrize("row_count", [2000, 2001, 5003])
 def test_rows_and_raw_readings_are_compressed_by_column_between_records(row_count):
     sender, receiver, values = LinkCodec(), LinkCodec(), np.random.default_rng(0).normal(60, 0.02, row_count)
     raw = np.stack([values, np.arange(row_count) % 50 * 2e7], axis=1).tobytes()

@@ -52,6 +52,8 @@ SHARED_DEFAULTS = {
     "workers_per_cluster": 3,
     "placers": 5,
     "load_hosts": 1,
+    "window_ms": 1000,
+    "deadline_ms": 1000,
 }
 
 
@@ -83,11 +85,15 @@ def run_in_namespaces(arguments: argparse.Namespace) -> None:
 def summarize_results(report: ScenarioReport, start_time: float, arguments: argparse.Namespace) -> dict:
     heal_time = start_time + arguments.fault_seconds
     end_time = heal_time + arguments.heal_seconds
-    points = [point for point in report.series if start_time < point.window_end_ms / 1000 + 1 <= end_time]
+    points = [
+        point
+        for point in report.series
+        if start_time < (point.window_end_ms + arguments.deadline_ms) / 1000 <= end_time
+    ]
     latencies = [point.latency_ms or math.inf for point in points if point.window_end_ms / 1000 < heal_time]
     return {
         "window_count": len(points),
-        "lost_coverage_seconds": round(sum(point.lost_coverage for point in points), 4),
+        "lost_coverage_seconds": round(sum(point.lost_coverage for point in points) * arguments.window_ms / 1000, 4),
         "median_latency_ms": round(statistics.median(latencies), 0),
         "max_latency_ms": round(max(latencies), 0),
         "epochs": [epoch.cause[:60] for epoch in report.epochs if start_time < epoch.observed_ms / 1000 <= end_time],

@@ -52,6 +52,8 @@ class HostRun:
             operator_count=arguments.operators,
             cluster_count=arguments.clusters,
         )
+        lengths = {"window_ms": arguments.window_ms, "deadline_ms": arguments.deadline_ms}
+        self._pipeline = msgspec.structs.replace(self._pipeline, **lengths)
         self._network = HostNetwork(self._addresses[self._index])
         self._epochs: list[Epoch] = []
 

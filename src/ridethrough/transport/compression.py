@@ -18,9 +18,10 @@ from ridethrough.transport.node import ProtocolError
 
 MIN_COMPRESSED_BYTES = 4096  # of source means
 MIN_COMPRESSED_INPUT_BYTES = 64 << 10  # of an input that goes to a standby; a leaf's is usually smaller
-MIN_COMPRESSED_ROW_BYTES = 14_000  # fewer fit TCP's initial window, so compression would save no round trip
+MIN_COMPRESSED_ROW_BYTES = 32 << 10  # below this, compression costs more CPU time than the rest of the frame's path
 MAX_BASE_BYTES = 1 << 20
 COLUMN_COUNT = 16  # the bytes of a raw reading, and of two words of a row
+COMPRESSIBLE_MESSAGES = frozenset({RecordFrame, RowFrame, Partials, StateRecords})
 
 
 class _Contexts(threading.local):

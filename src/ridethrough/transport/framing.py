@@ -2,6 +2,7 @@
 
 import logging
 import operator
+import struct
 from collections.abc import Iterator
 from functools import cache, reduce
 
@@ -15,6 +16,7 @@ from ridethrough.transport.node import ProtocolError
 logger = logging.getLogger(__name__)
 
 HEADER_BYTES = 4
+_HEADER = struct.Struct("<I")
 MAX_HELLO_BYTES = 4096
 MAX_FRAME_BYTES = 64 << 20
 
@@ -36,7 +38,7 @@ def append_frame(buffer: bytearray, message: Message) -> None:
         del buffer[start:]
         logger.error("dropped a %s message of %d bytes; the limit is %d", type(message).__name__, size, MAX_FRAME_BYTES)
     else:
-        buffer[start : start + HEADER_BYTES] = size.to_bytes(HEADER_BYTES, "little")
+        _HEADER.pack_into(buffer, start, size)
 
 
 class FrameReader:
@@ -59,18 +61,18 @@ class FrameReader:
                 return
             data = b"".join(self._chunks)
             self._chunks.clear()
-        view = memoryview(data)
-        while view:
-            size = int.from_bytes(view[:HEADER_BYTES], "little") if len(view) >= HEADER_BYTES else 0
+        view, start, byte_count = memoryview(data), 0, len(data)
+        while start < byte_count:
+            size = _HEADER.unpack_from(data, start)[0] if start + HEADER_BYTES <= byte_count else 0
             if size > self.max_bytes:
                 raise ProtocolError(f"a frame of {size} bytes exceeds the limit of {self.max_bytes}")
-            end = HEADER_BYTES + size
-            if len(view) < end:
-                self._chunks.append(bytes(view))
-                self._buffered_bytes, self._required_bytes = len(view), end
+            end = start + HEADER_BYTES + size
+            if end > byte_count:
+                self._chunks.append(data[start:])
+                self._buffered_bytes, self._required_bytes = byte_count - start, end - start
                 return
-            yield self.decode_message(view[HEADER_BYTES:end])
-            view = view[end:]
+            yield self.decode_message(view[start + HEADER_BYTES : end])
+            start = end
 
     def decode_message(self, data: bytes | memoryview) -> Message:
         try:

@@ -22,10 +22,11 @@ from ridethrough.model.reports.status import CertificateExpiry
 from ridethrough.process.resolver import resolve_host
 from ridethrough.transport import framing
 from ridethrough.transport.clock import FleetClock, SynchronizedNode
-from ridethrough.transport.compression import LinkCodec
+from ridethrough.transport.compression import COMPRESSIBLE_MESSAGES, LinkCodec
 from ridethrough.transport.keychain import RETIRED_TOKEN_REASON, Keychain, get_token_digest
 from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
 from ridethrough.transport.messages import (
+    PERMITTED_MESSAGES,
     SELF_IDENTIFYING_MESSAGES,
     Compressed,
     DataMessage,
@@ -50,6 +51,7 @@ logger = logging.getLogger(__name__)
 
 # A write costs little beside this many bytes, and their receiver can start before the next message is encoded.
 EARLY_FLUSH_BYTES = 4096
+MIN_IDLE_SECONDS = 0.001  # after which input probably arrives alone, so that waiting for more would only cost time
 LATE_TIMER_DELAY = 0.005  # after a longer stall, input is read before any timeout expires
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
 MAX_BURST_BYTES, MAX_BURST_SECONDS = 8 * MAX_QUEUED_BYTES, 3.0  # one window's payloads may briefly exceed that limit
@@ -65,10 +67,14 @@ KEEPALIVE_IDLE_S = 3
 ACCEPTED_KEEPALIVE_IDLE_S = 30  # only the connecting end has to notice a lost link quickly, because it reconnects
 # `tcpi_unacked`, `tcpi_last_ack_recv` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`
 _TCP_INFO = struct.Struct("=24xI28xI84xI")
+_SELF_IDENTIFYING_MESSAGES = frozenset(
+    kind for kinds in PERMITTED_MESSAGES.values() for kind in kinds if issubclass(kind, SELF_IDENTIFYING_MESSAGES)
+)
+_INSPECTED_MESSAGES = _SELF_IDENTIFYING_MESSAGES | {Compressed, EpochUpdate, GatewayHeartbeat, Refusal, Hello, Grant}
 
 
 def read_clock() -> Instant:
-    return Instant(time.monotonic(), time.time())
+    return tuple.__new__(Instant, (time.monotonic(), time.time()))  # without the Python frame of `Instant.__new__`
 
 
 def _configure_socket(connection: socket.socket, keepalive_idle_s: int) -> None:
@@ -131,6 +137,7 @@ class TcpLink(asyncio.Protocol):
         self.is_closed = False
         self._output = bytearray()
         self._is_writing_paused = False
+        self._is_backlogged = False  # whether `flush` must check the queue's limits
         self._unwritten_bytes = 0  # that the last `flush` left in `_output`
         self._overflow_time = math.inf  # since which over MAX_QUEUED_BYTES are queued
         self._codec = LinkCodec()
@@ -150,7 +157,8 @@ class TcpLink(asyncio.Protocol):
         if not self.is_closed:
             if type(message) is EpochUpdate:
                 message = replace(message, signature=self.network.keychain.sign_epoch(message))
-            encoded = self._codec.compress_message(message) if self._is_compressing else message
+            is_compressible = self._is_compressing and type(message) in COMPRESSIBLE_MESSAGES
+            encoded = self._codec.compress_message(message) if is_compressible else message
             framing.append_frame(self._output, encoded)
             self.network.schedule_flush(self)
             # An `AcknowledgementRequest` may follow a data message.
@@ -180,6 +188,11 @@ class TcpLink(asyncio.Protocol):
         transport = self.transport
         if transport is None or transport.is_closing():
             return
+        if 0 < len(self._output) <= MAX_WRITE_BYTES and not (self._is_backlogged or self.is_closed):  # the usual case
+            output, self._output = self._output, bytearray()
+            self.network.byte_count += len(output)
+            transport.write(output)
+            return
         if self._check_overflow(transport.get_write_buffer_size() + self._unwritten_bytes):
             logger.warning("closed a link whose peer does not read", extra={"address": self.address})
             transport.abort()
@@ -193,11 +206,12 @@ class TcpLink(asyncio.Protocol):
             self.network.byte_count += len(output)
             transport.write(output)
         self._unwritten_bytes = len(self._output)
+        self._is_backlogged = self._is_writing_paused or self._overflow_time < math.inf
         if self.is_closed and not self._output:
             transport.close()
 
     def pause_writing(self) -> None:
-        self._is_writing_paused = True
+        self._is_writing_paused = self._is_backlogged = True
 
     def resume_writing(self) -> None:
         self._is_writing_paused = False
@@ -212,25 +226,17 @@ class TcpLink(asyncio.Protocol):
         self.flush()
 
     def data_received(self, data: bytes) -> None:
-        now = read_clock()
-        self.network.byte_count += len(data)
+        now, network = read_clock(), self.network
+        network.byte_count += len(data)
+        is_wake_up = network.start_input(now.monotonic)
         try:
             for message in self._reader.read_messages(data):
                 if self.is_closed:
                     break
-                if type(message) is Hello:
-                    self._authenticate(message)
-                    continue
-                if type(message) is Grant:
-                    self.network.accept_grant(self, message)
-                    continue
-                if type(message) is Refusal:
-                    logger.warning("%s refused the link: %s", self.address, message.reason)
-                    self.network.keychain.record_refusal(self.address, message.reason)
-                elif type(message) is Compressed:
-                    message = self._reader.decode_message(self._codec.expand_message(message))
-                self._verify_origin(message)
-                self.deliver_message(message, now)
+                if type(message) not in _INSPECTED_MESSAGES:
+                    self.deliver_message(message, now)
+                elif (inspected := self._inspect_message(message)) is not None:
+                    self.deliver_message(inspected, now)
         except ProtocolError as error:
             self._refuse_peer(str(error))
         except NodeFailure as error:
@@ -238,7 +244,9 @@ class TcpLink(asyncio.Protocol):
         except Exception:
             logger.exception("closed a link whose message could not be handled")
             self._report_close()
-        self.network.schedule_advance()
+        finally:
+            if is_wake_up:
+                network.advance_node()
 
     def deliver_message(self, message: Message, now: Instant) -> None:
         """Pass a decoded and verified message to the node."""
@@ -285,13 +293,26 @@ class TcpLink(asyncio.Protocol):
         if grant := self.network.keychain.create_grant(hello):
             self.send(grant)
 
-    def _verify_origin(self, message: Message) -> None:
-        if type(message) is EpochUpdate:
+    def _inspect_message(self, message: Message) -> Message | None:
+        """Return what the node receives for one of `_INSPECTED_MESSAGES`, once its origin is verified."""
+        if type(message) is Compressed:
+            message = self._reader.decode_message(self._codec.expand_message(message))
+        if type(message) in _SELF_IDENTIFYING_MESSAGES:
+            self._verify_incarnation(message.incarnation)  # type: ignore[attr-defined]
+        elif type(message) is EpochUpdate:
             self.network.keychain.verify_epoch(message, self.address)
-        elif isinstance(message, SELF_IDENTIFYING_MESSAGES):
-            self._verify_incarnation(message.incarnation)
         elif type(message) is GatewayHeartbeat:
             self._verify_incarnation(message.member.incarnation)
+        elif type(message) is Refusal:
+            logger.warning("%s refused the link: %s", self.address, message.reason)
+            self.network.keychain.record_refusal(self.address, message.reason)
+        elif type(message) is Hello:
+            self._authenticate(message)
+            return None
+        elif type(message) is Grant:
+            self.network.accept_grant(self, message)
+            return None
+        return message
 
     def _verify_incarnation(self, incarnation: int) -> None:
         if self.address is None and incarnation != self._peer_incarnation:
@@ -327,6 +348,7 @@ class TcpNetwork:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._release_time = -math.inf
+        self._idle_time = math.inf  # from which input may call `advance_node` directly
         for placer in config.placers:
             check_encryption(config, split_address(placer.address)[0])
 
@@ -404,13 +426,26 @@ class TcpNetwork:
 
     def schedule_flush(self, link: TcpLink) -> None:
         self._unflushed[link] = None
-        self.schedule_advance()
+        if not self._is_advance_scheduled:
+            self.schedule_advance()
 
     def schedule_advance(self) -> None:
         """Call `Node.advance` once after the events of this loop iteration."""
         if self._is_running and not self._is_advance_scheduled:
             self._is_advance_scheduled = True
-            self.loop.call_soon(self._advance_node)
+            self.loop.call_soon(self.advance_node)
+
+    def start_input(self, now: float) -> bool:
+        """Return True if the caller must call `advance_node` after its input. Otherwise that call is scheduled.
+
+        This saves an idle process an iteration of the event loop. A busy one, or one whose timer is due, first reads
+        all of its links.
+        """
+        if self._is_advance_scheduled or not self._idle_time < now < self._timer_deadline:
+            self.schedule_advance()
+            return False
+        self._is_advance_scheduled = True
+        return True
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = self.loop.create_task(coroutine)
@@ -445,14 +480,14 @@ class TcpNetwork:
             self.schedule_advance()
         else:  # this saves an iteration of the event loop
             self._is_advance_scheduled = True
-            self._advance_node()
+            self.advance_node()
 
     def flush_links(self) -> None:
         links, self._unflushed = self._unflushed, {}
         for link in links:
             link.flush()
 
-    def _advance_node(self) -> None:
+    def advance_node(self) -> None:
         if not self._is_running:
             return
         try:
@@ -461,11 +496,14 @@ class TcpNetwork:
             self.fail_node(error)
             return
         self._is_advance_scheduled = False
-        self.flush_links()
+        if self._unflushed:
+            self.flush_links()
+        now = time.monotonic()
+        self._idle_time = now + MIN_IDLE_SECONDS
         if deadline != self._timer_deadline:  # a later one too: a needless wake-up costs more than a new timer
             if self._timer is not None:
                 self._timer.cancel()
             self._timer, self._timer_deadline = None, deadline
         if self._timer is None and deadline < math.inf:
             # The event loop rounds to milliseconds, so an unpadded timer can fire before `deadline`.
-            self._timer = self.loop.call_later(max(deadline - time.monotonic(), 0) + 0.001, self._handle_timer)
+            self._timer = self.loop.call_later(max(deadline - now, 0) + 0.001, self._handle_timer)

@@ -77,7 +77,7 @@ class PartitionableLink(TcpLink):
         return super().measure_progress_age()
 
     def flush(self) -> None:
-        if not self._is_cut(self.node_id, self._peer_id):
+        if not (self.table.has_partitions() and self._is_cut(self.node_id, self._peer_id)):
             super().flush()
         elif self.transport is not None and (self._output or self.is_closed):
             self._schedule_poll()
@@ -90,7 +90,7 @@ class PartitionableLink(TcpLink):
             self._preamble = None
             if data.startswith(_PREAMBLE_MARKER):
                 self._peer_id, data = _PREAMBLE.unpack_from(data)[1], data[_PREAMBLE.size :]
-        if self._held_input or self._is_cut(self._peer_id, self.node_id):
+        if self._held_input or (self.table.has_partitions() and self._is_cut(self._peer_id, self.node_id)):
             self._held_input.append(data)
             self._schedule_poll()
         else:
