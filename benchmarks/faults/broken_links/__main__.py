@@ -39,7 +39,9 @@ POWER_DOMAIN_COUNT = 5
 COMPILE_PROGRAM = """
 from ridethrough.client.producer import api
 from ridethrough.placer.planning import kernel_loading
+from ridethrough.worker import server
 api.load_kernels()
+server.load_kernels()
 kernel_loading.load_kernels()
 """
 SHARED_DEFAULTS = {

@@ -65,6 +65,12 @@ MAX_RELEASE_DELAY = 3.0
 UNACKNOWLEDGED_TIMEOUT_MS = 3000
 KEEPALIVE_IDLE_S = 3
 ACCEPTED_KEEPALIVE_IDLE_S = 30  # only the connecting end has to notice a lost link quickly, because it reconnects
+# TCP repeats the last packet of a burst only after its minimum retransmission timeout of 200 ms, which exceeds a short
+# deadline. Linux 6.15 lets a socket lower it. A link then also counts as idle between windows, which resets its
+# congestion window. So one that writes more than the initial window returns to the default. See journal/delivery.md.
+SHORT_RETRANSMISSION_US, DEFAULT_RETRANSMISSION_US = 20_000, 200_000
+INITIAL_WINDOW_BYTES = 14_000
+_TCP_RTO_MIN_US = 45
 # `tcpi_unacked`, `tcpi_last_ack_recv` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`
 _TCP_INFO = struct.Struct("=24xI28xI84xI")
 _SELF_IDENTIFYING_MESSAGES = frozenset(
@@ -84,6 +90,12 @@ def _configure_socket(connection: socket.socket, keepalive_idle_s: int) -> None:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, keepalive_idle_s)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)
+
+
+def _set_min_retransmission_timeout(transport: asyncio.BaseTransport, microseconds: int) -> None:
+    if sys.platform == "linux" and (connection := transport.get_extra_info("socket")) is not None:
+        with contextlib.suppress(OSError):  # an earlier kernel
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, microseconds)
 
 
 async def _connect_address(loop: asyncio.AbstractEventLoop, connection: socket.socket, address: Any) -> None:
@@ -138,6 +150,7 @@ class TcpLink(asyncio.Protocol):
         self._output = bytearray()
         self._is_writing_paused = False
         self._is_backlogged = False  # whether `flush` must check the queue's limits
+        self._usual_bytes = INITIAL_WINDOW_BYTES  # of one write
         self._unwritten_bytes = 0  # that the last `flush` left in `_output`
         self._overflow_time = math.inf  # since which over MAX_QUEUED_BYTES are queued
         self._codec = LinkCodec()
@@ -188,11 +201,14 @@ class TcpLink(asyncio.Protocol):
         transport = self.transport
         if transport is None or transport.is_closing():
             return
-        if 0 < len(self._output) <= MAX_WRITE_BYTES and not (self._is_backlogged or self.is_closed):  # the usual case
+        if 0 < len(self._output) <= self._usual_bytes and not (self._is_backlogged or self.is_closed):  # the usual case
             output, self._output = self._output, bytearray()
             self.network.byte_count += len(output)
             transport.write(output)
             return
+        if len(self._output) > self._usual_bytes == INITIAL_WINDOW_BYTES:
+            self._usual_bytes = MAX_WRITE_BYTES
+            _set_min_retransmission_timeout(transport, DEFAULT_RETRANSMISSION_US)
         if self._check_overflow(transport.get_write_buffer_size() + self._unwritten_bytes):
             logger.warning("closed a link whose peer does not read", extra={"address": self.address})
             transport.abort()
@@ -223,6 +239,7 @@ class TcpLink(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self.network.links.add(self)
+        _set_min_retransmission_timeout(transport, SHORT_RETRANSMISSION_US)
         self.flush()
 
     def data_received(self, data: bytes) -> None:
