@@ -149,8 +149,12 @@ def draw_fast_schedule(seed, is_long=False):
     window_ms, deadline_ms = generator.choice(((20, 100), (50, 100), (100, 100), (100, 250), (100, 250), (100, 400)))
     # A result crosses four links, each of which takes up to 0.75 round trips.
     round_trip = generator.choice([item for item in (0.001, 0.01, 0.02, 0.04, 0.075) if item <= deadline_ms / 5000])
+    schedule = draw_schedule(seed, is_long)
+    # A `Sender` waits for each window's answers, with retries, so it cannot follow a shorter window.
+    fits_sender = window_ms >= 100 and deadline_ms >= 250 and round_trip <= 0.01
     return replace(
-        draw_schedule(seed, is_long),
+        schedule,
+        producer_mode=schedule.producer_mode if fits_sender else generator.choice(("single", "split", "redundant")),
         window_ms=window_ms,
         deadline_ms=deadline_ms,
         latency=round_trip / 2,
