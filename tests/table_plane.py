@@ -121,10 +121,12 @@ class TablePlane:
     def collect_emissions(self):
         self.next_time = math.inf
         for address, worker in self.workers.items():
-            frames, host_inputs, next_time = worker.collect_emission(self.now)
+            worker.expire_windows(self.now)
+            is_due = self.now.monotonic >= worker.emission_time
+            frames, host_inputs = worker.collect_emission(self.now) if is_due else ([], [])
             self.queue += [frame[:2] for frame in frames]
             self.host_inputs += [(address, item) for item in host_inputs]
-            self.next_time = min(self.next_time, next_time)
+            self.next_time = min(self.next_time, worker.emission_time)
 
     def run_until(self, seconds, generator=None):
         """Deliver the frames and fire the timers. With `generator`, frames are reordered, delayed and repeated."""

@@ -123,8 +123,9 @@ def test_without_disjointness_a_reading_is_counted_twice(monkeypatch, expect_vio
             edge_words.copy(),
             edge_words & ~(table_layout.EDGE_KIND_MASK << table_layout.EDGE_KIND_SHIFT),
         )
-        merge_rows(computation, *arguments)
+        change = merge_rows(computation, *arguments)
         np.maximum(edge_words, previous, out=edge_words)
+        return change
 
     monkeypatch.setattr(Computation, "merge_rows", merge_every_copy)
     expect_violation(Promise.EXACTLY_ONCE, "count of")

@@ -183,7 +183,8 @@ def _make_table_task(
         now = Instant(window := next(windows), window)
         for frame in (replace(_FRAME_DECODER.decode(data), window=window) for data in encoded):
             (worker.accept_rows if isinstance(frame, RowFrame) else worker.accept_records)(frame, now)
-        emitted, host_inputs, _ = worker.collect_emission(now)
+        emitted, host_inputs = worker.collect_emission(now)
+        worker.expire_windows(now)
         ENCODER.encode([frame for _, frame, _ in emitted])
         return host_inputs
 

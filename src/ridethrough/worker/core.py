@@ -12,6 +12,7 @@ from ridethrough.worker.operator_host.host import OperatorHost
 from ridethrough.worker.operator_host.instance import ProcessLauncher
 
 MAX_MAINTENANCE_INTERVAL = 0.9 * messages.LINK_REPORT_INTERVAL  # it waits for the next heartbeat
+_DATA_PLANE_TYPES = frozenset({*messages.DataMessage.__subclasses__(), *messages.DeliveryMessage.__subclasses__()})
 
 
 class WorkerCore:
@@ -24,8 +25,8 @@ class WorkerCore:
         self.endpoint = self._dataflow.endpoint
         self.control = ControlPlane(identity, placer_addresses, network, self._activate_epoch, lambda: self.is_idle)
         self.feed = self.control.feed
-        # Most wake-ups only send or receive a heartbeat, with cold CPU caches. They skip the components until then.
-        self._work_time = self._maintenance_time = -math.inf
+        # A wake-up has cold CPU caches, so each call costs microseconds. It skips the components that are not due.
+        self._control_time = self._work_time = self._maintenance_time = -math.inf
 
     def leave_cluster(self) -> None:
         """Ask the placers to move this worker's operators. It keeps running them until `is_idle`."""
@@ -41,32 +42,33 @@ class WorkerCore:
         return self.operators.has_only_copy and bool(self.control.placer_links.list_links())
 
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
-        match message:
-            case messages.DeliveryMessage() | messages.DataMessage():
-                self._work_time = -math.inf
-                self._dataflow.handle_message(link, message, now)
-            case messages.Ping():
-                link.send(messages.Pong())
-            case messages.Pong():
-                self._work_time = -math.inf
-                self.operators.routes.record_answer(link)
-            case _:
-                self.control.handle_message(link, message, now)
+        if type(message) in _DATA_PLANE_TYPES:
+            self._work_time = -math.inf
+            self._dataflow.handle_message(link, message, now)
+        elif type(message) is messages.Ping:
+            link.send(messages.Pong())
+        elif type(message) is messages.Pong:
+            self._work_time = -math.inf
+            self.operators.routes.record_answer(link)
+        else:
+            self._control_time = -math.inf
+            self.control.handle_message(link, message, now)
 
     def handle_close(self, link: Link, now: Instant) -> None:
-        self._work_time = -math.inf
+        self._control_time = self._work_time = -math.inf
         self.operators.routes.handle_close(link, now.monotonic)
         self.endpoint.handle_close(link, now.monotonic)
         self.control.handle_close(link, now)
 
     def advance(self, now: Instant) -> float:
-        is_heartbeat_due = now.monotonic >= self.control.next_heartbeat_time
-        control_time = self.control.advance(now)
-        if is_heartbeat_due and (now.monotonic >= self._maintenance_time or self.operators.replicas):
-            self._run_maintenance(now)
-        if now.monotonic >= self._work_time or self.operators.replicas:  # whose processes wake this one too
+        if now.monotonic >= self._control_time:
+            is_heartbeat_due = now.monotonic >= self.control.next_heartbeat_time
+            self._control_time = self.control.advance(now)
+            if is_heartbeat_due and (now.monotonic >= self._maintenance_time or self.operators.replicas):
+                self._run_maintenance(now)
+        if now.monotonic >= self._work_time or self._dataflow.is_hosting:  # operators' processes wake this one too
             self._work_time = self._dataflow.advance(now)
-        return min(control_time, self._work_time)
+        return self._control_time if self._control_time < self._work_time else self._work_time
 
     def _run_maintenance(self, now: Instant) -> None:
         self._maintenance_time = min(self._dataflow.expire_windows(now), now.monotonic + MAX_MAINTENANCE_INTERVAL)

@@ -42,6 +42,7 @@ class Dataflow:
         self.tables = TableDataflow(incarnation)
         self._subscribers = SubscriberTable()
         self.hosted = HostedDataflow(incarnation, operators, self._subscribers, self._send_partials)
+        self.is_hosting = False  # whether it has other operators or their states; may stay True until they expire
         self._epoch = 0
         self._placement_digest = b""
         self._addresses: set[str] = set()
@@ -65,13 +66,17 @@ class Dataflow:
             self._answer_fence_request(sender, request, now)
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
+        if type(message) is RecordFrame:
+            self.tables.accept_records(message, now)
+        elif type(message) is RowFrame:
+            self.tables.accept_rows(message, now)
+        elif isinstance(message, DeliveryMessage):
+            self.endpoint.handle_message(link, message, now)
+        else:
+            self._handle_other_message(link, message, now)
+
+    def _handle_other_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
-            case RecordFrame():
-                self.tables.accept_records(message, now)
-            case RowFrame():
-                self.tables.accept_rows(message, now)
-            case DeliveryMessage():
-                self.endpoint.handle_message(link, message, now)
             case Partials():
                 self.hosted.accept_partials(message, now)
             case StateRecords():
@@ -85,16 +90,12 @@ class Dataflow:
 
     def advance(self, now: Instant) -> float:
         """Send what is ready, and return the monotonic time of the next call."""
-        frames, host_inputs, flush_time = self.tables.collect_emission(now)
-        for destination, frame, schedule in frames:
-            if isinstance(destination, str):
-                self._send_records(destination, frame, schedule, now)
-            else:
-                for subscriber in self._subscribers.list_subscribers(*destination):
-                    self._send_records(subscriber, frame, schedule, now)
-        for host_input in host_inputs:
-            self.hosted.accept_host_input(host_input, now)
-        return min(flush_time, self.hosted.advance(now), self.endpoint.advance(now.monotonic))
+        if now.monotonic >= self.tables.emission_time:
+            self._emit_records(now)
+        next_time = self.tables.emission_time
+        if self.is_hosting:
+            next_time = min(next_time, self.hosted.advance(now))
+        return min(next_time, self.endpoint.advance(now.monotonic))
 
     def expire_windows(self, now: Instant) -> float:
         """Free what has expired, and return the monotonic time at which the next epoch has drained."""
@@ -104,6 +105,7 @@ class Dataflow:
             self.tables.set_round_trip(self.endpoint.round_trip)
             self.hosted.set_round_trip(self.endpoint.round_trip)
         drain_time = min(self.tables.expire_windows(now), self.hosted.expire_windows(now))
+        self._update_hosting()
         if self._list_addresses() != self._addresses:
             self._update_destinations(now)
         return now.monotonic + drain_time - now.wall
@@ -120,7 +122,11 @@ class Dataflow:
             slot = None
         self.tables.activate_epochs([record], slot, now)
         self.hosted.activate_placement(record, slot, now)
+        self._update_hosting()
         self._update_destinations(now)
+
+    def _update_hosting(self) -> None:
+        self.is_hosting = bool(self.hosted.assignments or self._operators.replicas or self._operators.retained_states)
 
     def _list_addresses(self) -> set[str]:
         return self.tables.list_addresses() | self.hosted.list_addresses()
@@ -134,8 +140,9 @@ class Dataflow:
         if output_names := self._subscribers.record_subscription(subscriber, subscription):
             for name in sorted(output_names):
                 destination = OutputDestination(subscription.pipeline, name)
-                for _, frame, schedule in self.tables.list_output_frames(destination, now):
-                    self._send_records(subscriber, frame, schedule, now)
+                for _, frame, deadline in self.tables.list_output_frames(destination, now):
+                    expiry = now.monotonic + deadline - now.wall
+                    self.endpoint.send(subscriber, frame, now.monotonic, expiry, None, len(frame.records))
             self.hosted.resend_outputs(subscriber, subscription.pipeline, output_names, now)
 
     def _answer_fence_request(self, sender: int, request: LeafFenceRequest, now: Instant) -> None:
@@ -146,9 +153,16 @@ class Dataflow:
             reply = LeafFenceReply(request.epoch, request.schema_digest, request.sources, fences)
             self.endpoint.send(sender, reply, now.monotonic, now.monotonic + FENCE_REPLY_TIMEOUT)
 
-    def _send_records(self, destination: str | int, frame: RecordFrame, schedule: WindowSchedule, now: Instant) -> None:
-        expiry = now.monotonic + schedule.get_deadline(frame.window) - now.wall
-        self.endpoint.send(destination, frame, now.monotonic, expiry, None, len(frame.records))
+    def _emit_records(self, now: Instant) -> None:
+        frames, host_inputs = self.tables.collect_emission(now)
+        for destination, frame, deadline in frames:
+            expiry = now.monotonic + deadline - now.wall
+            for receiver in (
+                (destination,) if type(destination) is str else self._subscribers.list_subscribers(*destination)
+            ):
+                self.endpoint.send(receiver, frame, now.monotonic, expiry, None, len(frame.records))
+        for host_input in host_inputs:
+            self.hosted.accept_host_input(host_input, now)
 
     def _send_partials(
         self, destination: str | int, message: Partials, schedule: WindowSchedule, byte_count: int, now: Instant

@@ -12,7 +12,7 @@ from ridethrough.model.epoch.owners import Ownership
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.inputs import SourceWindows
 from ridethrough.transport.messages import RecordFrame, RowFrame
-from ridethrough.transport.node import ProtocolError
+from ridethrough.transport.node import Instant, ProtocolError
 from ridethrough.worker.dataflow.tables import kernels, layout
 from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
 from ridethrough.worker.dataflow.tables.owners import UNCHECKED_MASK, Permission, compile_owner_masks
@@ -39,6 +39,9 @@ class TableRunner:
         self.computations: dict[int, Computation] = {}  # by window
         self.targets: list[RowTarget] = []
         self.unreplayed_windows: set[int] = set()  # whose retained rows arrived before this epoch
+        self.state_bytes = wire.WORD_BYTES * table.state_size
+        # Each record's data may start in another page.
+        self.initial_bytes = min(table.initial_state.nbytes + mmap.PAGESIZE * len(table.records), self.state_bytes)
         self.spare_states: list[IntArray] = []
         self.output = np.empty(table.output_size, np.int64)
         self.frames = np.empty((len(table.routes), 2), np.int64)
@@ -67,23 +70,31 @@ class RowTarget:
 
 
 class Computation:
-    __slots__ = ("byte_count", "change", "flush_count", "flush_time", "runner", "state", "window")
+    __slots__ = ("byte_count", "change", "deadline", "flush_count", "flush_time", "runner", "state", "window")
 
     def __init__(self, runner: TableRunner, window: int) -> None:
         self.runner, self.window, table = runner, window, runner.table
         self.state = runner.spare_states.pop() if runner.spare_states else np.empty(table.state_size, np.int64)
         self.state[: len(table.initial_state)] = table.initial_state
-        # The memory in use, by estimate: each record's data may start in another page.
-        self.byte_count = min(table.initial_state.nbytes + mmap.PAGESIZE * len(table.records), self.state.nbytes)
+        self.byte_count = runner.initial_bytes  # the memory in use, by estimate
         self.change = layout.UNCHANGED  # the highest among its nodes
         self.flush_time = math.inf  # monotonic
         self.flush_count = 0
+        self.deadline = runner.schedule.get_deadline(window)
+
+    def schedule_flush(self, now: Instant) -> float:
+        """Return the time of the next flush. One that is already scheduled stays."""
+        if not now.monotonic < self.flush_time < math.inf:
+            delay = self.runner.schedule.compute_flush_delay(self.window, now.wall, self.flush_count)
+            self.flush_time = now.monotonic + delay
+        return self.flush_time
 
     def release_state(self) -> None:
         if len(self.runner.spare_states) < MAX_SPARE_STATES:
             self.runner.spare_states.append(self.state)
 
-    def merge_rows(self, part: PipelinePart, owner_masks: IntArray, frame: RowFrame, frame_number: int) -> None:
+    def merge_rows(self, part: PipelinePart, owner_masks: IntArray, frame: RowFrame, frame_number: int) -> int:
+        """Like `merge_records`, return the highest CHANGE that the frame has caused."""
         table = self.runner.table
         change = kernels.merge_rows(
             table.nodes,
@@ -100,9 +111,9 @@ class Computation:
         )
         if change < 0:
             raise ProtocolError(f"the rows of window {frame.window} are malformed: {kernels.ERROR_MESSAGES[change]}")
-        self.change = max(self.change, change)
+        return change
 
-    def merge_records(self, frame: RecordFrame) -> None:
+    def merge_records(self, frame: RecordFrame) -> int:
         table, words = self.runner.table, _read_words(frame.records)
         if not 0 < frame.incarnation < 1 << 63:
             raise ProtocolError(f"incarnation {frame.incarnation} is out of range")
@@ -111,7 +122,7 @@ class Computation:
         )
         if change < 0:
             raise ProtocolError(f"the records of window {frame.window} are malformed: {kernels.ERROR_MESSAGES[change]}")
-        self.change = max(self.change, change)
+        return change
 
     def emit_records(self, min_change: int) -> list[tuple[Destination, bytes]]:
         """Compute the nodes whose change is at least `min_change`, and return the new records of each destination."""

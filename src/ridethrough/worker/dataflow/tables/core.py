@@ -55,13 +55,14 @@ class HostInput(NamedTuple):
     readings: list[SourceWindows]  # for a leaf that needs raw ones
 
 
-OutgoingFrame = tuple[str | OutputDestination, RecordFrame, WindowSchedule]
+OutgoingFrame = tuple[str | OutputDestination, RecordFrame, float]  # with the deadline, in Unix seconds
 
 
 @dataclass(slots=True)
 class _RetainedRows:
-    frames: list[RowFrame] = field(default_factory=list)
-    permissions: list[Permission] = field(default_factory=list)  # of each frame
+    deadline: float  # in Unix seconds
+    frames: list[RowFrame]
+    permissions: list[Permission]  # of each frame
     byte_count: int = 0
 
 
@@ -80,6 +81,7 @@ class TableDataflow:
     def __init__(self, incarnation: int, max_state_bytes: int = MAX_STATE_BYTES) -> None:
         self.due_frame_count = 0  # that arrived outside their window's open period
         self.evicted_window_count = 0
+        self.emission_time = math.inf  # monotonic; before it, `collect_emission` has nothing to do
         self._incarnation, self._max_state_bytes = incarnation, max_state_bytes
         self._epoch = 0
         self._placements: list[bytes] = []  # the digests of the current ones
@@ -94,7 +96,6 @@ class TableDataflow:
         self._replay_numbers = itertools.count()
         self._backlog: Backlog[RowFrame | RecordFrame] = Backlog()
         self._state_bytes = 0
-        self._expiry_time = math.inf  # in Unix seconds
 
     @property
     def is_idle(self) -> bool:
@@ -111,6 +112,7 @@ class TableDataflow:
         else:
             self._adopt_ownership(records[-1])
         self._accept_backlog(now)
+        self.emission_time = -math.inf
 
     def set_round_trip(self, round_trip: float) -> None:
         self.round_trip = round_trip
@@ -126,19 +128,15 @@ class TableDataflow:
         if (schema := self._schemas.get(frame.schema_digest)) is None:
             self._backlog.add_message(frame, now.monotonic)
             return
-        if not schema.schedule.is_window_open(frame.window, now.wall):
+        window, retained = frame.window, schema.windows.get(frame.window)
+        if now.wall >= retained.deadline if retained else not schema.schedule.is_window_open(window, now.wall):
             self.due_frame_count += 1
             return
-        permission = _UNCHECKED if frame.epoch > schema.epoch else schema.permission
-        if frame.epoch < schema.epoch and schema.ownership.fences:
-            start_ns = frame.window * schema.schedule.window_ms * 1_000_000
-            permission = Permission(schema.ownership, find_fenced_sources(schema.ownership, start_ns))
-        retained = schema.windows.get(frame.window)
+        permission = schema.permission if frame.epoch == schema.epoch else _select_permission(schema, frame)
         for target in schema.targets:
-            self._merge_rows(target, frame, permission, len(retained.frames) if retained else 0, now.wall)
+            self._merge_rows(target, frame, permission, len(retained.frames) if retained else 0, now)
         if retained is None:
-            retained = schema.windows[frame.window] = _RetainedRows()
-            self._expiry_time = min(self._expiry_time, schema.schedule.get_deadline(frame.window))
+            retained = schema.windows[window] = _RetainedRows(schema.schedule.get_deadline(window), [], [])
         size = FRAME_OVERHEAD_BYTES + len(frame.rows) + len(frame.entries) + len(frame.raw)
         retained.frames.append(frame)
         retained.permissions.append(permission)
@@ -152,14 +150,14 @@ class TableDataflow:
         if (runner := self._runners.get((frame.epoch_digest, frame.table))) is None:
             if frame.epoch > self._epoch:
                 self._backlog.add_message(frame, now.monotonic)
-        elif (computation := self._open_computation(runner, frame.window, now.wall)) is None:
+            return
+        computation = runner.computations.get(frame.window) or self._open_computation(runner, frame.window, now)
+        if computation is None or now.wall >= computation.deadline:
             self.due_frame_count += 1
-        else:
-            computation.merge_records(frame)
-            self._record_growth(computation, len(frame.records))
-            self._pending[computation] = None
-            if self._state_bytes > self._max_state_bytes:
-                self._evict_windows(now.wall)
+            return
+        self._record_change(computation, computation.merge_records(frame), len(frame.records), now)
+        if self._state_bytes > self._max_state_bytes:
+            self._evict_windows(now.wall)
 
     def describe_fences(self, schema_digest: bytes, sources: BitMap) -> tuple[Fence, ...] | None:
         """Return the end of each source's latest window with an owner's row, or None for an unknown schema."""
@@ -180,55 +178,44 @@ class TableDataflow:
     def list_output_frames(self, destination: OutputDestination, now: Instant) -> list[OutgoingFrame]:
         """Return the output's latest record of each open window, for a new subscriber."""
         return [
-            (destination, RecordFrame(self._incarnation, *runner.frame_header, window, data), runner.schedule)
+            (destination, RecordFrame(self._incarnation, *runner.frame_header, window, data), computation.deadline)
             for runner in self._runners.values()
             if (record := runner.table.output_records.get(destination)) is not None
             for window, computation in runner.computations.items()
-            if runner.schedule.is_window_open(window, now.wall) and (data := computation.read_record(record))
+            if now.wall < computation.deadline and (data := computation.read_record(record))
         ]
 
     def expire_windows(self, now: Instant) -> float:
         """Free what has expired, and return the Unix time at which the next epoch has drained."""
-        if now.wall >= self._expiry_time:
-            self._expire_windows(now.wall)
+        self._expire_windows(now.wall)
         self._backlog.remove_expired(now.monotonic)
         runners = [runner for runner in self._runners.values() if runner.last_window < math.inf]
         return min((runner.schedule.get_deadline(int(runner.last_window)) for runner in runners), default=math.inf)
 
-    def collect_emission(self, now: Instant) -> tuple[list[OutgoingFrame], list[HostInput], float]:
-        """Return what is ready, and the monotonic time of the next flush. Call this after each group of frames.
-
-        It also frees the expired windows, for which it requests no timer.
-        """
-        if now.wall >= self._expiry_time:
-            self._expire_windows(now.wall)
+    def collect_emission(self, now: Instant) -> tuple[list[OutgoingFrame], list[HostInput]]:
+        """Return what is ready. Call this after a group of frames, once `emission_time` is reached."""
         frames: list[OutgoingFrame] = []
         host_inputs, next_time, pending = [], self._run_replays(now) if self._replays else math.inf, self._pending
         for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
-            runner, window = computation.runner, computation.window
             is_flush = now.monotonic >= computation.flush_time
-            if is_flush or computation.change == layout.READY:
+            if now.wall >= computation.deadline:
+                computation.change = layout.UNCHANGED
+            elif is_flush or computation.change == layout.READY:
+                runner, window = computation.runner, computation.window
                 for destination, data in computation.emit_records(layout.CHANGED if is_flush else layout.READY):
-                    if isinstance(destination, HostDestination):
+                    if type(destination) is HostDestination:
                         host_inputs += self._decode_host_inputs(computation, destination.deployment, data)
                     else:
-                        frames.append(
-                            (
-                                destination,
-                                RecordFrame(self._incarnation, *runner.frame_header, window, data),
-                                runner.schedule,
-                            )
-                        )
+                        frame = RecordFrame(self._incarnation, *runner.frame_header, window, data)
+                        frames.append((destination, frame, computation.deadline))  # type: ignore[arg-type]
                 computation.flush_count += is_flush
             if computation.change == layout.UNCHANGED:
                 computation.flush_time = math.inf
                 del pending[computation]
-                continue
-            if computation.flush_time == math.inf:
-                delay = runner.schedule.compute_flush_delay(window, now.wall, computation.flush_count)
-                computation.flush_time = now.monotonic + delay
-            next_time = min(next_time, computation.flush_time)
-        return frames, host_inputs, next_time
+            else:
+                next_time = min(next_time, computation.schedule_flush(now))
+        self.emission_time = next_time
+        return frames, host_inputs
 
     def _replace_tables(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
         for runner in self._runners.values():
@@ -267,7 +254,10 @@ class TableDataflow:
             schema = self._schemas.setdefault(graph.schema_digest, _Schema(schedule, row_width, ownership))
             schema.epoch, schema.permission = self._epoch, Permission(ownership)
             schedules = [schedule, *(target.runner.schedule for target in schema.targets)]
-            schema.schedule, schema.ownership = max(schedules, key=lambda item: item.deadline_ms), ownership
+            previous, schema.ownership = schema.schedule, ownership
+            schema.schedule = max(schedules, key=lambda item: item.deadline_ms)
+            for window, retained in schema.windows.items() if schema.schedule != previous else ():
+                retained.deadline = schema.schedule.get_deadline(window)
             self._current_schemas.add(graph.schema_digest)
 
     def _accept_backlog(self, now: Instant) -> None:
@@ -285,44 +275,48 @@ class TableDataflow:
         while self._replays and self._replays[0][0] <= now.monotonic:
             _, _, runner, window = heapq.heappop(self._replays)
             if window in runner.unreplayed_windows:
-                self._open_computation(runner, window, now.wall)
+                self._open_computation(runner, window, now)
         return self._replays[0][0] if self._replays else math.inf
 
-    def _replay_rows(self, runner: TableRunner, window: int, wall_time: float) -> None:
+    def _replay_rows(self, runner: TableRunner, window: int, now: Instant) -> None:
         for target in runner.targets:
-            retained = self._schemas[target.part.graph.schema_digest].windows.get(window) or _RetainedRows()
-            for number, (frame, permission) in enumerate(zip(retained.frames, retained.permissions, strict=True)):
+            retained = self._schemas[target.part.graph.schema_digest].windows.get(window)
+            for number, frame in enumerate(retained.frames) if retained else ():
                 try:
-                    self._merge_rows(target, frame, permission, number, wall_time)
+                    self._merge_rows(target, frame, retained.permissions[number], number, now)  # type: ignore[union-attr]
                 except ProtocolError as error:  # it arrived before any local leaf could validate it
                     logger.warning("dropped a frame", extra={"reason": str(error)})
 
     def _merge_rows(
-        self, target: RowTarget, frame: RowFrame, permission: Permission, frame_number: int, wall_time: float
+        self, target: RowTarget, frame: RowFrame, permission: Permission, frame_number: int, now: Instant
     ) -> None:
-        masks = target.find_masks(permission, frame.owner)
-        if masks is not None and (computation := self._open_computation(target.runner, frame.window, wall_time)):
-            computation.merge_rows(target.part, masks, frame, frame_number)
-            self._record_growth(computation, len(frame.rows) // 2 + len(frame.entries))
-            self._pending[computation] = None
+        if (masks := target.find_masks(permission, frame.owner)) is not None:
+            runner = target.runner
+            computation = runner.computations.get(frame.window) or self._open_computation(runner, frame.window, now)
+            if computation is not None:
+                change = computation.merge_rows(target.part, masks, frame, frame_number)
+                self._record_change(computation, change, len(frame.rows) // 2 + len(frame.entries), now)
 
-    def _open_computation(self, runner: TableRunner, window: int, wall_time: float) -> Computation | None:
-        if (computation := runner.computations.get(window)) is None:
-            if window > runner.last_window or not runner.schedule.is_window_open(window, wall_time):
-                return None
-            computation = runner.computations[window] = Computation(runner, window)
-            self._state_bytes += computation.byte_count
-            self._expiry_time = min(self._expiry_time, runner.schedule.get_deadline(window))
-            if window in runner.unreplayed_windows:
-                runner.unreplayed_windows.remove(window)
-                self._replay_rows(runner, window, wall_time)
+    def _open_computation(self, runner: TableRunner, window: int, now: Instant) -> Computation | None:
+        if window > runner.last_window or not runner.schedule.is_window_open(window, now.wall):
+            return None
+        computation = runner.computations[window] = Computation(runner, window)
+        self._state_bytes += computation.byte_count
+        if window in runner.unreplayed_windows:
+            runner.unreplayed_windows.remove(window)
+            self._replay_rows(runner, window, now)
         return computation
 
-    def _record_growth(self, computation: Computation, byte_count: int) -> None:
-        """A state has room for its largest records, but only the pages that are written use memory."""
-        growth = min(RECORD_COPY_COUNT * byte_count, computation.state.nbytes - computation.byte_count)
-        computation.byte_count += growth
-        self._state_bytes += growth
+    def _record_change(self, computation: Computation, change: int, byte_count: int, now: Instant) -> None:
+        """`change` is the highest that a merge of `byte_count` bytes has caused."""
+        if change > computation.change:
+            computation.change, self._pending[computation] = change, None
+            emission_time = -math.inf if change == layout.READY else computation.schedule_flush(now)
+            self.emission_time = min(self.emission_time, emission_time)
+        # A state has room for its largest records, but only the pages that are written use memory.
+        if computation.byte_count < computation.runner.state_bytes:
+            computation.byte_count += RECORD_COPY_COUNT * byte_count
+            self._state_bytes += RECORD_COPY_COUNT * byte_count
 
     def _decode_host_inputs(self, computation: Computation, deployment: Deployment, data: bytes) -> list[HostInput]:
         record, key = computation.runner.table.record, (computation.runner, deployment.name)
@@ -352,7 +346,7 @@ class TableDataflow:
             self._close_computation(target.runner, window)
 
     def _expire_windows(self, wall_time: float) -> None:
-        expiry_time, has_drained = math.inf, False
+        has_drained = False
         for key, runner in list(self._runners.items()):
             first_window = runner.schedule.find_first_open_window(wall_time)
             for window in [item for item in runner.computations if not first_window <= item <= runner.last_window]:
@@ -361,8 +355,6 @@ class TableDataflow:
                 del self._runners[key]
                 runner.targets.clear()  # a reference cycle would keep its buffers until the next full collection
                 has_drained = True
-            elif (window := min([runner.last_window, *runner.computations])) < math.inf:  # type: ignore[assignment]
-                expiry_time = min(expiry_time, runner.schedule.get_deadline(window))
         if has_drained:
             running = set(self._runners.values())
             self._commits = [[runner for runner in commit if runner in running] for commit in self._commits]
@@ -374,11 +366,8 @@ class TableDataflow:
             first_window = schema.schedule.find_first_open_window(wall_time)
             for window in [item for item in schema.windows if item < first_window or not is_used]:
                 self._drop_rows(schema, window)
-            if schema.windows:
-                expiry_time = min(expiry_time, schema.schedule.get_deadline(min(schema.windows)))
-            elif not is_used:
+            if not is_used:
                 del self._schemas[digest]
-        self._expiry_time = expiry_time
 
     def _evict_windows(self, wall_time: float) -> None:
         self._expire_windows(wall_time)
@@ -398,7 +387,13 @@ class TableDataflow:
                 self._close_computation(holder, window)
 
 
+def _select_permission(schema: _Schema, frame: RowFrame) -> Permission:
+    if frame.epoch > schema.epoch:
+        return _UNCHECKED
+    start_ns = frame.window * schema.schedule.window_ms * 1_000_000
+    return Permission(schema.ownership, find_fenced_sources(schema.ownership, start_ns))
+
+
 def _rank_computation(computation: Computation) -> tuple[bool, float]:
     """The most valuable computation has the lowest rank."""
-    runner = computation.runner
-    return runner.last_window < math.inf, runner.schedule.get_deadline(computation.window)
+    return computation.runner.last_window < math.inf, computation.deadline
