@@ -1,1 +1,0 @@
-"""Runs the fast workload's tree through the array data plane. See `__main__`."""
