@@ -76,11 +76,11 @@ class ConnectorFleet(Fleet):
     def settle_shards(self):
         return next(count for count in range(20) if not self.move_shards())
 
-    def claim_sources(self):
-        """Device N carries source N, and each shard's first owner claims its sources."""
+    def claim_sources(self, get_sources=BitMap):
+        """By default, device N carries source N. Each shard's first owner claims its sources."""
         draft = OwnershipDraft(self.state.epoch.find_ownership("grid"), 1000, self.now_ms / 1000, self.connector_shards)
         for shard in self.connector_shards:
-            sources = BitMap(shard.connectors)
+            sources = get_sources(shard.connectors)
             draft.grant_claim(Claim(shard.owners[0], "grid", b"", 0, INPUT, sources, 0, {shard.id: sources}), ())
         change, number = MembershipChange(cause=CauseKind.OWNERSHIP), self.state.epoch.number + 1
         self.state = build_ownership_state(self.state, change, {"grid": draft.ownership}, number, self.now_ms / 1000)[0]
@@ -123,6 +123,19 @@ def test_devices_that_name_one_source_share_a_shard():
     for index, sources in ((0, first), (3, second), (2, first | {"2": second["1"]})):
         devices[index] = replace(devices[index], sources=sources)
     assert [list(shard.connectors) for shard in ConnectorFleet(3, devices).connector_shards] == [[0, 2, 3], [1]]
+
+
+def test_the_streams_of_a_station_that_the_gateways_discover_come_to_share_a_shard():
+    fleet = ConnectorFleet(4, make_devices(2))
+    fleet.claim_sources(lambda connectors: connectors | BitMap([9]))
+    assert len(fleet.count_loads()) == 4
+    for _ in range(3):
+        before = fleet.list_owners()
+        assert fleet.move_shards()
+        assert all(set(before[name]).intersection(owners) for name, owners in fleet.list_owners().items())
+    [shard], [group] = fleet.connector_shards, fleet.state.epoch.find_ownership("grid").groups
+    assert (list(group.sources), group.shards, set(group.owners)) == ([0, 1, 9], (shard.id,), set(shard.owners))
+    assert not fleet.move_shards()
 
 
 def test_only_allowed_gateways_own_a_device():

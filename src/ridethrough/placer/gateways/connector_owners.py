@@ -4,22 +4,28 @@
 - A planned step replaces one owner, once another has read the shard as completely. So it loses no window, and a device
   never has more connections than `replicas`. A topic with one replica gains its new owner first.
 - A device with one replica loses its open window in any move, so it leaves only a draining or overloaded gateway.
+- Two shards with streams of one station move to the same owners, and then merge.
 - While no gateway can reach a shard, it keeps its owners, because one of them may return.
 """
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import pairwise
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from ridethrough.model.connectors import PmuConnector, ShardedConnector
 from ridethrough.model.epoch.connectors import ConnectorShard, ShardReport
 from ridethrough.model.epoch.membership import GatewayMember
+from ridethrough.model.epoch.owners import Ownership
 from ridethrough.placer.epochs.connector_version import ConnectorVersion
+from ridethrough.placer.gateways.connector_division import get_constraints
 from ridethrough.placer.gateways.preferences import GatewayPool
 
 REPORT_DELAY_MS = 1000  # after a shard's change, within which a report may describe an owner's earlier term
 MIN_IMBALANCE = 1.2  # of two gateways' utilizations, below which no shard moves between them
+MAX_MERGED_SHARE = 0.5  # of a gateway's capacity; overlapping concentrators could otherwise form one shard
 
 ShardReports = Mapping[int, Mapping[int, ShardReport]]  # by owner and shard ID
 
@@ -35,9 +41,12 @@ class OwnerPlanner:
         self._live = {item.incarnation: item for item in pool.members if item.incarnation}
 
     def plan_owners(
-        self, shards: Sequence[ConnectorShard], reports: ShardReports | None = None
+        self,
+        shards: Sequence[ConnectorShard],
+        reports: ShardReports | None = None,
+        ownerships: Sequence[Ownership] = (),
     ) -> tuple[ConnectorShard, ...]:
-        """Return `shards` with their next owners. Planned steps need `reports`."""
+        """Return `shards` with their next owners. Planned steps need `reports`, and merges `ownerships`."""
         planned = [self._remove_lost_owners(_measure_load(shard, reports or {})) for shard in shards]
         for shard in planned:
             self._add_load(shard, shard.owners, 1)
@@ -48,9 +57,10 @@ class OwnerPlanner:
                     planned[index] = self._add_owner(planned[index])
         if reports is not None:
             order.sort(key=lambda index: not any(map(self._is_draining, planned[index].owners)))
+            merging = self._merge_shards(planned, ownerships, reports)
             for index in order:
-                planned[index] = self._take_step(planned[index], reports)
-        return tuple(planned)
+                planned[index] = planned[index] if index in merging else self._take_step(planned[index], reports)
+        return tuple(shard for shard in planned if shard.connectors)
 
     def list_candidates(self, shard: ConnectorShard) -> list[GatewayMember]:
         """Return the gateways that can become owners. Drained ones count only if `shard` would have no owner."""
@@ -105,8 +115,55 @@ class OwnerPlanner:
     def _has_lost_owner(self, shard: ConnectorShard) -> bool:
         return not self._live.keys() >= set(shard.owners)
 
+    def _is_settled(self, shard: ConnectorShard) -> bool:
+        return self._now_ms >= shard.changed_ms + REPORT_DELAY_MS and not self._has_lost_owner(shard)
+
+    def _merge_shards(
+        self, shards: list[ConnectorShard], ownerships: Sequence[Ownership], reports: ShardReports
+    ) -> set[int]:
+        """Take a step for disjoint pairs that carry a common source, and return their indices.
+
+        A shard that has merged into another has no connectors.
+        """
+        indices, merging = {shard.id: index for index, shard in enumerate(shards)}, set[int]()
+        for pair in sorted({pair for item in ownerships for group in item.groups for pair in pairwise(group.shards)}):
+            if indices.keys() >= set(pair) and merging.isdisjoint(positions := [indices[key] for key in pair]):
+                light, heavy = sorted(positions, key=lambda index: shards[index].load)
+                if self._can_merge(shards[light], shards[heavy]):
+                    merging.update(positions)
+                    shards[light], shards[heavy] = self._take_merge_step(shards[light], shards[heavy], reports)
+        return merging
+
+    def _can_merge(self, light: ConnectorShard, heavy: ConnectorShard) -> bool:
+        templates, owners = list(map(self._version.get_template, (light, heavy))), {*light.owners, *heavy.owners}
+        if (
+            not all(isinstance(item, PmuConnector) for item in templates)
+            or len(set(map(get_constraints, templates))) > 1
+        ):
+            return False
+        if self._has_lost_owner(light) or self._has_lost_owner(heavy) or any(map(self._is_draining, owners)):
+            return False
+        return len(heavy.owners) >= max(len(light.owners), 1) and all(
+            light.load + heavy.load <= MAX_MERGED_SHARE * member.capacity
+            and (member.incarnation in light.owners or self._get_utilization(member, light) <= 1)
+            for member in map(self._live.__getitem__, heavy.owners)
+        )
+
+    def _take_merge_step(
+        self, light: ConnectorShard, heavy: ConnectorShard, reports: ShardReports
+    ) -> tuple[ConnectorShard, ConnectorShard]:
+        if set(light.owners) == set(heavy.owners):
+            changed_ms, connectors = max(light.changed_ms, heavy.changed_ms), light.connectors | heavy.connectors
+            merged = replace(heavy, connectors=connectors, load=light.load + heavy.load, changed_ms=changed_ms)
+            return replace(light, connectors=BitMap()), merged
+        successor = next(owner for owner in heavy.owners if owner not in light.owners)
+        for owner in light.owners if self._is_settled(light) else ():
+            if owner not in heavy.owners and (len(light.owners) == 1 or _is_dispensable(light, owner, reports)):
+                return self._set_owners(light, [*(key for key in light.owners if key != owner), successor]), heavy
+        return light, heavy
+
     def _take_step(self, shard: ConnectorShard, reports: ShardReports) -> ConnectorShard:
-        if self._now_ms < shard.changed_ms + REPORT_DELAY_MS or self._has_lost_owner(shard):
+        if not self._is_settled(shard):
             return shard
         connector, members = self._version.get_template(shard), [self._live[owner] for owner in shard.owners]
         for member in sorted(members, key=lambda item: (not item.is_draining, -self._get_utilization(item))):

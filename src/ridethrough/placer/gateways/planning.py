@@ -101,7 +101,8 @@ def plan_gateways(
             )
             shards[name] = planner.plan_shards(shards[name], _divide_sources(pool, version))
     reports = change.shard_reports if change.may_move else None
-    connector_shards = OwnerPlanner(pool, specification.connectors, now_ms).plan_owners(connector_shards, reports)
+    owner_planner = OwnerPlanner(pool, specification.connectors, now_ms)
+    connector_shards = owner_planner.plan_owners(connector_shards, reports, previous.ownerships)
     owners = _list_owners(shards).union([0], *(shard.owners for shard in connector_shards))
     members = [
         mark_down(item, now_ms) if item.is_leaving and item.incarnation not in owners else item for item in members
@@ -124,7 +125,7 @@ def find_step_time(epoch: Epoch, specification: Specification) -> float:
 
 
 def has_connector_step(epoch: Epoch, specification: Specification, reports: ShardReports, now_ms: int) -> bool:
-    """Whether a change with `may_move` and these `reports` would give a connector shard other owners."""
+    """Whether a change with `may_move` and these `reports` would give a connector shard other owners, or merge two."""
     planner = OwnerPlanner(GatewayPool(epoch.gateways, specification.inventory), specification.connectors, now_ms)
-    planned = planner.plan_owners(epoch.connector_shards, reports)
-    return any(new.owners != old.owners for new, old in zip(planned, epoch.connector_shards, strict=True))
+    planned = planner.plan_owners(epoch.connector_shards, reports, epoch.ownerships)
+    return [shard.owners for shard in planned] != [shard.owners for shard in epoch.connector_shards]

@@ -91,7 +91,8 @@ def build_ownership_fields(
             ownership = _remap_ownership(ownership, mapper, number)
         if ownership.shards != plan.shards[name] and any(group.input == SHARDED_HTTP for group in ownership.groups):
             ownership = replace(ownership, generation=number)  # a fence round must ask the new owners
-        if (groups := follow_shards(ownership.groups, previous_shards, plan.connector_shards)) != [*ownership.groups]:
+        groups = follow_shards(ownership.groups, previous_shards, plan.connector_shards, shards is previous_shards)
+        if groups != [*ownership.groups]:
             draft = OwnershipDraft(ownership, version.graph.pipeline.window_ms, wall_time)
             draft.replace_groups(groups)
             ownership = replace(draft.ownership, generation=number)

@@ -491,3 +491,17 @@ def test_polling_verifies_the_checksum_of_a_large_frame(size):
         poller.buffer[position] ^= 1
         assert poller.find_frames(0, 0, size) == 0
         poller.buffer[position] ^= 1
+
+
+def test_a_backlog_of_verified_frames_awaits_the_confirmation_of_the_first_configuration():
+    session = PmuSession(STREAM_ID)
+    session.receive_data(CONFIGURATION_FRAME)
+    session.output.commands.clear()
+    session.receive_verified_frames(DATA_FRAME * 60)
+    session.receive_verified_frames(DATA_FRAME * 20)
+    assert (session.output.frames, session.output.commands) == ([], [Command.SEND_CONFIGURATION_2])
+    session.receive_data(CONFIGURATION_FRAME)
+    session.receive_verified_frames(DATA_FRAME)
+    assert [frame for frame, _ in session.output.frames] == [DATA_FRAME] * 81 and session.is_steady
+    session.receive_data(DATA_FRAME[:-1])
+    assert not session.accepts_verified_frames

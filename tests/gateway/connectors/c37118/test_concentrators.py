@@ -1,6 +1,8 @@
 """Configuration changes, absent stations and redundant streams of phasor data concentrators."""
 
 import asyncio
+import itertools
+import random
 from types import SimpleNamespace
 
 import numpy as np
@@ -225,3 +227,30 @@ def test_frames_with_a_wrong_time_uncover_no_later_window(wrong_count, last_gap)
         frame = encode_data(TWO_STATIONS, [make_block()] * 2, timestamp_ns=timestamp_ns)
         gap_ends += decode_frame(frame, configuration, decoder=decoder, now_ns=now_ns).gaps[:, 1].tolist()
     assert max(gap_ends) == START_NS + last_gap * PERIOD_NS
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_fast_path_for_regular_fields_changes_no_output(seed):
+    """PMU_TQ 1 states an error of 100 ns, which is usable but takes the general path."""
+    outputs = []
+    for time_quality in (0, 1 << 6):
+        generator, decoder, output = random.Random(seed), FrameDecoder(2), []
+        configuration = decode_configuration(CONFIGURATION_FRAME)
+        for device in range(2):
+            decoder.configure_device(
+                device, CONFIG, configuration, build_field_table(configuration, CONFIG, SCHEMA).rows
+            )
+        delay, required = generator.choice([0, 3, 1000]), np.ones((len(SCHEMA.sources), len(SCHEMA.metrics)), np.bool_)
+        for step, device in itertools.product(range(120), range(2)):
+            if generator.random() < 0.02:
+                decoder.interrupt_device(device)
+            if (number := step - device * delay) < 0 or generator.random() < 0.03:
+                continue
+            blocks = [make_block(time_quality | 0x8000 * (generator.random() < 0.03)) for _ in range(2)]
+            frame = encode_data(TWO_STATIONS, blocks, timestamp_ns=START_NS + number * PERIOD_NS)
+            now_ns, data = START_NS + step * PERIOD_NS, np.frombuffer(bytearray(frame), np.uint8)
+            times = now_ns - 10**9, now_ns, now_ns + 10**9
+            decoded = decoder.decode_frames(data, np.array([[device, 0]]), required, 25 * PERIOD_NS, times)
+            output.append([item.tolist() for item in (*decoded.readings[:4], decoded.gaps, decoded.watermarks)])
+        outputs.append(output)
+    assert outputs[0] == outputs[1] and any(row[0] for row in outputs[0])

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from ridethrough.gateway.config import PmuConfig
+from ridethrough.gateway.connectors.c37118.adapter import compute_poll_delay
 from ridethrough.gateway.connectors.c37118.devices import DeviceDefinition, DeviceLog
 from ridethrough.gateway.connectors.c37118.receiver import SHED, FrameReceiver
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -169,3 +170,11 @@ def test_a_source_that_moves_to_another_station_has_a_gap(old_names, new_names, 
     feed.decoder.devices["previous_ns"] = 500, 400
     configure_stations(feed, devices[0], new_names)
     assert gap_ends.tolist() == [501 if source in expected_sources else 0 for source in range(2)]
+
+
+@pytest.mark.parametrize(("window_s", "max_count"), [(0.02, 1), (0.1, 5), (1.0, 15), (60.0, 605)])
+def test_polls_are_dense_only_around_a_window_end(window_s, max_count):
+    times = [0.001]
+    while times[-1] < window_s:
+        times.append(times[-1] + compute_poll_delay(times[-1], window_s, 0.02, 0.1))
+    assert times[1] <= 0.0211 and times[-1] == pytest.approx(window_s + 0.001) and len(times) <= max_count + 1

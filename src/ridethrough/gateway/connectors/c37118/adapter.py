@@ -38,6 +38,17 @@ _CHECK_INTERVAL_S = 0.5
 _UNMAPPED_STANDBY_S = 3.0  # no result shows whether another gateway has a device without known sources
 
 
+def compute_poll_delay(wall_time: float, window_s: float, min_interval_s: float, max_interval_s: float) -> float:
+    """Return the time until the next poll. One follows each window's end, and they get rarer away from it.
+
+    Only a window's last frames delay its result, and several frames of a device cost far less together than apart.
+    """
+    elapsed_s = wall_time % window_s
+    remaining_s = window_s - elapsed_s
+    delay_s = max(min(elapsed_s, remaining_s * 0.75, max_interval_s), min_interval_s)
+    return delay_s if delay_s + min_interval_s / 2 < remaining_s else remaining_s + 0.001
+
+
 class DeviceAdapter:
     def __init__(
         self,
@@ -195,12 +206,16 @@ class DeviceAdapter:
         return min(_MAX_DEADLINE_SHARE * deadline_ms / 1000, _MAX_BUSY_INTERVAL_S)
 
     def _compute_interval(self, poll_duration_s: float) -> float:
-        """Return the time from a poll's start to the next one's, which follows a multiple of the interval."""
-        interval_s = min(len(self._receiver.connected) / _READS_PER_SECOND, MAX_POLL_INTERVAL_S)
-        interval_s = max(min(interval_s, self._compute_max_interval() / 2), MIN_POLL_INTERVAL_S)
-        if poll_duration_s >= interval_s:
+        """Return the time from a poll's start to the next one's."""
+        max_interval_s = min(self._compute_max_interval() / 2, MAX_POLL_INTERVAL_S)
+        min_interval_s = max(
+            min(len(self._receiver.connected) / _READS_PER_SECOND, max_interval_s), MIN_POLL_INTERVAL_S
+        )
+        if poll_duration_s >= min_interval_s:
             return poll_duration_s
-        return poll_duration_s + interval_s - self._read_time() % interval_s + 0.001
+        windows_s = {feed.pipeline.graph.window_ms / 1000 for feed in self._receiver.feeds.values()}
+        delays = (compute_poll_delay(self._read_time(), item, min_interval_s, max_interval_s) for item in windows_s)
+        return poll_duration_s + min(delays, default=0.0)
 
     def _check_devices(self, now: float) -> None:
         self._log.report_omitted()

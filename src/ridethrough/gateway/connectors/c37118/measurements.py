@@ -12,6 +12,7 @@ from ridethrough.gateway.connectors.c37118.fields import (
     POLAR_MAGNITUDE,
     RECTANGULAR_MAGNITUDE,
     SCALAR,
+    SORTED_BY_ARRIVAL_BIT,
     SYNC_LOST_BIT,
 )
 from ridethrough.gateway.connectors.c37118.frames import Configuration
@@ -27,6 +28,7 @@ _MAX_OUTLIER_COUNT = 2  # consecutive frames; more may be the true end of a gap 
 # A slower carrier ends a series' windows once it has led the fastest one by that lag for this timeout.
 _MAX_CARRIER_LAG_NS, _PERIOD_TIMEOUT_NS = 250_000_000, 750_000_000
 _ROUNDING_NS = 1_000_000  # some concentrators round timestamps to milliseconds
+_QUALITY_BITS = DATA_ERROR_BITS | SYNC_LOST_BIT | SORTED_BY_ARRIVAL_BIT | 7 << 6  # of STAT; the last are PMU_TQ
 _ABSENT_INTEGER = 0x8000
 _UNUSABLE_OUTCOMES = ("invalid", "time_quality", "late", "shed")
 _INVALID, _TIME_QUALITY, _LATE, _SHED, _READING_COUNT, _GAP_COUNT, _WATERMARK_COUNT = range(7)
@@ -423,6 +425,43 @@ def _record_window_end(series: Any, progress: Any, timestamp: int, boundary: int
     return bool(is_reached and timestamp - series["latest_ns"] <= max_missing_ns)
 
 
+@compile_inline
+def _decode_regular_fields(
+    data: ByteArray,
+    offset: int,
+    start: int,
+    end: int,
+    fields: NDArray[Any],
+    all_progress: NDArray[Any],
+    all_series: NDArray[Any],
+    is_shed: BoolArray,
+    times_ns: tuple[int, int, int],
+    output: _Output,
+) -> int:
+    """Decode fields for as long as each merely continues its series, and return the first that does not.
+
+    The frame must follow its predecessor, and must not be its window's last. The result is that of `_decode_frames`.
+    """
+    (previous_ns, timestamp, period), position, index = times_ns, np.uint64(output.counts[_READING_COUNT]), start
+    sources, metrics, timestamps, values = output.sources, output.metrics, output.timestamps, output.values
+    while index < end:
+        field, progress = fields[np.uint64(index)], all_progress[np.uint64(index)]
+        source, metric = field["source"], field["metric"]
+        if source < 0 or (source < len(is_shed) and is_shed[np.uint64(source)]):
+            break
+        series, value = all_series[np.uint64(source), np.uint64(metric)], _read_value(data, offset, field)
+        differences = (progress["latest_ns"] ^ previous_ns) | (series["latest_ns"] ^ previous_ns)
+        differences |= (series["period_ns"] ^ period) | (progress["is_carrier"] ^ 1) | series["resumed_ns"]
+        differences |= series["period_expiry_ns"] | series["is_period_lost"] | series["is_interrupted"]
+        if differences | (read_uint16(data, offset + field["status_offset"]) & _QUALITY_BITS) or value - value != 0:
+            break
+        progress["latest_ns"] = series["latest_ns"] = series["fastest_ns"] = timestamp
+        sources[position], metrics[position], timestamps[position], values[position] = source, metric, timestamp, value
+        position, index = position + np.uint64(1), index + 1
+    output.counts[_READING_COUNT] = position
+    return index
+
+
 @compile_kernel
 def _decode_frames(
     data: ByteArray,
@@ -449,7 +488,8 @@ def _decode_frames(
         quality = 0 if device["is_concentrator"] else data[offset + 10] & 15
         frame_error = _FRAME_TIME_ERRORS[quality] if fraction < device["time_base"] else math.inf
         is_tracked = timestamp <= latest_ns and period > 0 and not _is_outlier(device, timestamp, now_ns)
-        is_consecutive = is_tracked and abs(timestamp - device["previous_ns"] - period) < period // 2
+        previous_ns = device["previous_ns"]
+        is_consecutive = is_tracked and abs(timestamp - previous_ns - period) < period // 2
         boundary = (timestamp // window_ns + 1) * window_ns
         device["outlier_count"] += 1
         if is_tracked:
@@ -461,7 +501,17 @@ def _decode_frames(
         if timestamp + period + period // 2 + int(MAX_MISSING_SHARE * window_ns) < earliest_ns:
             counts[_LATE] += device["reading_count"]  # the next frame declares a gap, which ends before any open window
             continue
-        for index in range(device["field_start"], device["field_end"]):
+        is_regular = is_consecutive and earliest_ns <= timestamp and timestamp + period < boundary
+        is_regular &= frame_error <= device["max_time_error_s"]
+        index, end = device["field_start"] - 1, device["field_end"]
+        while (index := index + 1) < end:
+            if is_regular:
+                times_ns = previous_ns, timestamp, period
+                index = _decode_regular_fields(
+                    data, offset, index, end, fields, all_progress, all_series, is_shed, times_ns, output
+                )
+                if index == end:
+                    break
             field = fields[index]
             source = field["source"]
             if source < 0:
