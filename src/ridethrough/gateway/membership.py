@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 LEASE = LEASE_MS / 1000
 RENEWAL_INTERVAL = LEASE / 5
 CONFIRMATION_TIMEOUT = 6.0  # without a lease; above the time in which the probe notices a partition
+LOADING_SECONDS_PER_SOURCE = 2e-5  # five times what an idle core needs to index a catalog, without heartbeats
 UNREACHABLE_PERIOD = 30.0  # for which a report outlasts the partition, so that a flapping link moves few shards
 
 
@@ -70,6 +71,7 @@ class Membership:
         self._answer_times: dict[str, float] = {}  # by address: when the latest answered ping was sent
         self._ping_times: dict[Link, float] = {}  # of the one unanswered ping on each link
         self._lease_time = -math.inf
+        self._expected_gap, self._gap_end_time = 0.0, -math.inf
         self._unanswered_count = 0  # rounds of pings without a lease; a count, so that a stall adds only one
 
     @property
@@ -120,7 +122,7 @@ class Membership:
     def send_heartbeat(self) -> None:
         if self._identity is not None:
             member = replace(self._identity, unreachable=tuple(sorted(self._unreachable.keys() & self._addresses)))
-            self._follower.placer_links.broadcast(GatewayHeartbeat(member))
+            self._follower.placer_links.broadcast(GatewayHeartbeat(member, self._expected_gap))
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
@@ -145,6 +147,7 @@ class Membership:
             case _:
                 self.probe.handle_message(link, message, now)
                 if (record := self._follower.feed.record) is not self.record and record is not None:
+                    self._expect_catalogs(record, now.monotonic)
                     self._adopt_record(record)
 
     def handle_close(self, link: Link, now: Instant) -> None:
@@ -157,6 +160,7 @@ class Membership:
         if self._identity is not None and now.monotonic >= self._next_heartbeat_time:
             self._next_heartbeat_time = now.find_next_multiple(GATEWAY_HEARTBEAT_INTERVAL)
             self._unreachable = {key: time for key, time in self._unreachable.items() if time > now.monotonic}
+            self._expected_gap *= now.monotonic < self._gap_end_time
             self.send_heartbeat()
         if now.monotonic >= self._next_ping_time:
             self._next_ping_time = now.find_next_multiple(RENEWAL_INTERVAL)
@@ -177,6 +181,15 @@ class Membership:
         self._answer_times[address] = request_time
         groups = self.network.keychain.placer_addresses, self._follower.relay_addresses
         self._lease_time = max(self._lease_time, *(_find_majority_time(self._answer_times, group) for group in groups))
+
+    def _expect_catalogs(self, record: EpochRecord, now: float) -> None:
+        """All members load a new catalog at once, so a timeout would remove both owners of a shard."""
+        known = {item.catalog_digest for item in self.record.epoch.deployments} if self.record else ()
+        added = (item for item in record.epoch.deployments if item.catalog_digest not in known)
+        if count := sum(record.graphs[item.graph_digest].source_count for item in added):
+            self._expected_gap += count * LOADING_SECONDS_PER_SOURCE
+            self._gap_end_time = now + 2 * self._expected_gap
+            self.send_heartbeat()
 
     def _adopt_record(self, record: EpochRecord) -> None:
         was_member, self.record = self.is_member, record

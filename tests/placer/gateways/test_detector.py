@@ -44,6 +44,14 @@ class Placer:
                 self.causes.append(self.fleet.state.epoch.cause)
 
 
+@pytest.mark.parametrize(("silence_s", "causes"), [(3.0, []), (3.5, ["gateway failed: g0"])])
+def test_a_gateway_that_loads_a_catalog_may_be_silent_for_the_announced_time(silence_s, causes):
+    placer = Placer()
+    placer.detector.record_heartbeat(placer.links[0], GatewayHeartbeat(placer.members[0], 3.0), placer.now)
+    placer.run(silence_s, silent=[0])
+    assert placer.causes == causes
+
+
 def test_a_closed_link_is_a_failure_at_once_and_a_restart_joins_under_the_same_name():
     placer = Placer()
     placer.detector.handle_close(placer.links[0])

@@ -20,6 +20,7 @@ SUSPICION_TIMEOUT = 2 * GATEWAY_HEARTBEAT_INTERVAL
 MIN_TIMEOUT, MAX_TIMEOUT = 0.3, 1.0
 GAP_FACTOR, GAP_HALF_LIFE = 2.0, 5.0
 INITIAL_GAP = 0.3  # a new gateway loads its pipelines' catalogs
+MAX_EXPECTED_GAP = 60.0
 CONNECTION_TIMEOUT = 2.0  # for a member that has not yet connected to this placer; above its reconnection backoff
 # The readmission backoff doubles with each recent failure, which bounds the epochs of a flapping gateway.
 BASE_BACKOFF, MAX_BACKOFF, FAILURE_HALF_LIFE = 0.25, 30.0, 60.0
@@ -33,12 +34,13 @@ class _Process:
     link: Link | None = None
     member: GatewayMember | None = None  # from its latest heartbeat
     responsive_time: float = math.inf  # of its first heartbeat since it last timed out or was removed
+    expected_gap: float = 0.0
     refusal_time: float = -math.inf
     peak_gap: DecayingValue = field(default_factory=lambda: DecayingValue(GAP_HALF_LIFE))
 
     def has_timed_out(self, now: float) -> bool:
         timeout = min(max(GAP_FACTOR * self.peak_gap.get_value(self.heard_time), MIN_TIMEOUT), MAX_TIMEOUT)
-        return now >= self.heard_time + timeout
+        return now >= self.heard_time + timeout + self.expected_gap
 
 
 class GatewayDetector:
@@ -94,6 +96,7 @@ class GatewayDetector:
         if (gap := INITIAL_GAP if process.member is None else now - process.heard_time) <= MAX_TIMEOUT:
             process.peak_gap.record_peak(gap, now)
         process.heard_time, process.link, process.member = now, link, member
+        process.expected_gap = min(heartbeat.expected_gap, MAX_EXPECTED_GAP) if heartbeat.expected_gap > 0 else 0.0
         self._incarnations[link] = member.incarnation
         if now >= process.refusal_time + REFUSAL_INTERVAL and (reason := self._find_refusal(member)):
             process.refusal_time = now

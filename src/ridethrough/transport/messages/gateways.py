@@ -13,6 +13,7 @@ class GatewayHeartbeat(Message, frozen=True):
     """From a gateway to every placer. The first one registers it."""
 
     member: GatewayMember
+    expected_gap: float = 0.0  # seconds for which it may soon be silent, because it loads a pipeline's sources
 
 
 class GatewayRefusal(Message, frozen=True):
