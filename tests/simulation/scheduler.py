@@ -91,7 +91,7 @@ class Process:
         self.set_quantum(quantum)
         self._monotonic_offset = scheduler.random.uniform(0, 1000)
         self._inbox = []
-        self._event_cost, self._busy_time = event_cost, 0.0
+        self.event_cost, self.busy_time = event_cost, 0.0
         self._wake_time = math.inf
         self.request_wake(scheduler.time)
 
@@ -100,8 +100,8 @@ class Process:
 
     def charge_event(self):
         """Return the time at which the process has finished one more message."""
-        self._busy_time = max(self._busy_time, self._scheduler.time) + self._event_cost
-        return self._busy_time
+        self.busy_time = max(self.busy_time, self._scheduler.time) + self.event_cost
+        return self.busy_time
 
     def mark_stopped(self):
         self.is_alive, self.stop_time = False, self._scheduler.wall_time
@@ -146,7 +146,7 @@ class Process:
         await sleep(seconds)
 
     def request_wake(self, time):
-        time = max(time, self._busy_time)
+        time = max(time, self.busy_time)
         time += (self._phase - time) % self._quantum + self.host.wake_delay
         if time < self._wake_time - 1e-9:
             self._wake_time = time

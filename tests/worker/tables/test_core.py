@@ -94,6 +94,20 @@ def test_silence_delays_no_result_once_every_owner_has_reported_it():
     assert plane.get_result().missing_reasons == {"sub-3": "silent", "sub-1": "silent"}
 
 
+def test_a_source_without_an_owner_causes_no_flush_but_is_awaited_once_it_has_one():
+    plane = start_plane(views := make_epoch(owners={(1,): [0], (2,): [2, 3]}))
+    deliver_frames(plane, create_frames(views, 1, [0]) + create_frames(views, 2, [2, 3]))
+    assert get_stage(plane) == Stage.SETTLED and plane.next_time == np.inf
+    assert plane.get_result().missing_reasons == {"sub-1": "silent"}
+    origin = {"inherited_placement": views[0].record.epoch.placement, "inherited_digest": views[0].record.digest}
+    plane.activate_epochs(granted := make_epoch(owners={(1,): [0], (2,): [2, 3], (4,): [1]}, number=2, **origin))
+    deliver_frames(plane, create_frames(granted, 4, [1]))
+    assert get_stage(plane) == Stage.COMPLETE and plane.get_result().coverage == 1
+    plane.delivered.clear()
+    deliver_frames(plane, create_frames(granted, 1, [0], window_index=1))
+    assert len(plane.delivered) == 1
+
+
 @pytest.mark.parametrize(("frame_epoch", "covered"), [(1, [2, 3]), (2, [0, 1, 2, 3])])
 @pytest.mark.parametrize("slots", [(1, 2, 0, 3), (1, 1, 0, 3)])
 def test_rows_count_only_from_an_owner_or_from_a_later_epoch(slots, frame_epoch, covered):

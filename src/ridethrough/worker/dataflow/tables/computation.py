@@ -62,11 +62,22 @@ class RowTarget:
             return np.full(len(self.part.sources), UNCHECKED_MASK)
         if ownership is not self._ownership:
             self._ownership, self._masks = ownership, compile_owner_masks(ownership, self.part.sources)
+            self._mark_unowned_edges()
         masks = self._masks.get(owner)
         if masks is None or not fenced_sources:
             return masks
         is_fenced = np.isin(self.part.sources, convert_bitmap(fenced_sources)) & (masks != 0)
         return np.where(is_fenced, masks | layout.IS_FENCED, masks)
+
+    def _mark_unowned_edges(self) -> None:
+        """Nobody reports a source without an owner, so it starts as SILENT. It is not final: a claim may be pending."""
+        table, first_edge = self.runner.table, self.part.first_edge
+        is_unowned = sum(self._masks.values(), np.zeros(len(self.part.sources), np.int64)) == 0
+        words = table.initial_state[first_edge : first_edge + len(is_unowned)]
+        if len(changed := (is_unowned != (words != 0)).nonzero()[0]):
+            offsets = table.nodes[table.edges[first_edge + changed, layout.EDGE_NODE], layout.NODE_STATE_OFFSET]
+            np.add.at(table.initial_state, offsets + layout.UNREPORTED_COUNT, np.where(is_unowned[changed], -1, 1))
+            words[:] = is_unowned * (wire.SILENT << layout.EDGE_KIND_SHIFT)
 
 
 class Computation:
