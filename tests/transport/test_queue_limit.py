@@ -13,6 +13,7 @@ from ridethrough.model.config import ClientConfig, TlsConfig
 from ridethrough.transport import framing, tcp
 from ridethrough.transport.messages import CatalogReply
 from ridethrough.transport.tls import create_server_context
+from ridethrough.transport.tls_transport import TlsTransport
 
 QUEUE_LIMIT_BYTES = 1 << 20
 
@@ -35,19 +36,20 @@ class Peer(asyncio.Protocol):
 
 async def connect_link(uses_tls, tmp_path):
     """Return a link, and the transport and the protocol of its peer."""
-    server_context, client_options = None, {}
+    server_context = client_context = None
     if uses_tls:
         files = ensure_credentials(tmp_path).issue_certificate(Authority.CLUSTER, "host", ["localhost"], tmp_path)
         config = ClientConfig(placers=(), token="test-token", tls=TlsConfig(*files))
         server_context = create_server_context(config, "127.0.0.1")
-        client_options = {"ssl": ssl.create_default_context(cafile=config.tls.ca_file), "server_hostname": "localhost"}
+        client_context = ssl.create_default_context(cafile=config.tls.ca_file)
     loop = asyncio.get_running_loop()
     server_socket, client_socket = socket.socketpair()
     client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 16)
     link, peer = tcp.TcpLink(mock.MagicMock(loop=loop), None), Peer()
+    protocol = TlsTransport(link, client_context, "localhost") if uses_tls else link
     (transport, _), _ = await asyncio.gather(
         loop.connect_accepted_socket(lambda: peer, server_socket, ssl=server_context),
-        loop.create_connection(lambda: link, sock=client_socket, **client_options),
+        loop.create_connection(lambda: protocol, sock=client_socket),
     )
     return link, transport, peer
 

@@ -15,6 +15,7 @@ MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable
 RECENT_SECONDS = 1.0  # a window that ended within this time is recomputed at once
 REPLAY_INTERVAL = 0.003  # between older windows
 MAX_ACKNOWLEDGEMENT_INTERVAL = 0.2  # a longer one would notice a cut later without saving measurable work
+MONITORED_INTERVAL = 1.0  # between the requests on a link whose cut is noticed without them
 ROUTE_MARGIN = 0.025  # beyond a round trip; TCP's delayed acknowledgements and a host's scheduling take less
 
 
@@ -60,6 +61,11 @@ class WindowSchedule:
         """How long a request waits for the next window's frame, with which it shares a packet and a wake-up."""
         window = self.window_ms / 1000
         return 2 * window if window < self.acknowledgement_interval else 0.0
+
+    @cached_property
+    def max_acknowledgement_interval(self) -> float:
+        """The interval on a link whose next frame reads TCP's own acknowledgements in time to repair a loss."""
+        return MONITORED_INTERVAL if self.request_hold else self.acknowledgement_interval
 
     @cached_property
     def acknowledgement_timeout(self) -> float:

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from ridethrough.model.config import split_address
 from ridethrough.model.errors import RidethroughError
+from ridethrough.transport.tls_transport import TlsTransport
 
 logger = logging.getLogger(__name__)
 
@@ -94,9 +95,11 @@ class Listener:
         with contextlib.suppress(OSError):  # the connecting end reports a failed handshake
             if self._configure_socket is not None:
                 self._configure_socket(connection)
-            transport, _ = await self._loop.connect_accepted_socket(
+            transport, protocol = await self._loop.connect_accepted_socket(
                 self._create_protocol, connection, ssl=self._context
             )
+            if isinstance(protocol, TlsTransport):
+                await protocol.wait_for_handshake()
             self.renew_timeout(transport)
 
     def _add_peer(self, peer: _Peer, connection: socket.socket) -> None:

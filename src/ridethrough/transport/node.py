@@ -1,6 +1,6 @@
 """The interface between a sans-I/O core and whatever drives it: real sockets or a simulator."""
 
-from typing import NamedTuple, Protocol, runtime_checkable
+from typing import NamedTuple, Protocol
 
 from ridethrough.model.config import Role
 from ridethrough.transport.messages import Message, Proof
@@ -38,7 +38,6 @@ class Link(Protocol):
         """Close after the queued messages. Only the remote node receives `handle_close`."""
 
 
-@runtime_checkable
 class MeteredLink(Protocol):
     """A link that can tell a cut from a lack of bandwidth and from a busy receiver."""
 

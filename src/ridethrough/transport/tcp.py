@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import fcntl
 import logging
 import math
 import os
 import socket
 import struct
 import sys
+import termios
 import time
 from collections.abc import Coroutine
 from datetime import datetime
@@ -46,6 +48,7 @@ from ridethrough.transport.tls import (
     has_unknown_authority,
     read_certificate_expiry,
 )
+from ridethrough.transport.tls_transport import TlsTransport
 
 logger = logging.getLogger(__name__)
 
@@ -55,8 +58,7 @@ MIN_IDLE_SECONDS = 0.001  # after which input probably arrives alone, so that wa
 LATE_TIMER_DELAY = 0.005  # after a longer stall, input is read before any timeout expires
 MAX_QUEUED_BYTES = 2 * framing.MAX_FRAME_BYTES
 MAX_BURST_BYTES, MAX_BURST_SECONDS = 8 * MAX_QUEUED_BYTES, 3.0  # one window's payloads may briefly exceed that limit
-# A TLS transport omits from its buffer size what it has passed to the socket's transport, which can be all of a write.
-MAX_WRITE_BYTES = 1 << 20
+MAX_WRITE_BYTES = 1 << 20  # so that a backlog is neither encrypted nor copied at once
 # Freeing a TLS connection's state takes as long as handling its loss, so it waits until a failover is over.
 RELEASE_DELAY = 1.0
 RELEASE_SPACING = 0.0003
@@ -71,8 +73,8 @@ ACCEPTED_KEEPALIVE_IDLE_S = 30  # only the connecting end has to notice a lost l
 SHORT_RETRANSMISSION_US, DEFAULT_RETRANSMISSION_US = 20_000, 200_000
 INITIAL_WINDOW_BYTES = 14_000
 _TCP_RTO_MIN_US = 45
-# `tcpi_unacked`, `tcpi_last_ack_recv` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`
-_TCP_INFO = struct.Struct("=24xI28xI84xI")
+_TCP_INFO = struct.Struct("=56xI")  # `tcpi_last_ack_recv` of Linux's `struct tcp_info`
+_NO_BYTES = bytes(4)
 _SELF_IDENTIFYING_MESSAGES = frozenset(
     kind for kinds in PERMITTED_MESSAGES.values() for kind in kinds if issubclass(kind, SELF_IDENTIFYING_MESSAGES)
 )
@@ -147,6 +149,7 @@ class TcpLink(asyncio.Protocol):
         self.address = address
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
+        self._descriptor = -1  # valid while `transport` is open
         self._output = bytearray()
         self._is_writing_paused = False
         self._is_backlogged = False  # whether `flush` must check the queue's limits
@@ -187,14 +190,14 @@ class TcpLink(asyncio.Protocol):
 
     def measure_progress_age(self) -> float | None:
         if sys.platform == "linux" and self.transport is not None and not self.transport.is_closing():
-            with contextlib.suppress(OSError, struct.error):
+            try:
+                if fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, _NO_BYTES) == _NO_BYTES:  # none is unacknowledged
+                    return math.inf if self._output else None
                 connection = self.transport.get_extra_info("socket")
                 data = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size) if connection else b""
-                packet_count, age_ms, unsent_bytes = _TCP_INFO.unpack(data)
-                if packet_count or unsent_bytes:
-                    return float(age_ms / 1000)
-                if not self._output:
-                    return None
+                return float(_TCP_INFO.unpack(data)[0] / 1000)
+            except (OSError, struct.error):
+                pass
         return math.inf
 
     def flush(self) -> None:
@@ -238,6 +241,7 @@ class TcpLink(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
+        self._descriptor = transport.get_extra_info("socket").fileno()
         self.network.links.add(self)
         _set_min_retransmission_timeout(transport, SHORT_RETRANSMISSION_US)
         self.flush()
@@ -374,7 +378,12 @@ class TcpNetwork:
         host = split_address(address)[0]
         context = create_server_context(self.config, host)
         configure_socket = partial(_configure_socket, keepalive_idle_s=ACCEPTED_KEEPALIVE_IDLE_S)
-        self.listener = Listener(address, context, partial(self.link_type, self, None), configure_socket)
+
+        def create_protocol() -> asyncio.Protocol:
+            link = self.link_type(self, None)
+            return link if context is None else TlsTransport(link, context)
+
+        self.listener = Listener(address, None, create_protocol, configure_socket)
         self.keychain.address = f"{advertised_host or host}:{self.listener.port}"
         return self.listener.port
 
@@ -476,13 +485,11 @@ class TcpNetwork:
             async with asyncio.timeout(CONNECT_TIMEOUT):
                 connection = await link.connect_socket(host, port)
             _configure_socket(connection, KEEPALIVE_IDLE_S)
-            await self.loop.create_connection(
-                lambda: link,
-                sock=connection,
-                ssl=self.client_context,
-                server_hostname=host if self.client_context else None,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT if self.client_context else None,
-            )
+            protocol = link if self.client_context is None else TlsTransport(link, self.client_context, host)
+            await self.loop.create_connection(lambda: protocol, sock=connection)
+            if isinstance(protocol, TlsTransport):
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT):
+                    await protocol.wait_for_handshake()
         except (OSError, InvalidInputError) as error:
             if not isinstance(error, ConnectionError | TimeoutError):
                 logger.warning("cannot connect to %s: %s", address, error)

@@ -36,17 +36,20 @@ FAST_GRAPH = make_graph(window_ms=100, deadline_ms=250)
 class MeshLink:
     def __init__(self, mesh, source, destination):
         self.mesh, self.route, self.reverse = mesh, (source, destination), None
+        self.delivery_time = 0.0  # at which TCP has acknowledged all output
 
     def send(self, message):
         mesh = self.mesh
         mesh.sent_counts[self.route[0], type(message)] += 1
+        round_trip = sum(mesh.delays.get(route, LATENCY) for route in (self.route, self.route[::-1]))
+        self.delivery_time = mesh.time + round_trip
         heapq.heappush(mesh.events, (mesh.time + mesh.delays.get(self.route, LATENCY), next(mesh.order), self, message))
 
     def close(self):
         pass
 
     def measure_progress_age(self):
-        return self.mesh.progress_age
+        return None if self.mesh.time >= self.delivery_time else self.mesh.progress_age
 
 
 class MeshNode:
@@ -235,9 +238,21 @@ def test_a_frame_that_has_reached_a_paused_receivers_host_is_not_copied():
 def test_one_answer_confirms_several_windows_and_the_last_one_is_confirmed_too():
     mesh = start_fast_mesh()
     send_fast_windows(mesh, 101)
-    assert mesh.sent_counts[0, AcknowledgementRequest] <= 54
+    assert mesh.sent_counts[0, AcknowledgementRequest] <= 14
     mesh.run_for(0.3)
     assert mesh.sender.confirmed[-101:] == list(range(101)) and not mesh.sender.endpoint.has_unacknowledged_frames
+
+
+@pytest.mark.parametrize("offset", range(10))
+def test_a_cut_between_two_requests_costs_no_short_window(offset):
+    mesh = start_fast_mesh()
+    send_fast_windows(mesh, 20 + offset)
+    mesh.delays[0, 1] = math.inf
+    mesh.receiver.windows.clear()
+    for window in range(10):
+        mesh.send_window(window, 0.1, lifetime=0.25)
+        assert set(range(window)) <= set(mesh.receiver.windows)
+    assert 9 in mesh.receiver.windows
 
 
 def test_an_urgent_request_ignores_the_rate_limit():

@@ -323,7 +323,7 @@ class ProducerCore:
     def _run_maintenance(self, schedule: WindowSchedule, now: Instant) -> None:
         self.sealer.discard_expired(now.wall)
         # An acknowledgement is requested only once per interval, so it may follow the deadline.
-        overdue_time = now.wall - schedule.acknowledgement_interval - schedule.acknowledgement_timeout
+        overdue_time = now.wall - schedule.max_acknowledgement_interval - schedule.acknowledgement_timeout
         first_window = schedule.find_first_open_window(now.wall)
         self.counters.undelivered_source_windows += self._router.discard_windows(first_window, overdue_time)
         if report := self._endpoint.collect_report(now.monotonic):

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from ridethrough.transport.delivery.forwarders import ForwarderMap
 from ridethrough.transport.messages import DataMessage
-from ridethrough.transport.node import Link
+from ridethrough.transport.node import Link, MeteredLink
 
 SAMPLE_COUNT = 5  # of a median, which two retransmissions by TCP do not raise
 MINIMUM_GAIN = 1 / 64  # so that the minimum follows a longer path, but not a short overload
@@ -79,7 +79,9 @@ class Peer:
     frames: dict[Hashable, Frame] = field(default_factory=dict)  # pending, by key; expired ones are removed lazily
     unacknowledged_bytes: int = 0
     used_at: float = -math.inf  # of the last frame
-    link: Link | None = None  # to which the next four fields refer
+    link: Link | None = None  # to which the next six fields refer
+    meter: MeteredLink | None = None
+    write_time: float = math.inf  # of the first frame that may still be in transit to the peer's host
     unsent: list[Frame] = field(default_factory=list)
     unrequested: list[Frame] = field(default_factory=list)  # written after the last request
     unrequested_bytes: int = 0

@@ -2,15 +2,18 @@
 
 - A link is ordered, so the answer to one `AcknowledgementRequest` confirms every earlier frame on it.
 - A request follows the frames of one event, at a limited rate, and never while another one is unanswered.
-- An unanswered request or a closed link starts an *outage*, in which `Rerouter` copies the frames. An answer ends it.
+- With short windows, each frame also checks that TCP has delivered the previous ones, so requests can be rare.
+- That check, an unanswered request or a closed link starts an *outage*, in which `Rerouter` copies the frames. An
+  answer on the link ends it.
 - Once a link is so late that it delivers only expired frames, further ones wait in the sender and expire there. So a
   slow receiver gets less work.
 """
 
 import math
 from collections.abc import Callable
+from typing import cast
 
-from ridethrough.model.window_schedule import WindowSchedule
+from ridethrough.model.window_schedule import ROUTE_MARGIN
 from ridethrough.transport.delivery.budget import BYTES_PER_UNIT
 from ridethrough.transport.delivery.links import DataLinks
 from ridethrough.transport.delivery.peer import Destination, Frame, Peer, Request
@@ -20,6 +23,7 @@ from ridethrough.transport.messages import AcknowledgementRequest
 from ridethrough.transport.node import Link, MeteredLink
 
 REQUEST_BURST = 3  # so that each of a long window's few frames has its own request
+MAX_UNREQUESTED_BYTES = 256 << 10  # beside which a request costs little; senders limit their unconfirmed bytes
 LOSSY_PERIOD = 60.0  # seconds after a useful copy in which requests have no rate limit, as further losses are likely
 MAX_STARVATION = 2.0  # seconds for which a link may wait behind others on a full uplink; TCP repeats a SYN after 1 s
 SATURATION_HOLD_FACTOR, MAX_SATURATION_HOLD = 5, 3.0  # times the overdue transfer, and seconds; see journal/bugs/H45
@@ -87,7 +91,9 @@ class FrameSender:
         if (link := self._links.get_link(peer.destination)) is not peer.link or link is None:
             self._replace_link(peer, link, now)
         elif peer.request is not None and now >= peer.request.timeout_time:
-            self._handle_timeout(peer.request, link, now)
+            self._handle_timeout(peer.request, now)
+        elif peer.unsent and peer.unrequested and peer.request is None and peer.meter and peer.outage is None:
+            self._check_delivery(peer, link, peer.meter, now)
         outage, due_time = peer.outage, math.inf
         if link is not None:
             if peer.unsent and (outage is None or now < outage.blocking_time):
@@ -96,27 +102,42 @@ class FrameSender:
                     peer.unrequested.append(frame)
                     peer.unrequested_bytes += frame.byte_count
                 peer.unsent.clear()
-                peer.used_at = now
+                peer.used_at, peer.write_time = now, min(peer.write_time, now)
             if peer.request is None and (peer.unrequested or outage is not None):
-                due_time = self._send_request(peer, link, self._requests.schedule, now)
+                due_time = self._find_request_time(peer, now)
+                if due_time <= now:
+                    due_time = self._send_request(peer, link, now).timeout_time
             elif peer.request is not None:
                 due_time = peer.request.timeout_time
         return due_time if outage is None else min(due_time, self._rerouter.serve_outage(peer, outage, now))
 
-    def _send_request(self, peer: Peer, link: Link, schedule: WindowSchedule, now: float) -> float:
-        """Return the request's timeout, or the time at which to send it."""
-        if peer.outage is None and now >= self._lossy_until and peer.unrequested_bytes < BYTES_PER_UNIT:
-            if now < peer.request_time:
-                return max(peer.request_time, peer.used_at + schedule.request_hold)
-            if peer.used_at < now < peer.used_at + schedule.request_hold and peer.request_time > -math.inf:
-                return peer.used_at + schedule.request_hold  # the next frame can share a packet with it
-        interval = schedule.acknowledgement_interval
+    def _check_delivery(self, peer: Peer, link: Link, meter: MeteredLink, now: float) -> None:
+        """If the link has stalled since its earlier frames, treat them as if their request had timed out."""
+        timeout = peer.round_trip.median + ROUTE_MARGIN
+        if now > peer.write_time + timeout:
+            if (age := meter.measure_progress_age()) is None:
+                peer.write_time = math.inf
+            elif age > timeout:
+                request = self._send_request(peer, link, now)
+                self._handle_timeout(request, now)
+
+    def _find_request_time(self, peer: Peer, now: float) -> float:
+        is_urgent = peer.request_time == -math.inf or peer.unrequested_bytes >= MAX_UNREQUESTED_BYTES
+        if is_urgent or peer.outage is not None or now < self._lossy_until:
+            return now
+        if hold := self._requests.schedule.request_hold:  # it follows a frame, unless the frames have ended
+            return now if peer.request_time <= now == peer.used_at else peer.used_at + hold
+        return peer.request_time
+
+    def _send_request(self, peer: Peer, link: Link, now: float) -> Request:
+        schedule = self._requests.schedule
+        interval = schedule.acknowledgement_interval if peer.meter is None else schedule.max_acknowledgement_interval
         peer.request_time = min(max(peer.request_time, now - (REQUEST_BURST - 1) * interval), now) + interval
         request = peer.request = self._requests.add_request(peer, peer.unrequested, now)
-        peer.unrequested, peer.unrequested_bytes = [], 0
+        peer.unrequested, peer.unrequested_bytes, peer.write_time = [], 0, math.inf
         self._waiting_count += 1
         link.send(AcknowledgementRequest(request.sequence))
-        return request.timeout_time
+        return request
 
     def _clear_request(self, peer: Peer) -> None:
         if peer.request is not None:
@@ -130,6 +151,7 @@ class FrameSender:
         if link is not peer.link:
             self._clear_request(peer)
             peer.link, peer.unsent, peer.unrequested, peer.unrequested_bytes = link, list(peer.frames.values()), [], 0
+            peer.meter = cast(MeteredLink, link) if hasattr(link, "measure_progress_age") else None
         if link is None:
             if peer.outage is None:
                 peer.start_outage(now, -math.inf, now + REPAIR_DELAY, is_probing=was_connected)
@@ -138,11 +160,11 @@ class FrameSender:
             if peer.frames:
                 peer.waiting_since = min(peer.waiting_since, now)
 
-    def _handle_timeout(self, request: Request, link: Link, now: float) -> None:
+    def _handle_timeout(self, request: Request, now: float) -> None:
         peer, request.timeout_time = request.peer, math.inf
         if peer.outage is not None:
             return
-        age = link.measure_progress_age() if isinstance(link, MeteredLink) else math.inf
+        age = math.inf if peer.meter is None else peer.meter.measure_progress_age()
         if age is not None and self._check_saturation(request, age, now):
             request.timeout_time = now + self._requests.schedule.short_wait
             if self._rerouter.is_client:  # its own uplink may be the bottleneck, so this is no delay of the receiver
