@@ -5,7 +5,7 @@ import importlib
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, lru_cache, partial
+from functools import cache, partial
 from typing import Literal
 
 import msgspec
@@ -15,6 +15,7 @@ from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.reports import Outcome, OutcomeArray, describe_timestamp_unit
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
+from ridethrough.gateway.formats.digest import compute_fingerprint
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.formats.readings import (
     EXPIRED,
@@ -43,7 +44,6 @@ InputFormat = Literal["json", "arrow"]
 # Nanoseconds of each message, and of each shed and used reading. See journal/bugs/H11-*.md.
 FORMAT_COSTS = {"json": InputCosts(3000, 140, 250), "arrow": InputCosts(100_000, 60, 110)}
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
-_CACHED_LIST_COUNT = 16
 _OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "not_owner", "shed")
 
 
@@ -87,11 +87,17 @@ def load_decoder(input_format: InputFormat) -> Decoder:
     return decode_arrow
 
 
-def _resolve_source_list(schema: Schema, encoded: bytes) -> tuple[IndexArray, tuple[str, ...]]:
+def _resolve_source_list(schema: Schema, encoded: msgspec.Raw) -> tuple[IndexArray, tuple[str, ...]]:
+    """A sender repeats its list in every window, and a name costs more to resolve than a reading to use."""
+    if (sources := schema.source_columns.get_indices(key := compute_fingerprint(memoryview(encoded)))) is not None:
+        return sources, ()
     try:
-        return resolve_names(schema.sources, msgspec.json.decode(encoded, type=list[str]))
+        sources, unknown_names = resolve_names(schema.sources, msgspec.json.decode(encoded, type=list[str]))
     except ValueError as error:
         raise InvalidInputError(f"invalid watermark: sources: {str(error)[:200]}") from None
+    if not unknown_names:
+        schema.source_columns.add_indices(key, sources)
+    return sources, unknown_names
 
 
 @dataclass(frozen=True)
@@ -131,8 +137,6 @@ class PipelineInput:
         self._newest_unknown_ns = 0  # among the readings that were refused with an unknown source or metric
         self._logged_hints: set[str] = set()
         self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
-        # A sender repeats its list in every window, and a name costs as much to resolve as a reading to use.
-        self._resolve_source_list = lru_cache(_CACHED_LIST_COUNT)(partial(_resolve_source_list, self._schema))
         self.get_schema()
 
     @property
@@ -176,7 +180,6 @@ class PipelineInput:
         schema, view, names = self._schema, self.producer.view, self.producer.source_names
         was_required = self.required_metrics
         schema.update_names(names, view.graph.metrics, set(names).difference(view.catalog.source_names))
-        self._resolve_source_list.cache_clear()
         schema.angle_metrics = view.graph.angle_metrics
         if len(schema.is_shed):
             schema.is_shed = np.pad(schema.is_shed, (0, len(names) - len(schema.is_shed)))
@@ -235,8 +238,7 @@ class PipelineInput:
             watermark = msgspec.json.decode(body.removeprefix(codecs.BOM_UTF8), type=Watermark)
         except (ValueError, RecursionError) as error:
             raise InvalidInputError(f"invalid watermark: {str(error)[:200]}") from None
-        self.get_schema()
-        sources, unknown_names = self._resolve_source_list(bytes(watermark.sources))
+        sources, unknown_names = _resolve_source_list(self.get_schema(), watermark.sources)
         return self.parse_watermark(str(watermark.timestamp_ns)), sources, unknown_names
 
     def list_distinct_sources(self, sources: IndexArray) -> IntArray:

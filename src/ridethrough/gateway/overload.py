@@ -127,6 +127,11 @@ class OverloadController:
         return min(throughput * factor, 1.0)
 
 
+def _sort_descending(keys: FloatArray) -> IntArray:
+    """Return an order of the non-negative `keys` to within 1%. Their upper 16 bits allow a radix sort."""
+    return np.argsort(~(keys.astype(np.float32).view(np.uint32) >> 16).astype(np.uint16), kind="stable")
+
+
 class SourceRanking:
     """The order in which sources are admitted, for each of several counts of the most valuable streams."""
 
@@ -135,16 +140,17 @@ class SourceRanking:
         loads = rates / rates.sum()
         stream_loads, source_costs = np.bincount(streams, loads, len(fixed_costs)), loads * (1 - fixed_costs[streams])
         densities = np.bincount(streams, values, len(fixed_costs)) / stream_loads.clip(loads.min())
-        order = np.argsort(-values / source_costs.clip(loads / 1000))
-        stream_ranks = np.argsort(-densities).argsort()[streams[order]]
-        costs = source_costs[order]
-        used_streams, first_rows = np.unique(streams[order], return_index=True)
-        costs[first_rows] += (fixed_costs * stream_loads)[used_streams]
+        order = _sort_descending(values / np.maximum(source_costs, loads / 1000))
+        streams, costs, values = streams.take(order), source_costs.take(order), values.take(order)
+        stream_ranks, first_rows = np.argsort(-densities).argsort().take(streams), np.full(len(fixed_costs), len(order))
+        np.minimum.at(first_rows, streams, np.arange(len(order)))
+        used_streams = (first_rows < len(order)).nonzero()[0]
+        costs[first_rows[used_streams]] += (fixed_costs * stream_loads)[used_streams]
         self._source_count, self._stream_count = len(values), len(used_streams)
         self._candidates = {}  # by stream count: the sources in order, with their cumulative costs and values
         for stream_count in np.unique(np.geomspace(1, len(used_streams), _CANDIDATE_COUNT).round()).tolist():
             rows = (stream_ranks < stream_count).nonzero()[0]
-            self._candidates[stream_count] = order[rows], costs[rows].cumsum(), values[order[rows]].cumsum()
+            self._candidates[stream_count] = order.take(rows), costs.take(rows).cumsum(), values.take(rows).cumsum()
         best_stream_costs = self._candidates[1][1]
         self._min_budget = best_stream_costs[0] + _MIN_ADMITTED_SHARE * (best_stream_costs[-1] - best_stream_costs[0])
 

@@ -14,6 +14,7 @@ ByteArray = NDArray[np.uint8]
 
 UNKNOWN = -1
 MAX_CACHED_INDICES = 2**22  # 16 MiB
+_ENTRY_OVERHEAD = 100  # the memory of an entry's objects, in indices
 _SLOTS_PER_NAME = 2
 _MULTIPLIER = 0x1E3779B97F4A7C15
 
@@ -37,10 +38,10 @@ class ColumnCache:
         return self._columns.get(key)
 
     def add_indices(self, key: Hashable, indices: IndexArray) -> None:
-        if self._size + len(indices) > MAX_CACHED_INDICES:
+        if self._size > MAX_CACHED_INDICES:
             self._columns, self._size = {}, 0
         self._columns[key] = indices
-        self._size += len(indices)
+        self._size += len(indices) + _ENTRY_OVERHEAD
 
 
 def build_name_table(names: Sequence[str | None]) -> NameTable:
