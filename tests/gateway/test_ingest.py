@@ -62,9 +62,10 @@ def open_pipeline(plane, tmp_path, is_redundant):
 async def post_readings(pipeline, offset_ms, names, watermark_ms=None, client="first", after_decoding=lambda: None):
     body = encode_json(make_rows(START_NS + offset_ms * 10**6, dict.fromkeys(names, 1)))
     watermark_ns = START_NS + (offset_ms // 1000 * 1000 if watermark_ms is None else watermark_ms) * 10**6
-    readings = await decode_json_lines(body, pipeline.get_request_schema(watermark_ns))
+    version = (schema := pipeline.get_request_schema(watermark_ns)).version
+    readings = await decode_json_lines(body, schema)
     after_decoding()
-    return await pipeline.http.submit_readings(readings, watermark_ns, pipeline.open_stream(client), body)
+    return await pipeline.http.submit_readings(readings, watermark_ns, pipeline.open_stream(client), body, version)
 
 
 @pytest.mark.parametrize("event", ["add", "restore", "shed"])
@@ -129,6 +130,26 @@ async def test_a_faulty_state_directory_blocks_no_input(
 async def test_a_report_includes_a_source_that_is_removed_during_its_request(plane, pipeline):
     report = await post_readings(pipeline, 400, "ab", after_decoding=lambda: plane.update_pipeline(make_version("a")))
     assert (report.accepted, report.unknown, report.unknown_names) == (1, 1, ("b",))
+
+
+@pytest.mark.parametrize("is_adopted", [False, True], ids=["while_it_waits", "while_it_is_decoded"])
+async def test_a_source_that_is_added_during_a_request_covers_no_window_of_its_refused_reading(
+    plane, pipeline, is_adopted
+):
+    def add_source():
+        plane.update_pipeline(make_version("abc"))
+        if is_adopted:
+            pipeline.get_schema()
+
+    assert (await post_readings(pipeline, 2000, "abc", after_decoding=add_source)).unknown == 1
+    for offset_ms, watermark_ms in ((2100, 3000), (3000, 4000)):
+        await post_readings(pipeline, 1000, "c", 1000)
+        await post_readings(pipeline, offset_ms, "abc", watermark_ms)
+    plane.run_until(6)
+    assert [(len(result.covered), result.metrics["value"].count) for result in list(plane.results)[-2:]] == [
+        (2, 4),
+        (3, 3),
+    ]
 
 
 async def test_a_repeated_body_gets_its_first_report_until_the_log_is_full(plane, pipeline):

@@ -135,6 +135,7 @@ class PipelineInput:
         self._metric_indices: IndexArray | None = None  # the producer's for each of the schema's, if they differ
         self._early_slots = NO_INDICES
         self._newest_unknown_ns = 0  # among the readings that were refused with an unknown source or metric
+        self._added_sources = NO_INDICES  # that the latest schema has added, or given a further metric
         self._logged_hints: set[str] = set()
         self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
         self.get_schema()
@@ -204,7 +205,8 @@ class PipelineInput:
             is_added = self.required_metrics.copy()
             is_added[: was_required.shape[0], : was_required.shape[1]] &= ~was_required
             until_ns = max(self.read_time_ns(), self._newest_unknown_ns + 1)
-            self.declare_gap(until_ns, np.flatnonzero(is_added.any(axis=1)))
+            self._added_sources = np.flatnonzero(is_added.any(axis=1))
+            self.declare_gap(until_ns, self._added_sources)
 
     def _read_early_timestamps(self) -> IntArray | int:
         """Return the latest timestamp, by source, that a predecessor can have acknowledged."""
@@ -294,6 +296,8 @@ class PipelineInput:
         report = IngestReport()
         if not parts:
             return report
+        for _, part in parts:
+            self.record_unknown_names(part)
         kept_parts = [self.prepare_readings(stream, part, report) for stream, part in parts]
         for (stream, _), part in zip(parts, kept_parts, strict=True):
             self.streams.record_rows(stream, part.sources, part.timestamps)
@@ -311,6 +315,18 @@ class PipelineInput:
         """The producer converts its columns to 64 bits, and would do so twice for the sources."""
         columns = sources.astype(np.int64), metrics if np.count_nonzero(metrics) else 0, timestamps, values
         return self.producer.add_readings(*columns, input=stream.input).outcomes
+
+    def record_unknown_names(self, readings: Readings, schema_version: int | None = None) -> None:
+        """Call this as soon as `readings` are decoded, with the version at the start of that, if it has yielded.
+
+        An update may add their names before they are refused.
+        """
+        if readings.unknown_names:
+            is_unknown = (readings.sources == UNKNOWN) | (readings.metrics == UNKNOWN)
+            newest_ns = self._find_newest_time(readings.timestamps[is_unknown])
+            self._newest_unknown_ns = max(self._newest_unknown_ns, newest_ns)
+            if schema_version not in (None, self._schema.version):
+                self.declare_gap(newest_ns + 1, self._added_sources)
 
     def prepare_readings(
         self, stream: InputStream, readings: Readings, report: IngestReport, is_copy: bool = False

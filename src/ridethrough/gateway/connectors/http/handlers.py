@@ -68,11 +68,12 @@ class IngestHandlers:
             watermark_ns = None if text is None else pipeline.parse_watermark(text)
             if input_format == "json" and pipeline.http_mapping is not None:
                 decode = http.get_mapped_decoder(pipeline.http_mapping).decode_body
-            readings = await decode(body, pipeline.get_request_schema(watermark_ns))
+            version = (schema := pipeline.get_request_schema(watermark_ns)).version
+            readings = await decode(body, schema)
             stream = http.open_stream(_get_client_key(request), parameters.redundant)
             stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
             return create_json_response(
-                await http.submit_readings(readings, watermark_ns, stream, compute_fingerprint(body))
+                await http.submit_readings(readings, watermark_ns, stream, compute_fingerprint(body), version)
             )
 
     async def post_watermark(self, request: web.Request) -> web.Response:

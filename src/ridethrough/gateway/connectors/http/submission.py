@@ -135,9 +135,15 @@ class HttpInput:
         return stream.is_shed and stream is not self._primary_input.shared_stream
 
     async def submit_readings(
-        self, readings: Readings, watermark_ns: int | None, stream: InputStream, body_digest: bytes
+        self,
+        readings: Readings,
+        watermark_ns: int | None,
+        stream: InputStream,
+        body_digest: bytes,
+        schema_version: int | None = None,
     ) -> IngestReport:
         """Apply a request whose sender will not send the accepted readings again."""
+        self.pipeline.record_unknown_names(readings, schema_version)
         pipeline, key = self.pipeline, body_digest + bytes([stream.input.is_redundant])
         if stream.input != SHARDED_HTTP:
             await self._acquire_sources(readings.sources, stream)
