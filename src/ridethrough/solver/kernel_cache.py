@@ -87,6 +87,10 @@ def create_cache(function: Callable[..., Any]) -> Any:
     return _core.caching.NullCache()
 
 
+def has_disk_cache(kernel: Any) -> bool:
+    return isinstance(kernel._cache, _TolerantCache)
+
+
 class _CacheMissError(Exception):
     pass
 

@@ -384,3 +384,30 @@ def test_a_fence_closes_the_sealed_windows_and_uncovers_those_with_a_former_owne
 def test_a_report_has_the_outcome_of_each_reading():
     report = Sealer().send_readings([0, 0, 0, 9], [0, 0, 1, 0], [1, 1, np.nan, 1])
     assert report.outcomes.tolist() == [Outcome.ACCEPTED, Outcome.DUPLICATE, Outcome.NON_FINITE, Outcome.UNKNOWN]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_row_has_each_accepted_reading_once_while_timestamps_are_forgotten_and_merged(monkeypatch, seed):
+    monkeypatch.setattr(tables, "MIN_FORGETTING_WORDS", 0)
+    rng, accepted, refused, row_count = np.random.default_rng(seed), defaultdict(dict), defaultdict(set), 0
+    sealer = Sealer(3000, "custom" if seed % 4 == 0 else "aggregate", window_ms=30_000, deadline_ms=60_000)
+    sealer.set_watermark(0)
+    for time_ms in range(0, 100_000, 1000):
+        sources = rng.integers(SOURCE_COUNT, size=4000)
+        delays = rng.random(4000) * np.array([0, 2500, 2500, 15_000])[sources]
+        offsets, values = time_ms + rng.integers(1000, size=4000) - delays.astype(int), rng.integers(99, size=4000)
+        outcomes = sealer.send_readings(sources, offsets, values, wall_time=START + time_ms / 1000).outcomes
+        for source, offset, value, outcome in np.stack([sources, offsets, values, outcomes], axis=1).tolist():
+            readings = accepted[offset // 30_000, source]
+            assert outcome in (Outcome.LATE, Outcome.DUPLICATE if offset in readings else Outcome.ACCEPTED)
+            if outcome == Outcome.ACCEPTED:
+                readings[offset] = value
+            elif outcome == Outcome.LATE:
+                refused[source].add(offset)
+        for sealed in sealer.collect_sealed(START + time_ms / 1000):
+            for source, row in zip(sealed.row_sources, sealed.rows.view(float), strict=True):
+                readings, row_count = accepted[sealed.window - START // 30, source], row_count + 1
+                assert (row[1 + wire.ROW_COUNT], row[1 + wire.ROW_SUM]) == (len(readings), sum(readings.values()))
+            keys = [(sealed.window - START // 30, source) for source in sealed.row_sources if seed % 4 == 0]
+            assert sealed.raw[:, 0].tolist() == [value for key in keys for _, value in sorted(accepted[key].items())]
+    assert row_count >= 9 and not any(offset >= 0 for source in range(3) for offset in refused[source])

@@ -37,13 +37,11 @@ _loading_lock = threading.Lock()
 def load_kernels() -> None:
     """Import Numba and load the producer's compiled loops. Opening a process's first producer otherwise does it."""
     with _loading_lock:
-        is_numba_shared = "numba" in sys.modules  # `load_from_cache` would then disturb another thread's compilation
+        is_numba_shared = "numba" in sys.modules
         # Deferred, so that subscribers do not import Numba.
-        from ridethrough.client.producer.warm_up import warm_up
-        from ridethrough.solver.kernel_cache import load_from_cache
+        from ridethrough.client.producer.kernel_loading import load_or_compile
 
-        if is_numba_shared or not load_from_cache(warm_up):
-            warm_up()
+        load_or_compile(is_numba_shared)
 
 
 class Producer:

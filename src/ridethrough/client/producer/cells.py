@@ -9,10 +9,10 @@ import math
 import numpy as np
 
 from ridethrough.client.producer import layout
+from ridethrough.client.producer.intrinsics import move_words, prefetch
 from ridethrough.client.producer.jumps import record_invalid_value
 from ridethrough.client.producer.layout import NEVER, NO_CELL, State
 from ridethrough.client.producer.moments import add_value, start_moments
-from ridethrough.client.producer.prefetch import prefetch
 from ridethrough.client.producer.reports import Outcome, OutcomeArray
 from ridethrough.client.producer.timestamps import find_position, forget_timestamps, free_block, reserve_words
 from ridethrough.model.arrays import FloatArray, IntArray
@@ -23,8 +23,9 @@ Readings = tuple[IntArray, IntArray, IntArray, FloatArray]  # sources, metrics o
 
 ACCEPTED, LATE, FUTURE, NON_FINITE, OUT_OF_RANGE, DUPLICATE, UNKNOWN, _, _ = map(int, Outcome)
 DEFERRED = len(Outcome)  # for `merge_readings`
-MAX_INSERTION_DISTANCE = 512  # a reading that precedes more timestamps is DEFERRED, so no order takes quadratic time
+MAX_INSERTION_DISTANCE = 1024  # a reading that precedes more timestamps is DEFERRED, so no order takes quadratic time
 PREFETCH_DISTANCE = 6  # in rows, for each of the three dependent loads from a series to its timestamps
+PREFETCHED_LINE_COUNT = 6  # of timestamps, after a reading that was not simply appended
 _NEEDS_CELL = -1
 
 
@@ -86,6 +87,14 @@ def _record_time(state: State, index: np.uint64, time: int, now: int, sealing_ns
 
 
 @compile_inline
+def _shift_readings(arena: IntArray, start: int, stop: int, distance: int, raw_offset: int) -> None:
+    if start < stop:
+        move_words(arena, start, stop, start + distance)
+        if raw_offset:
+            move_words(arena, start + raw_offset, stop + raw_offset, start + raw_offset + distance)
+
+
+@compile_inline
 def _insert_timestamp(state: State, source: np.uint64, index: np.uint64, cell: np.uint64, time: int, word: int) -> int:
     """Store a timestamp, and if required its value's `word`. Return an outcome, or minus the words that it needs."""
     _, history, sources, cells, arena = state[:5]
@@ -104,21 +113,45 @@ def _insert_timestamp(state: State, source: np.uint64, index: np.uint64, cell: n
         (cells[cell, layout.LIMIT] - (block >> 1)) * (block & 1),
     )
     position = end if time > cells[cell, layout.LAST] else find_position(arena, head, end, time)
-    if position == head and time <= history[index, layout.LAST_TIME]:  # it may repeat a forgotten timestamp
+    may_be_forgotten = position == head or cells[cell, layout.COUNT] > end - head
+    if may_be_forgotten and time <= history[index, layout.LAST_TIME]:
         sources[source, layout.GAP_END] = max(sources[source, layout.GAP_END], time + 1)
         return LATE
     if position > head and arena[np.uint64(position - 1)] == time:
         return DUPLICATE
     if end - position > MAX_INSERTION_DISTANCE:
         return DEFERRED
-    for target in range(end, position, -1):
-        arena[np.uint64(target)] = arena[np.uint64(target - 1)]
-    for target in range(end + raw_offset, position + raw_offset if raw_offset else end, -1):
-        arena[np.uint64(target)] = arena[np.uint64(target - 1)]
+    _shift_readings(arena, position, end, 1, raw_offset)
     arena[np.uint64(position + raw_offset)] = word
     arena[np.uint64(position)], cells[cell, layout.END] = time, end + 1
     cells[cell, layout.LAST] = max(cells[cell, layout.LAST], time)
     return ACCEPTED
+
+
+@compile_inline
+def _prefetch_rows(state: State, readings: Readings, row: np.uint64, line_count: int) -> None:
+    """Start loading the series, the cell and the last timestamps of later rows, if their sources are scattered."""
+    (series, _, _, cells, arena), (source_column, metric_column, _, _) = state[:5], readings
+    last = row + np.uint64(3 * PREFETCH_DISTANCE)
+    if last >= np.uint64(len(source_column)):
+        return
+    if line_count == 1 and np.uint64(source_column[last] - source_column[last - np.uint64(1)]) <= np.uint64(1):
+        return
+    metric_mask = np.uint64(-(len(metric_column) > 1))
+    for stage in range(1, 4):
+        ahead = row + np.uint64(stage * PREFETCH_DISTANCE)
+        index = source_column[ahead] * len(state[8]) + metric_column[ahead & metric_mask]
+        if stage == 3:
+            prefetch(series, index * layout.SERIES_WIDTH)
+        elif np.uint64(index) < np.uint64(len(series)):
+            cell = series[np.uint64(index), layout.CURRENT_CELL]
+            if stage == 2:
+                prefetch(cells, cell * layout.CELL_WIDTH)
+                prefetch(cells, cell * layout.CELL_WIDTH + 8)
+            else:
+                head, end = cells[np.uint64(cell), layout.BLOCK] >> 1, cells[np.uint64(cell), layout.END]
+                for line in range(line_count):
+                    prefetch(arena, max(end - 8 * line, head) if line else end)
 
 
 @compile_inline
@@ -131,6 +164,7 @@ def _append_readings(state: State, readings: Readings, time_limits: tuple[int, i
     moments, arena_values = cells.view(np.float64), arena.view(np.float64)
     metric_count, metric_mask = np.uint64(len(is_angle)), np.uint64(-(len(metric_column) > 1))
     for row in range(np.uint64(first_row), np.uint64(len(source_column))):
+        _prefetch_rows(state, readings, np.uint64(row), 1)
         source, metric = np.uint64(source_column[row]), np.uint64(metric_column[np.uint64(row) & metric_mask])
         if source >= np.uint64(len(sources)) or metric >= metric_count:
             return int(np.int64(row))
@@ -197,29 +231,6 @@ def _insert_reading(state: State, readings: Readings, time_limits: tuple[int, in
     return outcome
 
 
-@compile_inline
-def _prefetch_rows(state: State, readings: Readings, row: int) -> None:
-    """Readings out of order need their cell's timestamps, which the hardware's prefetcher cannot find."""
-    (series, _, _, cells, arena), (source_column, metric_column, _, _) = state[:5], readings
-    if row + 3 * PREFETCH_DISTANCE >= len(source_column):
-        return
-    metric_mask = -(len(metric_column) > 1)
-    for stage in range(1, 4):
-        ahead = row + stage * PREFETCH_DISTANCE
-        index = source_column[np.uint64(ahead)] * len(state[8]) + metric_column[np.uint64(ahead & metric_mask)]
-        if stage == 3:
-            prefetch(series, index * layout.SERIES_WIDTH)
-        elif 0 <= index < len(series):
-            cell = series[np.uint64(index), layout.CURRENT_CELL]
-            if stage == 2:
-                prefetch(cells, cell * layout.CELL_WIDTH)
-                prefetch(cells, cell * layout.CELL_WIDTH + 8)
-            else:
-                head, end = cells[np.uint64(cell), layout.BLOCK] >> 1, cells[np.uint64(cell), layout.END]
-                for line in range(6):
-                    prefetch(arena, max(end - 8 * line, head))
-
-
 @compile_kernel
 def insert_readings(
     state: State, readings: Readings, time_limits: tuple[int, int, int, int], outcomes: OutcomeArray, row: int
@@ -234,7 +245,7 @@ def insert_readings(
         row = _append_readings(state, readings, time_limits, row)
         if row == len(outcomes):
             break
-        _prefetch_rows(state, readings, row)
+        _prefetch_rows(state, readings, np.uint64(row), PREFETCHED_LINE_COUNT)
         outcome = _insert_reading(state, readings, time_limits, np.uint64(row))
         if outcome < 0:
             return row, 0 if outcome == _NEEDS_CELL else -outcome
@@ -263,10 +274,11 @@ def merge_readings(state: State, indices: IntArray, times: IntArray, values: Flo
         cells[cell, layout.END] += stop - first
         cells[cell, layout.COUNT] += stop - first
         for row in range(stop - 1, first - 1, -1):
-            distance = row - first + 1
-            while end > head and arena[end - 1] > times[row]:
-                end -= 1
-                arena[end + distance + raw_offset], arena[end + distance] = arena[end + raw_offset], arena[end]
+            distance, position = row - first + 1, end
+            while position > head and arena[np.uint64(position - 1)] > times[row]:
+                position -= 1
+            _shift_readings(arena, position, end, distance, raw_offset)
+            end = position
             arena[end + distance - 1 + raw_offset] = values.view(np.int64)[row]
             arena[end + distance - 1] = times[row]
             add_value(cells.view(np.float64), cell, values[row], is_angle[indices[row] % len(is_angle)])

@@ -3,6 +3,7 @@
 import numpy as np
 
 from ridethrough.client.producer import layout
+from ridethrough.client.producer.intrinsics import prefetch
 from ridethrough.client.producer.jumps import find_omitted_time, lacks_reading, record_timestamps
 from ridethrough.client.producer.layout import NEVER, NO_CELL, State
 from ridethrough.client.producer.sealed_rows import ROW_DEFERRED, ROW_INSUFFICIENT
@@ -11,6 +12,8 @@ from ridethrough.model.arrays import FloatArray, IntArray
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators import table_format as wire
 from ridethrough.solver.jit import compile_inline, compile_kernel
+
+PREFETCH_DISTANCE = 4  # in series
 
 
 @compile_inline
@@ -73,6 +76,22 @@ def _starts_late(cells: IntArray, arena: IntArray, cell: np.uint64, window_ns: i
     return bool(first - cells[cell, layout.START] >= interval)
 
 
+@compile_inline
+def _prefetch_cells(state: State, selected: IntArray, position: int) -> None:
+    """Start loading the cells and the timestamps of later sources. Their histories are sequential."""
+    series, _, _, cells, arena = state[:5]
+    metric_count = len(state[8])
+    distance = 1 + PREFETCH_DISTANCE // metric_count
+    for metric in range(metric_count if position + 2 * distance < len(selected) else 0):
+        cell = series[np.uint64(selected[position + 2 * distance] * metric_count + metric), layout.CURRENT_CELL]
+        prefetch(cells, cell * layout.CELL_WIDTH)
+        prefetch(cells, cell * layout.CELL_WIDTH + 8)
+        cell = series[np.uint64(selected[position + distance] * metric_count + metric), layout.CURRENT_CELL]
+        head = cells[np.uint64(cell), layout.BLOCK] >> 1
+        for word in range(head, min(cells[np.uint64(cell), layout.END], head + 64), 8):
+            prefetch(arena, word)
+
+
 @compile_kernel
 def collect_window(
     state: State, selected: IntArray, window: int, rows: IntArray, reports: IntArray, raw: FloatArray
@@ -117,6 +136,7 @@ def collect_window(
             reports[np.uint64(report_count)] = wire.SILENT << wire.KIND_SHIFT | selected[position]
             report_count += 1
             continue
+        _prefetch_cells(state, selected, position)
         is_whole = first_time != NEVER and 0 < whole_time <= start_ns and properties[layout.GAP_END] <= start_ns
         checks_jumps = properties[layout.WATERMARK] < end_ns
         has_replicas = checks_jumps and properties[layout.SOURCE_FLAGS] & layout.HAS_REPLICAS != 0

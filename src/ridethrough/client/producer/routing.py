@@ -105,6 +105,7 @@ class RoutingTable:
         self.incarnations = dict(zip(self.addresses, epoch.incarnations[used_slots].tolist(), strict=True))
         edge_counts = np.bincount(sources, minlength=len(pipeline_indices))
         edges = np.stack([destinations[slots], pipeline_indices[sources], keys & 1], axis=1)
+        self._output = np.zeros(0, np.int64)  # a new array would cost a page fault for each 4 KB
         self.has_edges: BoolArray = edge_counts > 0  # by source
         self._arrays, self._max_edge_count = (compute_offsets(edge_counts), edges), int(edge_counts.max(initial=0))
 
@@ -134,7 +135,8 @@ class RoutingTable:
     def create_frames(self, sealed: SealedRows, owner: int) -> list[tuple[str, RowFrame]]:
         graph, frames, start = self.view.graph, [], 0
         cursors = np.zeros((len(self.addresses), CURSOR_WIDTH), np.int64)
-        output = np.empty(self._max_edge_count * (sealed.rows.size + sealed.reports.size + sealed.raw.size), np.int64)
+        word_count = self._max_edge_count * (sealed.rows.size + sealed.reports.size + sealed.raw.size)
+        output = self._output = self._output if word_count <= len(self._output) else np.empty(word_count, np.int64)
         route_rows(self._arrays, (sealed.rows, sealed.reports, sealed.raw), len(graph.metrics), cursors, output)
         header, words = (owner, self.view.record.epoch.number, graph.schema_digest, sealed.window), output.data
         for address, (rows_end, entries_end, end, _) in zip(self.addresses, cursors.tolist(), strict=True):

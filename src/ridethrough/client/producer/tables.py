@@ -5,7 +5,7 @@ import numpy as np
 from ridethrough.client.producer import cells, collection, layout, timestamps
 from ridethrough.client.producer.layout import NEVER, State
 from ridethrough.client.producer.reports import Outcome, OutcomeArray
-from ridethrough.model.arrays import BoolArray, IntArray, extend_array
+from ridethrough.model.arrays import BoolArray, IntArray, extend_array, find_run_starts
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.pipeline import MAX_BUFFERED_READINGS
 from ridethrough.operators import table_format as wire
@@ -103,11 +103,14 @@ class ReadingTables:
     def _merge_readings(self, readings: cells.Readings, rows: IntArray, outcomes: OutcomeArray) -> None:
         sources, metrics, times, values = readings
         indices = sources[rows] * len(self._is_angle) + metrics.take(rows, mode="clip")
-        order = np.lexsort((times[rows], indices))
-        rows, indices = rows[order], indices[order]
-        is_first = (np.diff(indices, prepend=-1) | np.diff(times[rows], prepend=0)) != 0
-        outcomes[rows] = np.where(is_first, Outcome.ACCEPTED, Outcome.DUPLICATE)
-        columns, position = (indices[is_first], times[rows[is_first]], values[rows[is_first]]), 0
+        offsets = times[rows] - times[rows].min()
+        if (span := int(offsets.max()) + 1) * len(self.series) > NEVER:
+            offsets, span = np.unique(offsets, return_inverse=True)[1], len(offsets)
+        keys = indices * span + offsets
+        order = keys.argsort()  # several times faster than a stable sort
+        firsts = np.minimum.reduceat(order, find_run_starts(keys[order]))
+        outcomes[rows], outcomes[rows[firsts]] = Outcome.DUPLICATE, Outcome.ACCEPTED
+        columns, position = (indices[firsts], times[rows[firsts]], values[rows[firsts]]), 0
         while position < len(columns[0]):
             position, needed_word_count = cells.merge_readings(self.state, *columns, position)
             if needed_word_count:

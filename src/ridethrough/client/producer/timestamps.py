@@ -8,6 +8,7 @@ that lacks room returns how many free words it needs.
 import numpy as np
 
 from ridethrough.client.producer import layout
+from ridethrough.client.producer.intrinsics import move_words
 from ridethrough.client.producer.jumps import record_timestamps
 from ridethrough.client.producer.layout import NO_CELL, State
 from ridethrough.model.arrays import IntArray
@@ -26,13 +27,6 @@ def _find_size_class(word_count: int) -> int:
     while 1 << size_class < word_count:
         size_class += 1
     return size_class
-
-
-@compile_inline
-def move_words(arena: IntArray, start: int, stop: int, target: int) -> None:
-    """`target` must not be inside (start, stop)."""
-    for offset in range(np.uint64(stop - start)):
-        arena[np.uint64(target) + np.uint64(offset)] = arena[np.uint64(start) + np.uint64(offset)]
 
 
 @compile_inline

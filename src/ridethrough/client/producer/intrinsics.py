@@ -1,8 +1,9 @@
-"""A Numba intrinsic for the prefetch instruction."""
+"""Numba intrinsics for the prefetch instruction and for `memmove`."""
 
 from typing import Any
 
 from llvmlite import ir
+from numba.core import cgutils
 from numba.extending import intrinsic
 
 
@@ -20,4 +21,17 @@ def _define_prefetch(typing_context: Any, array: Any, index: Any) -> Any:
     return index(array, index), generate_code
 
 
+def _define_move(typing_context: Any, array: Any, start: Any, stop: Any, target: Any) -> Any:
+    """`move_words(array, start, stop, target)` copies `array[start:stop]` to the index `target`. They may overlap."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        data = context.make_array(array)(context, builder, arguments[0]).data
+        origin, destination = builder.gep(data, [arguments[1]]), builder.gep(data, [arguments[3]])
+        cgutils.raw_memmove(builder, destination, origin, builder.sub(arguments[2], arguments[1]), 8)  # type: ignore[no-untyped-call]
+        return arguments[3]
+
+    return target(array, start, stop, target), generate_code
+
+
 prefetch: Any = intrinsic(_define_prefetch)
+move_words: Any = intrinsic(_define_move)
