@@ -5,6 +5,7 @@ from ridethrough.gateway.connectors.c37118.feed import _FIXED_COST
 from ridethrough.gateway.ingest import FORMAT_COSTS
 from ridethrough.gateway.overload import OverloadController, SourceRanking
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
+from tests.gateway.overload_model import simulate_clients
 
 INTERVAL_S = 0.2  # as for a deadline of 1 s
 
@@ -197,3 +198,16 @@ def test_the_backlog_of_a_stall_such_as_a_handover_sheds_nothing(demand, stall_s
 def test_shedding_starts_within_two_deadlines_and_ends_within_one(demand, final_demand):
     budgets, _ = simulate_gateway([0.5] * 10 + [demand] * 40 + [final_demand] * 10)
     assert (budgets[19:50] < 1).all() and (budgets[54:] == 1).all()
+
+
+@pytest.mark.parametrize(
+    ("client_count", "shed_cost", "demand", "min_share"),
+    [(4, 0.5, 1.3, 0.85), (4, 0.5, 2, 0.55), (16, 0.5, 2, 0.65), (1, 0.4, 2, 0.55), (4, 0.2, 2, 0.85)],
+)
+@pytest.mark.parametrize("seed", range(2))
+def test_overloading_clients_keep_a_steady_value_and_are_whole_two_windows_later(
+    client_count, shed_cost, demand, min_share, seed
+):
+    coverages, best = simulate_clients([0.5] * 4 + [demand] * 16 + [0.5] * 5, client_count, shed_cost, seed=seed)
+    assert coverages[8:20].mean() >= min_share * best[8] and coverages[8:20].min() >= 0.4 * best[8]
+    assert coverages[22:] == pytest.approx(1)

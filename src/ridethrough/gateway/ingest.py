@@ -29,7 +29,7 @@ from ridethrough.gateway.formats.readings import (
 from ridethrough.gateway.formats.records import TimestampNs
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.overload import OverloadController
+from ridethrough.gateway.overload import CATCH_UP_S, MAX_SENDER_LAG_SHARE, OverloadController
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
@@ -261,8 +261,11 @@ class PipelineInput:
         if len(sources):
             self.producer.set_watermark(timestamps, sources, input=stream.input)
 
-    def set_shed_sources(self, is_shed: BoolArray) -> None:
-        """Drop the readings of these sources from now on. Call this again in each interval while any is shed."""
+    def set_shed_sources(self, is_shed: BoolArray) -> bool:
+        """Drop the readings of these sources from now on, and return whether that readmits a stream.
+
+        Call this again in each interval while any is shed.
+        """
         is_affected = is_shed | self._schema.is_shed if len(self._schema.is_shed) else is_shed
         self.streams.record_shed_sources(affected := is_affected.nonzero()[0])
         self.on_shed(affected)
@@ -270,11 +273,15 @@ class PipelineInput:
         source_streams = self.streams.source_streams
         used, admitted = (np.bincount(part + 1).nonzero()[0] - 1 for part in (source_streams, source_streams[~is_shed]))
         shed_streams = set(used.tolist()).difference(admitted.tolist())
+        is_readmitted = False
         for stream in self.streams.streams.values():
             if stream.is_shed:  # it may have had sources that are not known yet
                 stream.complete_since_ns = self.read_time_ns()
+                stream.catch_up_end_ns = stream.complete_since_ns + int(CATCH_UP_S * 1e9)
+                is_readmitted |= stream.index not in shed_streams
             stream.is_shed = stream.index in shed_streams
         self.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
+        return is_readmitted
 
     def record_early_readings(self, sources: IndexArray, timestamps: IntArray) -> None:
         """Call this before readings are applied whose sender will not send them again."""
@@ -369,8 +376,11 @@ class PipelineInput:
         self.count_readings(protocol, counts | {"duplicate": report.repeated})
 
     def record_lag(self, stream: InputStream, reading_count: int, newest_ns: int) -> None:
-        lag_s = (self.read_time_ns() - newest_ns) / 1e9 + stream.poll_duration_s
-        self.overload.record_batch(reading_count, lag_s, self.graph.deadline_ms / 1000)
+        now_ns, deadline_s = self.read_time_ns(), self.graph.deadline_ms / 1000
+        lag_s = (now_ns - newest_ns) / 1e9 + stream.poll_duration_s
+        if now_ns >= stream.catch_up_end_ns or lag_s < MAX_SENDER_LAG_SHARE * deadline_s:
+            stream.catch_up_end_ns = 0
+            self.overload.record_batch(reading_count, lag_s, deadline_s)
 
     def _find_newest_time(self, timestamps: IntArray) -> int:
         """Ignore the timestamps that the producer refuses as `future`."""

@@ -89,7 +89,7 @@ class InputRegistry:
         while True:
             await asyncio.sleep(interval_s := controller.interval_s)
             controller.close_interval(read_busy_seconds(), time.monotonic(), shedder.admitted_share)
-            shedder.apply_budget(self.list_pipelines(), controller.budget, interval_s)
+            shedder.apply_budget(self.list_pipelines(), controller.budget, controller.capacity, interval_s)
 
     def find_link(self, owner: int) -> Link | None:
         """Return the connection to another member gateway."""

@@ -5,6 +5,7 @@ cannot choose among its sources. `SourceRanking` takes the combination that keep
 """
 
 import contextlib
+import itertools
 import math
 import time
 from collections.abc import Sequence
@@ -28,6 +29,7 @@ _MIN_FACTOR = 0.5  # bounds what a backlog takes from the budget, because its ex
 _MIN_PROGRESS = 0.1
 _MIN_CHANGE = 0.02  # of the budget; each change costs the affected sources a window
 _MIN_ADMITTED_SHARE = 0.02  # of the best stream; its most valuable sources add little to the cost of reading it
+CATCH_UP_S = 3.0  # for which a readmitted stream may be behind the others, while its backlog is skipped
 _STREAM_CHANGE_GAIN = 1.15
 _CANDIDATE_COUNT = 24
 
@@ -51,10 +53,13 @@ class _Sample(NamedTuple):
 
 def _measure_throughput(samples: Sequence[_Sample]) -> tuple[float, float]:
     """Return the share of the offered load that was processed after the first of `samples`, and the utilization."""
-    duration_s, busy_s, shares, _ = map(sum, zip(*samples[1:], strict=True))
-    progress = max(1 - (samples[-1].lag_s - samples[0].lag_s) / duration_s, _MIN_PROGRESS)  # event time per second
-    share = (shares + (samples[0].admitted_share - samples[-1].admitted_share) / 2) / (len(samples) - 1)
-    return share * progress, max(busy_s / duration_s, 1e-3)
+    work = duration_s = busy_s = 0.0
+    for earlier, later in itertools.pairwise(samples):
+        # Of event time. The mean lag can jump further, when the set of streams changes.
+        progress_s = min(max(later.duration_s - (later.lag_s - earlier.lag_s), 0), HORIZON * later.duration_s)
+        work += (earlier.admitted_share + later.admitted_share) / 2 * progress_s
+        duration_s, busy_s = duration_s + later.duration_s, busy_s + later.busy_s
+    return max(work / duration_s, _MIN_PROGRESS * samples[-1].admitted_share), max(busy_s / duration_s, 1e-3)
 
 
 class OverloadController:
@@ -67,6 +72,7 @@ class OverloadController:
 
     def __init__(self, busy_seconds: float, now: float) -> None:
         self.budget = 1.0
+        self.capacity = 1.0  # the budget without that correction
         self._start_time, self._busy_seconds = now, busy_seconds
         self._samples: list[_Sample] = []
         self._sender_lag_s = math.inf
@@ -91,7 +97,7 @@ class OverloadController:
         duration_s, busy_s = now - self._start_time, busy_seconds - self._busy_seconds
         if not self._reading_count:  # the interval continues
             if duration_s > HORIZON * self.interval_s:
-                self.budget = 1.0
+                self.budget = self.capacity = 1.0
             return
         sample = _Sample(duration_s, busy_s, admitted_share, self._lag_sum / self._reading_count)
         self._samples = [*self._samples[-HORIZON:], sample]
@@ -106,9 +112,18 @@ class OverloadController:
                 return
             self._samples = latest
         is_idle = _measure_throughput(latest)[1] < BUSY_UTILIZATION  # then the older samples are of a higher load
-        budget = self._compute_budget(latest if is_idle else self._samples)
+        throughput, utilization = _measure_throughput(latest if is_idle else self._samples)
+        backlog_share = (sample.lag_s - self._sender_lag_s) / self._deadline_s
+        if backlog_share < TARGET_BACKLOG_SHARE / 2:  # the input has limited the throughput
+            throughput /= utilization
+        if backlog_share < TARGET_BACKLOG_SHARE / 5 and utilization >= SATURATED_UTILIZATION:  # it waits for a core
+            throughput = max(throughput, self.budget)
+        budget = min(throughput * max(1 + (TARGET_BACKLOG_SHARE - backlog_share) / 2, _MIN_FACTOR), 1.0)
         if budget == 1 or abs(budget / self.budget - 1) > _MIN_CHANGE:
             self.budget = budget
+        # Expired readings are skipped, so the throughput during a large backlog is no reason to read more streams.
+        is_behind = backlog_share > 2 * TARGET_BACKLOG_SHARE and self.budget < 1
+        self.capacity = min(throughput, self.capacity if is_behind else 1.0)
 
     def _update_sender_lag(self, sample: _Sample) -> None:
         utilization = sample.busy_s / sample.duration_s
@@ -118,18 +133,22 @@ class OverloadController:
         limit_s = self._tolerated_lag_sum / self._reading_count if utilization >= SATURATED_UTILIZATION else math.inf
         self._sender_lag_s = min(self._sender_lag_s, sample.lag_s, limit_s)
 
-    def _compute_budget(self, samples: Sequence[_Sample]) -> float:
-        throughput, utilization = _measure_throughput(samples)
-        backlog_share = (samples[-1].lag_s - self._sender_lag_s) / self._deadline_s
-        if backlog_share < TARGET_BACKLOG_SHARE / 2:  # the input has limited the throughput
-            throughput = max(throughput / utilization, self.budget)
-        factor = max(1 + (TARGET_BACKLOG_SHARE - backlog_share) / 2, _MIN_FACTOR)
-        return min(throughput * factor, 1.0)
-
 
 def _sort_descending(keys: FloatArray) -> IntArray:
     """Return an order of the non-negative `keys` to within 1%. Their upper 16 bits allow a radix sort."""
     return np.argsort(~(keys.astype(np.float32).view(np.uint32) >> 16).astype(np.uint16), kind="stable")
+
+
+class _Candidate(NamedTuple):
+    """The sources of some streams in the order of admission, with their cumulative costs and values."""
+
+    sources: IntArray
+    costs: FloatArray
+    values: FloatArray
+    min_cost: float
+
+    def count_sources(self, budget: float) -> int:
+        return int(self.costs.searchsorted(max(budget, self.min_cost), "right"))
 
 
 class SourceRanking:
@@ -146,25 +165,31 @@ class SourceRanking:
         np.minimum.at(first_rows, streams, np.arange(len(order)))
         used_streams = (first_rows < len(order)).nonzero()[0]
         costs[first_rows[used_streams]] += (fixed_costs * stream_loads)[used_streams]
-        self._source_count, self._stream_count = len(values), len(used_streams)
-        self._candidates = {}  # by stream count: the sources in order, with their cumulative costs and values
-        for stream_count in np.unique(np.geomspace(1, len(used_streams), _CANDIDATE_COUNT).round()).tolist():
-            rows = (stream_ranks < stream_count).nonzero()[0]
-            self._candidates[stream_count] = order.take(rows), costs.take(rows).cumsum(), values.take(rows).cumsum()
-        best_stream_costs = self._candidates[1][1]
-        self._min_budget = best_stream_costs[0] + _MIN_ADMITTED_SHARE * (best_stream_costs[-1] - best_stream_costs[0])
+        self._source_count = len(values)
+        self._candidates: dict[int, _Candidate] = {}  # by stream count
+        stream_costs = np.bincount(stream_ranks[first_rows[used_streams]], (fixed_costs * stream_loads)[used_streams])
+        for stream_count in np.unique(np.geomspace(1, len(used_streams), _CANDIDATE_COUNT).round().astype(int)):
+            rows, fixed_cost = (stream_ranks < stream_count).nonzero()[0], stream_costs[:stream_count].sum()
+            totals = costs.take(rows).cumsum(), values.take(rows).cumsum()
+            min_cost = max(fixed_cost + _MIN_ADMITTED_SHARE * (totals[0][-1] - fixed_cost), totals[0][0])
+            self._candidates[int(stream_count)] = _Candidate(order.take(rows), *totals, min_cost)
 
-    def select_sources(self, budget: float) -> tuple[BoolArray, float]:
-        """Return the sources to admit, at least one, and their share of the offered load.
+    def select_stream_count(self, capacity: float, current_count: float = math.inf) -> int:
+        """A readmitted stream starts with a backlog, so the count changes only for a clear gain."""
+        current_count = self._round_count(current_count)
+        scores = {
+            key: item.values[item.count_sources(capacity) - 1] * (_STREAM_CHANGE_GAIN if key == current_count else 1)
+            for key, item in self._candidates.items()
+            if item.min_cost <= capacity or key == 1
+        }
+        return max(scores, key=scores.__getitem__)
 
-        A readmitted stream starts with a backlog, so the count of streams changes only for a clear gain.
-        """
-        _, self._stream_count, source_count = max(
-            (values[count - 1] * (_STREAM_CHANGE_GAIN if key == self._stream_count else 1), key, count)
-            for key, (_, costs, values) in self._candidates.items()
-            if (count := costs.searchsorted(max(budget, self._min_budget), "right"))
-        )
-        sources, costs, _ = self._candidates[self._stream_count]
-        is_admitted = np.zeros(self._source_count, np.bool_)
-        is_admitted[sources[:source_count]] = True
-        return is_admitted, float(costs[source_count - 1])
+    def select_sources(self, budget: float, stream_count: int | None = None) -> tuple[BoolArray, float]:
+        """Return the sources to admit, and their share of the offered load. Reading the streams may exceed `budget`."""
+        candidate = self._candidates[self._round_count(stream_count or self.select_stream_count(budget))]
+        is_admitted, source_count = np.zeros(self._source_count, np.bool_), candidate.count_sources(budget)
+        is_admitted[candidate.sources[:source_count]] = True
+        return is_admitted, float(candidate.costs[source_count - 1])
+
+    def _round_count(self, stream_count: float) -> int:
+        return max(key for key in self._candidates if key <= stream_count)

@@ -8,12 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.gateway.ingest import PipelineInput
-from ridethrough.gateway.overload import SourceRanking
+from ridethrough.gateway.overload import CATCH_UP_S, SourceRanking
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets
 
 logger = logging.getLogger(__name__)
 
 _HALF_LIFE_S = 1.0  # of the reading counts, which therefore hold the readings of about 1.5 s
+_ALL_STREAMS = 2**31
 _SOURCE_WINDOW_COST = 3  # sealing and sending one, in readings
 
 
@@ -27,14 +28,19 @@ class Shedder:
         self._budget = 1.0
         self._ranking: SourceRanking | None = None
         self._ranked_columns: tuple[NDArray[Any], ...] = ()
-        self._count_age_s = 0.0
+        self._stream_count = _ALL_STREAMS
+        self._count_age_s = self._catch_up_s = 0.0
         self._rates: dict[PipelineInput, IntArray] = {}  # frozen during an overload: noise would reorder the sources
 
-    def apply_budget(self, pipelines: Sequence[PipelineInput], budget: float, elapsed_s: float = 0.0) -> None:
-        """Call this in each interval. Without an overload, it reads the sources only once in `_HALF_LIFE_S`."""
+    def apply_budget(self, pipelines: Sequence[PipelineInput], budget: float, capacity: float | None = None, elapsed_s: float = 0.0) -> None:
+        """Call this in each interval. Without an overload, it reads the sources only once in `_HALF_LIFE_S`.
+
+        `capacity` decides how many streams are read, so that a passing backlog sheds only sources.
+        """
+        self._catch_up_s -= elapsed_s
         self._rates = {item: self._update_rates(item) for item in pipelines if min(budget, self._budget) < 1}
         if budget != self._budget and pipelines:
-            self._select_sources(pipelines, budget)
+            self._select_sources(pipelines, budget, capacity or budget)
         else:
             for pipeline in pipelines:
                 if len(is_shed := pipeline.get_schema().is_shed):
@@ -56,7 +62,7 @@ class Shedder:
             rates = np.pad(rates, (0, len(counts) - len(rates)))
         return np.where(rates, rates, counts)
 
-    def _select_sources(self, pipelines: Sequence[PipelineInput], budget: float) -> None:
+    def _select_sources(self, pipelines: Sequence[PipelineInput], budget: float, capacity: float) -> None:
         groups, fixed_costs = zip(*(pipeline.streams.group_sources() for pipeline in pipelines), strict=True)
         stream_offsets = compute_offsets(np.array(list(map(len, fixed_costs))))
         source_counts, streams = np.array(list(map(len, groups))), np.concatenate(groups)
@@ -72,7 +78,13 @@ class Shedder:
             )
             if self._ranking is None or not all(map(np.array_equal, columns, self._ranked_columns)):
                 self._ranking, self._ranked_columns = SourceRanking(*columns, np.concatenate(fixed_costs)), columns
-            is_admitted, self.admitted_share = self._ranking.select_sources(budget)
+            stream_count = self._ranking.select_stream_count(capacity, self._stream_count)
+            if stream_count > self._stream_count or self._catch_up_s <= 0:
+                self._stream_count = stream_count
+            is_admitted, self.admitted_share = self._ranking.select_sources(budget, self._stream_count)
             is_shed[rows] = ~is_admitted
+        else:
+            self._stream_count = _ALL_STREAMS
         for pipeline, part in zip(pipelines, np.split(is_shed, source_counts.cumsum()[:-1]), strict=True):
-            pipeline.set_shed_sources(part)
+            if pipeline.set_shed_sources(part):  # the backlog lowers the throughput for a while
+                self._catch_up_s = CATCH_UP_S

@@ -1,6 +1,7 @@
 """One load generator process: sends its share of a pipeline's readings on schedule, whatever the cluster's state."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, nullcontext
@@ -13,7 +14,7 @@ import ridethrough
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.config import ClientConfig
 from ridethrough.model.documents.loading import load_pipeline
-from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.process.setup import run_process
 from ridethrough.testbed.history.files import HistoryWriter
@@ -24,6 +25,8 @@ from ridethrough.testbed.load.model import DEFAULT_RATE, LoadModel, PipelineInde
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.load.schedule import WindowSchedule
 from ridethrough.testbed.load.sender import ProducerSender, WindowSender, read_true_time
+
+logger = logging.getLogger(__name__)
 
 READINGS_PER_SECOND_PER_PROCESS = 500_000
 _BALANCED_KINDS = ("http", "haproxy")
@@ -133,6 +136,10 @@ async def _generate_load(
             shutdown_waiter.add_done_callback(lambda _: sender.request_stop())
             await asyncio.gather(*(sender.send_group(*group) for group in enumerate(groups) if len(group[1])))
             shutdown_waiter.cancel()
+        try:
+            await stack.aclose()
+        except RidethroughError as error:  # the history shows which windows are lost
+            logger.warning("the last windows were not confirmed", extra={"error": str(error)})
 
 
 class ShareSender:
