@@ -14,9 +14,8 @@ SCHEDULES = [WindowSchedule(*lengths, hop_count, round_trip) for lengths, hop_co
 @pytest.mark.parametrize("flush_count", [0, 3, 5000])
 def test_a_report_reaches_the_subscriber_in_time_even_if_every_hop_waits(schedule, flush_count):
     time = schedule.get_report_time(WINDOW)
-    for _ in range(schedule.hop_count):
-        time += schedule.round_trip / 2
-        time += schedule.compute_flush_delay(WINDOW, time, flush_count)
+    for height in reversed(range(schedule.hop_count)):
+        time = schedule.find_flush_time(WINDOW, time + schedule.round_trip / 2, height, flush_count)
     lateness = time + schedule.round_trip / 2 - schedule.get_release_time(WINDOW)
     assert round(lateness, 6) <= schedule.hop_count * TIMER_RESOLUTION
 
@@ -30,7 +29,8 @@ def test_waits_shrink_with_the_deadline_and_with_the_round_trip():
 
 def test_a_path_that_cannot_meet_the_deadline_has_no_slack_and_still_waits_for_a_timer():
     schedule = WindowSchedule(20, 100, 5, 0.075)
-    assert schedule.slack == 0 and schedule.compute_flush_delay(WINDOW, schedule.get_end_time(WINDOW), 0) == 0.001
+    time = schedule.get_release_time(WINDOW)
+    assert schedule.slack == 0 and schedule.find_flush_time(WINDOW, time, 0, 0) == time + TIMER_RESOLUTION
 
 
 @pytest.mark.parametrize("deadline_ms", [100, 250, 5000])

@@ -42,8 +42,8 @@ class Leaf(DataPlane):
         self.worker.handle_message(self.link, frame, self.now)
 
     def get_covered(self):
-        self.run_at(self.now.monotonic + 0.1)
-        self.run_at(self.now.monotonic + 0.1)
+        self.run_at(1.1)
+        self.run_at(1.2)
         return list(partial.summary.covered) if (partial := self.get_root_partial()) else []
 
 

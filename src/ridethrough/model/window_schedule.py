@@ -5,14 +5,19 @@ A result must cross `hop_count + 1` links between its window's end and its relea
 Durations are in seconds, and times in Unix seconds. See journal/array-data-plane.md.
 """
 
+import math
 from dataclasses import dataclass
 from functools import cached_property
 
 from ridethrough.model.compiled_graph import DELIVERY_MARGIN_SHARE, MAX_DELIVERY_MARGIN, MAX_LEAD_MS, CompiledGraph
 
 TIMER_RESOLUTION = 0.001  # of the event loop
+TIME_TOLERANCE = 2e-6  # above the rounding errors of a Unix time
 MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable work
 RECENT_SECONDS = 1.0  # a window that ended within this time is recomputed at once
+EARLY_WAVES = (0.05, 0.15, 0.3)  # their starts, in seconds after a window's end
+# The part of the slack, or of RECENT_SECONDS, that remains at the leaves and at the outputs.
+FINAL_WAVES = ((0.5, 0.2), (0.2, 0.05))
 REPLAY_INTERVAL = 0.003  # between older windows
 MAX_ACKNOWLEDGEMENT_INTERVAL = 0.2  # a longer one would notice a cut later without saving measurable work
 MONITORED_INTERVAL = 1.0  # between the requests on a link whose cut is noticed without them
@@ -90,17 +95,33 @@ class WindowSchedule:
     def get_deadline(self, window: int) -> float:
         return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
 
-    def compute_flush_delay(self, window: int, wall_time: float, flush_count: int) -> float:
-        """Return how long a worker holds a changed partial that still lacks inputs.
+    def list_flush_offsets(self, height: float) -> list[float]:
+        """Return the times after a window's end at which a worker sends a changed partial that still lacks inputs.
 
-        The delay doubles with each of the window's `flush_count` earlier flushes, so late inputs cause few frames.
-        Until the release, it is at most one hop's part of the remaining slack, so the partial arrives in time even if
-        every hop waits. The last eighth of the slack is not divided further, which bounds the number of flushes.
+        `height` is the number of operators that follow it. The times form *waves* from the leaves to the outputs, so a
+        flush causes no further one downstream, however the inputs are spread. One wave follows the owners' reports, and
+        the last leaves just the time to arrive. A long slack has earlier ones too, for slow operators and subscribers
+        that accept a lower coverage.
         """
-        delay, elapsed = self.short_wait / 2 * 2.0 ** min(flush_count, 32), wall_time - self.get_end_time(window)
-        if elapsed < self.release_delay:
-            delay = min(delay, max(self.slack - elapsed, self.slack / 8) / self.hop_count)
-        return max(delay, TIMER_RESOLUTION)
+        position, horizon = 1 - height / self.hop_count, min(self.slack, RECENT_SECONDS)
+        latest = self.release_delay - (height + 1) * self.round_trip / 2
+        offsets = [latest - horizon * (first + position * (last - first)) for first, last in FINAL_WAVES]
+        if self.short_wait < MAX_SHORT_WAIT:
+            return offsets
+        lead = position * MAX_SHORT_WAIT / 2 + (self.hop_count - height) * self.round_trip / 2
+        return [*(start + lead for start in EARLY_WAVES if start + lead < offsets[0]), *offsets]
+
+    def find_flush_time(self, window: int, wall_time: float, height: float, flush_count: int) -> float:
+        """Return the time at which to flush a change at `wall_time`, after `flush_count` flushes of that window.
+
+        After the last wave, or long before the next, a delay applies that doubles with each flush.
+        """
+        end_time = self.get_end_time(window)
+        wave_times = (end_time + offset for offset in self.list_flush_offsets(height))
+        wave_time = next((time for time in wave_times if time > wall_time - TIME_TOLERANCE), math.inf)
+        if wave_time < max(wall_time, end_time) + RECENT_SECONDS / 2:
+            return wave_time
+        return min(wall_time + max(self.short_wait / 4, TIMER_RESOLUTION) * 2.0 ** min(flush_count, 32), wave_time)
 
     def compute_replay_delay(self, window: int, wall_time: float) -> float:
         """Return how long a new epoch waits before it recomputes `window`.

@@ -1,4 +1,5 @@
 import contextlib
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -7,11 +8,13 @@ from pyroaring import BitMap
 
 from ridethrough.client.subscriber.record_decoding import LatestFrames, RecordDecoder
 from ridethrough.model.epoch.owners import Fence, Shard
+from ridethrough.model.pipeline import Operator, Output
 from ridethrough.operators import table_format as wire
 from ridethrough.transport.messages import Stage
 from ridethrough.transport.messages.table_frames import RecordFrame
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.dataflow.tables.compiler import OutputDestination
+from tests.dataplane import make_row_frame
 from tests.pipelines import make_pipeline
 from tests.table_plane import (
     START_NS,
@@ -178,6 +181,25 @@ def test_trickling_inputs_cause_few_records_and_the_last_is_on_time():
     plane.run_until(1.9)
     assert len(plane.get_result().covered) == 75
     assert [address for address, _ in plane.delivered].count("0") <= 6
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_spread_inputs_cause_at_most_three_records_on_any_edge_of_a_deep_tree(seed):
+    """A binary tree of 32 leaves, with one worker for each operator and one owner for each source. One never sends."""
+    pipeline = make_pipeline(32, 4, window_ms=100, deadline_ms=250, outputs=(Output("root"),))
+    operators = list(pipeline.operators[:32])
+    for index in range(31):
+        inputs = tuple(operator.name for operator in operators[2 * index : 2 * index + 2])
+        operators.append(Operator("root" if index == 30 else f"inner-{index}", "aggregate", 1, inputs=inputs))
+    ownership = make_ownership("grid", {(source + 1,): [source] for source in range(128)})
+    version = compile_version(replace(pipeline, operators=tuple(operators)))
+    plane = TablePlane(make_views([version], range(63), [ownership], worker_count=63))
+    for step, source in enumerate(np.random.default_rng(seed).permutation(127).tolist()):
+        frame = replace(make_row_frame(version[1], START_TIME * 10, [source], [1.0]), owner=source + 1, epoch=1)
+        deliver_frames(plane, [(str(source // 4), frame)], 0.1 + (step + 1) * 0.0013)
+    plane.run_until(0.325)
+    counts = Counter(frame.incarnation for _, frame in plane.delivered if type(frame) is RecordFrame)
+    assert len(plane.get_result().covered) == 127 and max(counts.values()) <= 3
 
 
 def test_a_subscriber_decodes_only_the_latest_of_a_window_s_waiting_records():

@@ -35,7 +35,7 @@ class _OperatorState:
 
 
 class Computation:
-    """An operator emits at once when its stage rises, and otherwise after the schedule's flush delay."""
+    """An operator emits at once when its stage rises, and otherwise at the schedule's next flush."""
 
     def __init__(
         self,
@@ -88,8 +88,10 @@ class Computation:
             operator, state = operators[index], self._states[index]
             if (stage := _compute_stage(operator, state)) <= state.stage:
                 if state.flush_time == math.inf:
-                    delay = schedule.compute_flush_delay(self.window, now.wall, state.flush_count)
-                    state.flush_time = now.monotonic + delay
+                    # An evaluation gets half of the time between its inputs' flush and that of an aggregate.
+                    height = self.assignment.graph.heights[index] + (operator.spec is not None) / 2
+                    wall_time = schedule.find_flush_time(self.window, now.wall, height, state.flush_count)
+                    state.flush_time = now.monotonic + wall_time - now.wall
                 if now.monotonic < state.flush_time:
                     next_time = min(next_time, state.flush_time)
                     continue

@@ -165,9 +165,8 @@ class _TableBuilder:
             group, offset, start = groups[operator], self._edge_count + node * node_size, link_count
             links += group.edges, [record_indices[child] for child in sorted(group.inputs)]
             link_count += (count := len(group.edges) + len(group.inputs))
-            nodes.append(
-                (record_indices[operator], offset, group.needs_raw, start, start + len(group.edges), link_count)
-            )
+            ranges, height = (start, start + len(group.edges), link_count), group.graph.heights[group.index]
+            nodes.append((record_indices[operator], offset, group.needs_raw, height, *ranges))
             initial_state[offset : offset + layout.CHANGE] = count, count, len(group.edges)
             edges[group.edges, layout.EDGE_NODE] = node
             if group.has_means:

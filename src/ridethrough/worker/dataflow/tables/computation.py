@@ -1,5 +1,6 @@
 """One table's state for one window. It shares nothing with another epoch's, so a record never mixes epochs."""
 
+import dataclasses
 import math
 import mmap
 from collections.abc import Callable
@@ -9,6 +10,7 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray, compute_offsets, take_ranges
 from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.owners import Ownership
+from ridethrough.model.window_schedule import TIME_TOLERANCE
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.inputs import SourceWindows
 from ridethrough.transport.messages import RecordFrame, RowFrame
@@ -31,10 +33,11 @@ def _read_words(data: bytes) -> IntArray:
 class TableRunner:
     """A table with the buffers that its windows share."""
 
-    def __init__(self, table: Table) -> None:
+    def __init__(self, table: Table, round_trip: float) -> None:
         self.table = table
         self.frame_header = table.record.epoch.placement.number, table.record.placement_digest, table.index
-        self.schedule = table.schedule  # with the measured round trip
+        self.heights = sorted(set(table.nodes[:, layout.NODE_HEIGHT].tolist()))
+        self.set_round_trip(round_trip)
         self.last_window = math.inf  # once superseded: the last window that drains in this epoch
         self.computations: dict[int, Computation] = {}  # by window
         self.targets: list[RowTarget] = []
@@ -45,6 +48,10 @@ class TableRunner:
         self.spare_states: list[IntArray] = []
         self.output = np.empty(table.output_size, np.int64)
         self.frames = np.empty((len(table.routes), 2), np.int64)
+
+    def set_round_trip(self, round_trip: float) -> None:
+        self.schedule = dataclasses.replace(self.table.schedule, round_trip=round_trip)
+        self.first_flush_offset = self.schedule.list_flush_offsets(max(self.heights, default=0))[0]
 
 
 class RowTarget:
@@ -81,7 +88,17 @@ class RowTarget:
 
 
 class Computation:
-    __slots__ = ("byte_count", "change", "deadline", "flush_count", "flush_time", "runner", "state", "window")
+    __slots__ = (
+        "byte_count",
+        "change",
+        "change_time",
+        "deadline",
+        "flush_count",
+        "flush_time",
+        "runner",
+        "state",
+        "window",
+    )
 
     def __init__(self, runner: TableRunner, window: int) -> None:
         self.runner, self.window, table = runner, window, runner.table
@@ -90,15 +107,22 @@ class Computation:
         self.byte_count = runner.initial_bytes  # the memory in use, by estimate
         self.change = layout.UNCHANGED  # the highest among its nodes
         self.flush_time = math.inf  # monotonic
+        self.change_time = 0.0  # in Unix seconds, at which that flush was scheduled
         self.flush_count = 0
         self.deadline = runner.schedule.get_deadline(window)
 
     def schedule_flush(self, now: Instant) -> float:
         """Return the time of the next flush. One that is already scheduled stays."""
         if not now.monotonic < self.flush_time < math.inf:
-            delay = self.runner.schedule.compute_flush_delay(self.window, now.wall, self.flush_count)
-            self.flush_time = now.monotonic + delay
+            self.change_time, runner = now.wall, self.runner
+            if now.wall >= (wall_time := runner.schedule.get_end_time(self.window) + runner.first_flush_offset):
+                wall_time = min(self._list_flush_times())
+            self.flush_time = now.monotonic + wall_time - now.wall + 2 * TIME_TOLERANCE  # so that no wave is repeated
         return self.flush_time
+
+    def _list_flush_times(self) -> list[float]:
+        find_time = self.runner.schedule.find_flush_time
+        return [find_time(self.window, self.change_time, height, self.flush_count) for height in self.runner.heights]
 
     def release_state(self) -> None:
         if len(self.runner.spare_states) < MAX_SPARE_STATES:
@@ -135,12 +159,20 @@ class Computation:
             raise ProtocolError(f"the records of window {frame.window} are malformed: {kernels.ERROR_MESSAGES[change]}")
         return change
 
-    def emit_records(self, min_change: int) -> list[tuple[Destination, bytes]]:
-        """Compute the nodes whose change is at least `min_change`, and return the new records of each destination."""
+    def emit_records(self, now: Instant) -> list[tuple[Destination, bytes]]:
+        """Compute the nodes that are ready or whose flush is due, and return the new records of each destination."""
+        flush_height = layout.NO_FLUSH
+        if is_flush := now.monotonic >= self.flush_time:
+            times = self._list_flush_times()
+            due_time = min(times) + (now.monotonic - self.flush_time)
+            flush_height = next(
+                height for height, time in zip(self.runner.heights, times, strict=True) if time <= due_time
+            )
         table, output, frames = self.runner.table, self.runner.output, self.runner.frames
         arrays = table.nodes, table.records, table.edges, table.links, table.is_angle, table.routes
-        frame_count, has_waiting_node = kernels.emit_records(*arrays, self.state, min_change, output, frames)
+        frame_count, has_waiting_node = kernels.emit_records(*arrays, self.state, flush_height, output, frames)
         self.change = layout.CHANGED if has_waiting_node else layout.UNCHANGED
+        self.flush_count += is_flush and frame_count > 0
         emitted, start = [], 0
         for destination, end in frames[:frame_count].tolist():
             emitted.append((table.destinations[destination], output[start:end].tobytes()))

@@ -3,7 +3,8 @@
 - The first complete row of a source-window from one of its owners counts. Rows belong to no epoch: they are retained
   until their deadline, and each new epoch merges them again, old windows at a limited rate.
 - A superseded epoch finishes the windows that had started.
-- A node emits at once when all of its inputs have reported, and when they are final. Other changes wait for a flush.
+- A node emits at once when all of its inputs have reported, and when they are final. Other changes wait for a flush,
+  at a time that `WindowSchedule` derives from its distance to the outputs.
 - Under overload, a frame whose window is due costs no kernel call, and current epochs and early deadlines emit first.
   Above the memory limit, draining epochs are dropped first, and then the windows that are furthest from the present.
 """
@@ -14,7 +15,7 @@ import itertools
 import logging
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
@@ -117,7 +118,7 @@ class TableDataflow:
     def set_round_trip(self, round_trip: float) -> None:
         self.round_trip = round_trip
         for runner in self._runners.values():
-            runner.schedule = replace(runner.schedule, round_trip=round_trip)
+            runner.set_round_trip(round_trip)
 
     def list_addresses(self) -> set[str]:
         """Return the workers to which the running epochs send."""
@@ -197,18 +198,16 @@ class TableDataflow:
         frames: list[OutgoingFrame] = []
         host_inputs, next_time, pending = [], self._run_replays(now) if self._replays else math.inf, self._pending
         for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
-            is_flush = now.monotonic >= computation.flush_time
             if now.wall >= computation.deadline:
                 computation.change = layout.UNCHANGED
-            elif is_flush or computation.change == layout.READY:
+            elif computation.change == layout.READY or now.monotonic >= computation.flush_time:
                 runner, window = computation.runner, computation.window
-                for destination, data in computation.emit_records(layout.CHANGED if is_flush else layout.READY):
+                for destination, data in computation.emit_records(now):
                     if type(destination) is HostDestination:
                         host_inputs += self._decode_host_inputs(computation, destination.deployment, data)
                     else:
                         frame = RecordFrame(self._incarnation, *runner.frame_header, window, data)
                         frames.append((destination, frame, computation.deadline))  # type: ignore[arg-type]
-                computation.flush_count += is_flush
             if computation.change == layout.UNCHANGED:
                 computation.flush_time = math.inf
                 del pending[computation]
@@ -223,13 +222,12 @@ class TableDataflow:
         self._replays = [item for item in self._replays if item[0] <= now.monotonic]  # the new epoch has the others
         heapq.heapify(self._replays)
         tables = [] if slot is None else [table for record in records for table in compile_tables(record, slot)]
-        runners = list(map(TableRunner, tables))
+        runners = [TableRunner(table, self.round_trip) for table in tables]
         for dropped in self._commits[:-MAX_DRAINING_COMMITS]:
             for runner in dropped:
                 runner.last_window = -math.inf
         self._commits = [*self._commits[-MAX_DRAINING_COMMITS:], runners]
         self._runners |= {runner.frame_header[1:]: runner for runner in runners}
-        self.set_round_trip(self.round_trip)
         self._adopt_ownership(records[-1])
         for runner in runners:
             for part in runner.table.parts:
