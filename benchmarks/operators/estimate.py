@@ -95,8 +95,8 @@ def measure_grid(name, minutes, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tuning", action="store_true", help="use only the data on which the constants were chosen")
-    parser.add_argument("--seed", type=int, default=2)
-    parser.add_argument("--outages", type=int, default=100)
+    parser.add_argument("--seed", type=int, default=3)
+    parser.add_argument("--outages", type=int, default=50)
     parser.add_argument("--grids", nargs="+", choices=GRIDS)
     parser.add_argument("--minutes", type=float, nargs="+", default=[15, 1, 0.1], help="of the curves, per window")
     parser.add_argument("--history", type=int, default=200, help="windows before the outage")

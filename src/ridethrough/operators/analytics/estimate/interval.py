@@ -37,14 +37,15 @@ def _widen_effect(effect: float, degrees_of_freedom: float) -> float:
 
 
 def _run_backtest(regression: Regression, variance: float) -> float | None:
-    """Test each principal component of the snapshots but the common path, above all those as large as the error."""
+    """Test the principal components of the changes since the first snapshot, above all those of size `variance`."""
     if (count := regression.typical_count) < 2:
         return None
-    factor = regression.factor[:count, :count]
-    sizes, components = (item[..., :-1] for item in np.linalg.eigh(factor @ factor.T))
+    factor, totals = regression.factor[:count, :count], regression.totals
+    errors = totals[1:] - totals[0] * factor[1:, 0] / factor[0, 0]
+    sizes, components = np.linalg.eigh(factor[1:, 1:] @ factor[1:, 1:].T)
     sizes = np.maximum(sizes, PRECISION**2 / 4)
     weights = sizes * variance / (sizes + variance) ** 2
-    effects = (regression.totals @ components) ** 2 / sizes / (regression.scales[regression.missing] ** 2).sum()
+    effects = (errors @ components) ** 2 / sizes / (regression.scales[regression.missing] ** 2).sum()
     degrees_of_freedom = min(weights.sum() ** 2 / (weights**2).sum(), len(regression.covered) + 1)
     return _widen_effect(np.average(effects, weights=weights), degrees_of_freedom)
 
