@@ -120,7 +120,8 @@ of 38 the total is about three times the 1.8 ms that was measured earlier, so re
 The time is in the classifier, not in the hand-off. With a deadline above the window it builds `ScoredWindow` three times
 for each window: to score it, to learn it on the lookahead branch, and to learn it again at the commit. In a profile those
 take about 45% of the classifier's time, and looking up each source's row (`_find_rows`, 4 times per window) about 24%. The
-inputs' sources rarely change, so the order can be cached, and a commit can adopt a branch that is not stale. Neither is built.
+inputs' sources rarely change, so the order can be cached, and a commit can adopt a branch that is not stale. Both are built:
+see [classifier.md](classifier.md#one-score-for-each-window).
 
 ## Decisions
 

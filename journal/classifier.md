@@ -117,3 +117,23 @@ generator's five signals, with or without outages, 97.5% of the steps and 94.9% 
 - In its first 130 windows, a single source finds 76 to 88% of three-window six-sigma steps, because its variance is still uncertain.
 - A step during the warm-up lowers that share from 99% to 93-95% for larger inputs.
 - A shift below the resolution is not found. The slowest window of a warm-up takes 0.5 to 0.7 s for a million series.
+
+## One score for each window
+
+At 100/250 ms a window was scored three times: for its result, on the lookahead branch, and at its commit. The table has the
+CPU time of `evaluate_window` and `commit_window` for 13,900 sources in 16 inputs, committed two windows late, in three
+alternating runs on a loaded machine.
+
+| Change | ms per window |
+|---|---|
+| Before | 3.2 to 3.7 |
+| Cache the rows' order while the keys are equal | 2.0 to 2.3 |
+| That, and learning reuses the scored window | 1.6 to 2.1 |
+| That order, and a commit adopts a checkpoint of the branch | 1.3 to 1.5 |
+| **All three** | 0.8 to 1.3 |
+
+What remains is one scoring pass, one learning pass and one copy of the state, in numpy. A commit cannot adopt the branch
+itself, which is already further ahead, so the branch is copied before each window. That pays only with few open windows:
+above four, or above a million series for the scored window, the earlier way costs less memory and stays. The outputs and the
+encoded states were equal to the previous version's, bit for bit, in 150 random runs with revisions, omitted commits and restores.
+A fused Numba kernel is still not built, for the reason above.
