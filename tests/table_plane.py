@@ -15,6 +15,7 @@ from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.epoch import Deployment, Epoch, EpochRecord
 from ridethrough.model.epoch.owners import InputKey, InputKind, OwnerGroup, Ownership
 from ridethrough.model.graph import build_graph
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport.messages.table_frames import RowFrame
 from ridethrough.transport.node import Instant
 from ridethrough.worker.dataflow.tables.compiler import OutputDestination
@@ -154,6 +155,6 @@ class TablePlane:
                 window = START_TIME * 1000 // view.graph.window_ms + window_index
                 if key == (pipeline, output, epoch, window):
                     selector.add_candidate(view, window, partial)
-                    release_time = view.graph.get_release_time(window)
+                    release_time = WindowSchedule.from_graph(view.graph).get_release_time(window)
                     results = [release_time]
         return next((result for time in results for result in selector.collect_results(time)[0]), None)

@@ -11,14 +11,16 @@ from ridethrough.transport.delivery.forwarders import PREPARED_ROUTE_COUNT, Forw
 DRAIN_SECONDS = 2.5  # a window of 1 s, its deadline of 1 s, and an idle worker's timer
 
 
-def add_detour_links(epoch: Epoch, links: set[tuple[int, int]]) -> set[tuple[int, int]]:
+def add_forwarder_links(epoch: Epoch, links: set[tuple[int, int]]) -> set[tuple[int, int]]:
     """Return `links` and each worker's links to its own forwarders and to those of its destinations."""
     maps = {slot: ForwarderMap(epoch, item) for slot, item in enumerate(epoch.incarnations.tolist()) if item}
     slots = {epoch.get_address(slot): slot for slot in maps}
-    detours = {(slot, address) for slot in maps for address in maps[slot].list_forwarders(slot)}
+    forwarder_links = {(slot, address) for slot in maps for address in maps[slot].list_forwarders(slot)}
     for sender, receiver in links:
-        detours.update((sender, address) for address in maps[sender].list_forwarders(receiver)[:PREPARED_ROUTE_COUNT])
-    return links | {(sender, slots[address]) for sender, address in detours}
+        forwarder_links.update(
+            (sender, address) for address in maps[sender].list_forwarders(receiver)[:PREPARED_ROUTE_COUNT]
+        )
+    return links | {(sender, slots[address]) for sender, address in forwarder_links}
 
 
 def list_epoch_links(epoch: Epoch, graph: PipelineGraph) -> set[tuple[int, int]]:
@@ -30,7 +32,7 @@ def list_epoch_links(epoch: Epoch, graph: PipelineGraph) -> set[tuple[int, int]]
         set(zip(slots[graph.input_operators].tolist(), slots[consumers].tolist(), strict=True))
         for slots in (epoch.operator_slots, epoch.apply_fallback())
     )
-    return add_detour_links(epoch, _select_remote(current)) | _select_remote(links | spare)
+    return add_forwarder_links(epoch, _select_remote(current)) | _select_remote(links | spare)
 
 
 def _select_remote(links: set[tuple[int, int]]) -> set[tuple[int, int]]:

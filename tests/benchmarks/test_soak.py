@@ -80,7 +80,7 @@ def test_the_required_links_of_a_new_root_fail_only_the_rule_on_totals(tmp_path)
 @pytest.mark.parametrize(("leaked_count", "failure_count"), [(19, 0), (20, 1)])
 def test_both_rules_have_the_same_limit_for_a_constant_assignment(tmp_path, monkeypatch, leaked_count, failure_count):
     monkeypatch.setattr(
-        "benchmarks.faults.required_links.add_detour_links", lambda epoch, links: links
+        "benchmarks.faults.required_links.add_forwarder_links", lambda epoch, links: links
     )  # so none is required
     assert summarize_descriptors(tmp_path, [30] * 179 + [30 + leaked_count], {0: 1}) == (failure_count,) * 2
 

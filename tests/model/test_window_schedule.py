@@ -33,10 +33,10 @@ def test_a_path_that_cannot_meet_the_deadline_has_no_slack_and_still_waits_for_a
     assert schedule.slack == 0 and schedule.find_flush_time(WINDOW, time, 0, 0) == time + TIMER_RESOLUTION
 
 
-@pytest.mark.parametrize("deadline_ms", [100, 250, 5000])
-def test_the_schedule_agrees_with_the_subscribers_times(deadline_ms):
-    schedule = WindowSchedule.from_graph(graph := make_graph(window_ms=100, deadline_ms=deadline_ms))
-    assert schedule.get_release_time(WINDOW) == pytest.approx(graph.get_release_time(WINDOW), rel=0, abs=1e-6)
-    for time in (graph.get_deadline(WINDOW) + shift for shift in (-200, -0.001, 0.001)):
-        assert schedule.is_window_open(WINDOW, time) == graph.is_window_open(WINDOW, time)
-        assert schedule.find_first_open_window(time) == graph.find_first_open_window(time)
+@pytest.mark.parametrize(("deadline_ms", "margin"), [(100, 0.01), (250, 0.025), (5000, 0.1)])
+def test_a_window_is_released_shortly_before_its_deadline_and_closed_at_it(deadline_ms, margin):
+    schedule = WindowSchedule.from_graph(make_graph(window_ms=100, deadline_ms=deadline_ms))
+    deadline = (WINDOW + 1) / 10 + deadline_ms / 1000
+    assert schedule.get_release_time(WINDOW) == pytest.approx(deadline - margin, rel=0, abs=1e-6)
+    assert [shift for shift in (-200, -0.001, 0.001) if schedule.is_window_open(WINDOW, deadline + shift)] == [-0.001]
+    assert [schedule.find_first_open_window(deadline + shift) for shift in (-0.001, 0.001)] == [WINDOW, WINDOW + 1]

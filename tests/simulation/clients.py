@@ -11,6 +11,7 @@ from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.subscriber.core import SubscriberCore
 from ridethrough.model.epoch.owners import derive_owner
 from ridethrough.model.errors import InvalidInputError, RidethroughError
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.testbed.history import records
 from tests.simulation.scheduler import sleep
 from tests.simulation.senders import UNAVAILABLE, Response
@@ -137,7 +138,11 @@ class ReceivingProducer(_Application):
         if self.view is None:
             return 0
         graph = self.view.graph
-        return graph.find_first_open_window(self._process.read_clock().wall) * graph.window_ms * 10**6
+        return (
+            WindowSchedule.from_graph(graph).find_first_open_window(self._process.read_clock().wall)
+            * graph.window_ms
+            * 10**6
+        )
 
     async def _apply_request(self, request):
         names = request.watermark[1] if request.watermark else [row.source for row in request.rows]

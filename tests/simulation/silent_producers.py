@@ -8,6 +8,7 @@ windows that it has observed whole, which lack the readings that the application
 import math
 from dataclasses import dataclass, field
 
+from ridethrough.model.window_schedule import WindowSchedule
 from tests.simulation.workload import MAIN_PIPELINE
 
 
@@ -44,7 +45,10 @@ class SilentProducers:
             graph, silences = process.node.view.graph, producer.silences
             if not (process.is_alive or process.node.claims.is_release_acknowledged):
                 silences = [*silences, (process.stop_time, math.inf)]
-            limits = [(graph.find_first_open_window(time) * graph.window_ms * 10**6, epoch) for time, epoch in silences]
+            limits = [
+                (WindowSchedule.from_graph(graph).find_first_open_window(time) * graph.window_ms * 10**6, epoch)
+                for time, epoch in silences
+            ]
             for row, number in producer.acceptances:
                 is_unknown = any(row.timestamp_ns >= start_ns and number < epoch for start_ns, epoch in limits)
                 (optional if is_unknown else binding).add(row)

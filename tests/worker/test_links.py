@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from benchmarks.faults.required_links import add_detour_links, list_epoch_links
+from benchmarks.faults.required_links import add_forwarder_links, list_epoch_links
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.graph import build_graph
 from ridethrough.transport.delivery.forwarders import FORWARDER_COUNT, PREPARED_ROUTE_COUNT
@@ -24,7 +24,7 @@ def run_epoch(plane, seconds, slots, **fields):
 
 
 def list_expected_slots(plane, *destinations):
-    links = add_detour_links(plane.record.epoch, {(0, destination) for destination in destinations})
+    links = add_forwarder_links(plane.record.epoch, {(0, destination) for destination in destinations})
     return sorted(peer for slot, peer in links if slot == 0)
 
 

@@ -36,6 +36,7 @@ from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.field_mapping import FieldMapping
+from ridethrough.model.window_schedule import WindowSchedule
 
 logger = logging.getLogger(__name__)
 
@@ -169,7 +170,10 @@ class PipelineInput:
         if (digests := (deployment.graph_digest, deployment.catalog_digest)) != self._digests:
             self._digests = digests
             self._update_schema()
-        self._schema.expiry_ms = self.graph.find_first_open_window(self._context.read_time()) * self.graph.window_ms
+        self._schema.expiry_ms = (
+            WindowSchedule.from_graph(self.graph).find_first_open_window(self._context.read_time())
+            * self.graph.window_ms
+        )
         return self._schema
 
     def get_request_schema(self, watermark_ns: int | None) -> Schema:

@@ -20,8 +20,6 @@ from ridethrough.model.graph import PipelineGraph
 from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, reads_source_means
 from ridethrough.model.resources import MEMORY, expand_resources
 
-MAX_DELIVERY_MARGIN = 0.1  # seconds before the deadline at which the best incomplete result is delivered
-DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 MAX_LEAD_MS = 120_000  # a window that starts later than this is refused, which bounds a worker's memory
 
 
@@ -157,24 +155,6 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
             edges = expand_ranges(offsets[frontier], offsets[frontier + 1] - offsets[frontier])
             frontier = np.unique(self.input_operators[edges])
         return is_upstream
-
-    def get_deadline(self, window: int) -> float:
-        """Return the Unix time in seconds at which the result of `window` is due."""
-        return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
-
-    def get_release_time(self, window: int) -> float:
-        """Return the Unix time at which subscribers stop waiting for a better result of `window`."""
-        return self.get_deadline(window) - min(MAX_DELIVERY_MARGIN, DELIVERY_MARGIN_SHARE * self.deadline_ms / 1000)
-
-    def is_window_awaited(self, window: int, wall_time: float) -> bool:
-        return wall_time < self.get_release_time(window)
-
-    def find_first_open_window(self, wall_time: float) -> int:
-        """Return the first window whose deadline is after `wall_time`."""
-        return int((wall_time * 1000 - self.deadline_ms) // self.window_ms)
-
-    def is_window_open(self, window: int, wall_time: float) -> bool:
-        return -MAX_LEAD_MS <= wall_time * 1000 - window * self.window_ms < self.window_ms + self.deadline_ms
 
 
 class Catalog(msgspec.Struct, frozen=True, eq=False):

@@ -9,8 +9,10 @@ import math
 from dataclasses import dataclass
 from functools import cached_property
 
-from ridethrough.model.compiled_graph import DELIVERY_MARGIN_SHARE, MAX_DELIVERY_MARGIN, MAX_LEAD_MS, CompiledGraph
+from ridethrough.model.compiled_graph import MAX_LEAD_MS, CompiledGraph
 
+MAX_DELIVERY_MARGIN = 0.1  # before the deadline, at which the best incomplete result is delivered
+DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 TIMER_RESOLUTION = 0.001  # of the event loop
 TIME_TOLERANCE = 2e-6  # above the rounding errors of a Unix time
 MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable work

@@ -254,7 +254,7 @@ class Producer:
         check = self.core.check_delivery(now) if self._driver.is_stopped else self.core.flush_windows(now)
         self._network.schedule_advance()
         while (undelivered := check.list_undelivered()) and not self._driver.is_stopped:
-            deadline = self.core.sealer.graph.get_deadline(max(undelivered)[0])
+            deadline = self.core.schedule.get_deadline(max(undelivered)[0])
             if now.monotonic >= start.monotonic + timeout or now.wall >= deadline:
                 break
             now = self.read_clock()  # before the sleep, so that input is read after the timeout too

@@ -247,7 +247,7 @@ class ClaimTable:
     def _mark_active(self, sources: IntArray, now: Instant) -> BoolArray:
         """Mark the `sources` that have accepted readings in an open window."""
         sealer = self._holder.sealer
-        expiry_ns = sealer.graph.find_first_open_window(now.wall) * sealer.graph.window_ms * 10**6
+        expiry_ns = sealer.schedule.find_first_open_window(now.wall) * sealer.graph.window_ms * 10**6
         return sealer.find_fence_times(sources)[1] > expiry_ns
 
     def _add_claims(self, sources: IntArray, index: int, now: Instant) -> None:

@@ -188,7 +188,7 @@ class ProducerCore:
         graph = self.sealer.graph
         window_ns = graph.window_ms * 10**6
         end_windows = -(-np.stack(self.sealer.find_fence_times(sources), axis=1) // window_ns)
-        end_windows[end_windows <= graph.find_first_open_window(now.wall)] = 0
+        end_windows[end_windows <= self.schedule.find_first_open_window(now.wall)] = 0
         pairs, groups = np.unique(end_windows, axis=0, return_inverse=True)
         fences = (
             Fence(self.convert_to_pipeline(sources[groups.ravel() == index]), closed * window_ns, start * window_ns)
@@ -317,7 +317,7 @@ class ProducerCore:
             self._replace_router(view, self._router)
         if is_far_behind or step > MAX_CLOCK_STEP:  # every reading until now was refused or is discarded
             gap_end = now.wall + self._input_lead
-        expiry_ns = graph.find_first_open_window(self._max_wall_time) * graph.window_ms * 10**6
+        expiry_ns = self.schedule.find_first_open_window(self._max_wall_time) * graph.window_ms * 10**6
         self.sealer.invalidate_windows(np.full(len(self.source_indices), max(expiry_ns, int(gap_end * 1e9))))
 
     def _run_maintenance(self, schedule: WindowSchedule, now: Instant) -> None:

@@ -16,6 +16,7 @@ from pyroaring import BitMap
 
 from ridethrough.model.data.result import OutputScope, PipelineView, Result
 from ridethrough.model.data.summary import Provenance
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport.messages import Partial, Stage
 
 _NO_PROVENANCE = Provenance()
@@ -37,6 +38,7 @@ class _Candidate:
     partial: Partial
     scope: OutputScope
     has_overlap: bool
+    schedule: WindowSchedule
     _converted: tuple[OutputScope, float] | None = field(default=None, init=False)  # caches `convert_coverage`
 
     @cached_property
@@ -79,6 +81,8 @@ class _Candidate:
 
 
 class ResultSelector:
+    _schedule: WindowSchedule  # of the graph of `_scope`
+
     def __init__(self, output: str, min_coverage: float) -> None:
         self._output = output
         self._min_coverage = min_coverage
@@ -110,8 +114,9 @@ class ResultSelector:
             scope = self._scope
             if scope is None or scope.graph is not view.graph or scope.catalog is not view.catalog:
                 scope = self._scope = OutputScope(view.graph, view.catalog, self._output)
+                self._schedule = WindowSchedule.from_graph(view.graph)
                 self._has_overlap = _has_overlapping_inputs(scope, partial.operator)
-            candidates[epoch] = _Candidate(view, partial, scope, self._has_overlap)
+            candidates[epoch] = _Candidate(view, partial, scope, self._has_overlap, self._schedule)
 
     def collect_results(self, wall_time: float) -> tuple[list[Result], float]:
         """Return the results to deliver now, and the Unix time at which to call again."""
@@ -127,7 +132,7 @@ class ResultSelector:
                 if wall_time < release_time:
                     return results, release_time
                 results.append(self._create_result(window, best, wall_time))
-            elif best is not None and best.view.graph.is_window_open(window, wall_time):
+            elif best is not None and best.schedule.is_window_open(window, wall_time):
                 continue
             del self._candidates[window]
         return results, math.inf
@@ -144,24 +149,24 @@ class ResultSelector:
     def _find_next_due(self, window: int) -> tuple[float, float]:
         """Return the earliest release time among the later windows, whose deadline may be shorter, and that window."""
         later = ((other, self._select_candidate(other)) for other in self._candidates if other > window)
-        graphs = {other: best.view.graph for other, best in later if best and best.partial.summary.covered}
-        self._min_deadline_ms = min((graph.deadline_ms for graph in graphs.values()), default=math.inf)
-        times = ((graph.get_release_time(other), other) for other, graph in graphs.items())
+        schedules = {other: best.schedule for other, best in later if best and best.partial.summary.covered}
+        self._min_deadline_ms = min((item.deadline_ms for item in schedules.values()), default=math.inf)
+        times = ((schedule.get_release_time(other), other) for other, schedule in schedules.items())
         return min(times, default=(math.inf, math.inf))
 
     def _find_release_time(self, window: int, candidate: _Candidate) -> float:
-        graph, epoch = candidate.view.graph, candidate.view.record.epoch
+        schedule, epoch = candidate.schedule, candidate.view.record.epoch
         # An epoch that has just shed operators may be the outcome of a false detection that the next one undoes.
-        is_stable = epoch.placement.created_ms + graph.deadline_ms < (window + 1) * graph.window_ms
+        is_stable = epoch.placement.created_ms + schedule.deadline_ms < (window + 1) * schedule.window_ms
         if not candidate.has_coverage(self._min_coverage) and not (
             candidate.partial.stage == Stage.COMPLETE and is_stable
         ):
-            return graph.get_release_time(window)
+            return schedule.get_release_time(window)
         state_end = candidate.provenance.max_last_window
         if state_end is not None and self._state_end is not None and state_end < self._state_end:
-            return graph.get_release_time(window)  # the operator is evaluating it again, on the newer state
+            return schedule.get_release_time(window)  # the operator is evaluating it again, on the newer state
         if self._last_window is not None and window > self._last_window + 1 and not self._has_restarted_windows:
-            return graph.get_release_time(window - 1)  # a replay may still deliver that window
+            return schedule.get_release_time(window - 1)  # a replay may still deliver that window
         return -math.inf
 
     def _create_result(self, window: int, candidate: _Candidate, wall_time: float) -> Result:

@@ -110,7 +110,7 @@ class LateLinks:
         self._peer_counts: dict[int | Link, int] = {}
 
     def record_report(self, witness: int | Link, report: LinkReport, now: float) -> None:
-        if report.detoured:
+        if report.rerouted:
             self.detour_time = now
         for target, delay in report.delays.items():
             if delay >= MIN_LINK_DELAY:

@@ -34,7 +34,7 @@ class DetourTable:
         link_counts: Counter[tuple[str, str]] = Counter()
         for sender, (report, _) in self._reports.items():
             if name := clusters.get(sender) if isinstance(sender, int) else f"{report.client_kind}:all":
-                link_counts.update((name, clusters[key]) for key in report.detoured if key in clusters)
+                link_counts.update((name, clusters[key]) for key in report.rerouted if key in clusters)
         return group_links(link_counts, state.specification.inventory.clusters)
 
     def remove_expired(self, now: float) -> None:

@@ -1,1 +1,1 @@
-"""Acknowledged delivery of data messages, with detours through workers in other failure domains."""
+"""Acknowledged delivery of data messages, with alternate routes through workers in other failure domains."""

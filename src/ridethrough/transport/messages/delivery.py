@@ -34,10 +34,10 @@ class Envelope(DeliveryMessage, frozen=True):
 
 
 class LinkReport(Message, frozen=True):
-    """From a worker or a client to every placer, while any of its data links is detoured or late."""
+    """From a worker or a client to every placer, while any of its data links is rerouted or late."""
 
     peer_count: int  # of the workers to which it sends
-    detoured: tuple[int, ...]  # the incarnations that it reaches only through a forwarder
+    rerouted: tuple[int, ...]  # the incarnations that it reaches only through a forwarder
     delays: dict[int, float]  # by incarnation: the longest wait in seconds for an acknowledgement by any route
     client_kind: Literal["producer", "subscriber"] = "producer"  # ignored in a worker's report
 
