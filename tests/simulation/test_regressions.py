@@ -128,8 +128,10 @@ def test_restored_placers_answer_no_status_with_the_backups_epoch():
             answered.update(map(fetch_status_epoch, cores))
         assert min(loaded) < number
         # The backup lacks the pipeline of the workers' epoch, so the placers supersede that epoch and cannot adopt it.
-        assert answered == {None, number + 1}
-        assert set(map(fetch_status_epoch, cores)) == {number + 1}
+        # The owners of the lost catalog then claim their sources again, in epochs that keep that placement.
+        head = cluster.monitor.head
+        assert head.placement.number == number + 1 and None in answered and min(answered - {None}) > number
+        assert set(map(fetch_status_epoch, cores)) == {head.number}
 
     run_script(restore_backup)
 
