@@ -32,7 +32,9 @@ class Shedder:
         self._count_age_s = self._catch_up_s = 0.0
         self._rates: dict[PipelineInput, IntArray] = {}  # frozen during an overload: noise would reorder the sources
 
-    def apply_budget(self, pipelines: Sequence[PipelineInput], budget: float, capacity: float | None = None, elapsed_s: float = 0.0) -> None:
+    def apply_budget(
+        self, pipelines: Sequence[PipelineInput], budget: float, capacity: float | None = None, elapsed_s: float = 0.0
+    ) -> None:
         """Call this in each interval. Without an overload, it reads the sources only once in `_HALF_LIFE_S`.
 
         `capacity` decides how many streams are read, so that a passing backlog sheds only sources.

@@ -22,7 +22,7 @@ def compute_offsets(lengths: ArrayLike) -> IntArray:
     return offsets
 
 
-def extend_array(array: NDArray[Any], length: int, fill_value: int = 0) -> NDArray[Any]:
+def extend_array(array: NDArray[Any], length: int, fill_value: ArrayLike = 0) -> NDArray[Any]:
     """Return the one-dimensional `array` with `length` elements."""
     return array if len(array) == length else np.append(array, np.full(length - len(array), fill_value, array.dtype))
 

@@ -41,7 +41,7 @@ class ClaimFences:
         fences = []
         for key, own in self._table.split_by_input(sources):
             fences += [replace(fence, input=key) for fence in self._holder.describe_fences(own, now)]
-            rows = self._table.rows[own]
+            rows = self._table.select_rows(own)
             if len(unconfirmed := own[rows["unconfirmed_ns"] > rows["confirmed_ns"]]):
                 unconfirmed_ns = int(rows["unconfirmed_ns"].max())
                 fences.append(Fence(self._holder.convert_to_pipeline(unconfirmed), 0, 0, unconfirmed_ns, key))

@@ -131,7 +131,7 @@ class ClaimTable:
 
     def release_sources(self, keeps_sources: bool, now: Instant) -> None:
         """Accept no further reading, and tell the placers what this producer has sealed and accepted."""
-        own, owner = self.table.list_own_sources(np.arange(len(self.table.rows))), self.registration
+        own, owner = self.table.list_own_sources(np.arange(len(self.table.accepted))), self.registration
         fences = self.fences.describe_fences(own, now)
         self._release = Release(owner.owner, owner.pipeline, owner.catalog_digest, fences, keeps_sources)
         self.is_release_acknowledged = not (fences or (len(own) and not keeps_sources))
@@ -148,7 +148,7 @@ class ClaimTable:
                 self._update_optimism(now)
             case ClaimRefusal() if message.catalog_digest == self.registration.catalog_digest:
                 sources = self._holder.convert_to_own(message.sources)
-                rows = self.table.rows[sources]
+                rows = self.table.select_rows(sources)
                 sources = sources[(rows["claimed"] == self.table.get_input_index(message.input)) & ~mark_granted(rows)]
                 self.table.rows["refusal_end"][sources] = now.monotonic + REFUSAL_PERIOD
                 self._remove_claims(sources, now)
@@ -193,7 +193,7 @@ class ClaimTable:
 
     def _read_groups(self, is_first_view: bool, now: Instant) -> None:
         table, owner = self.table.rows, self.registration.owner
-        table["recorded"], table["is_member"], table["suspended_for"] = NO_INPUT, False, NO_INPUT
+        table["recorded"][:], table["is_member"][:], table["suspended_for"][:] = NO_INPUT, False, NO_INPUT
         for group in self._ownership.groups:
             sources = self._holder.convert_to_own(group.sources)
             table["recorded"][sources] = self.table.get_input_index(group.input)
@@ -202,10 +202,9 @@ class ClaimTable:
                 self.fences.require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6, now)
         self._update_bindings()
         self._withdraw_moved_claims(now)
-        claimed = np.flatnonzero(table["claimed"] != NO_INPUT)
-        is_granted = mark_granted(table[claimed])
-        table["was_granted"][claimed] |= is_granted
-        lost = claimed[~is_granted & table["was_granted"][claimed]]
+        is_granted = mark_granted(table)
+        table["was_granted"] |= is_granted
+        lost = np.flatnonzero(table["was_granted"] & ~is_granted)
         for key, sources in self.table.split_by_input(lost):
             taken = sources[~self.table.mark_joinable(sources, key)]
             superseding = [index for index, other in enumerate(self.table.inputs) if may_supersede(other, key)]
@@ -213,14 +212,16 @@ class ClaimTable:
             table["wait_time"][sources] = np.minimum(table["wait_time"][sources], now.monotonic)
             self._remove_claims(taken, now)
         self._has_superseded_sources = bool(table["is_superseded"].any())
-        is_listed = np.zeros(len(table), np.bool_)
-        is_listed[self._holder.convert_to_own(self._holder.convert_to_pipeline(claimed))] = True
-        table["wait_time"][~is_listed] = math.inf  # an update has removed the source
-        claimed = claimed[table["claimed"][claimed] != NO_INPUT]
-        pending = claimed[is_listed[claimed] & ~mark_granted(table[claimed])]  # also those that an update has restored
+        is_claimed = self.table.mark_claimed()
+        is_listed = is_claimed & (self._holder.catalog_indices >= 0)
+        np.putmask(table["wait_time"], ~is_listed, math.inf)  # an update has removed the source
+        pending = np.flatnonzero(is_listed & ~is_granted)  # also those that an update has restored
         table["wait_time"][pending] = np.minimum(table["wait_time"][pending], now.monotonic)
-        self.fences.apply_fences(claimed, self._ownership, now)
-        self._update_acceptance(claimed, now)
+        is_fenced = is_claimed if self._ownership.fences else is_claimed & (table["deferred_ns"] > 0)
+        self.fences.apply_fences(np.flatnonzero(is_fenced), self._ownership, now)
+        is_settled = is_granted & (self.table.accepted == table["claimed"]) & (table["wait_time"] == math.inf)
+        is_settled &= table["unconfirmed_ns"] <= table["confirmed_ns"]
+        self._update_acceptance(np.flatnonzero(is_claimed & ~is_settled), now)
 
     def _update_bindings(self) -> None:
         table = self.table.rows
@@ -237,7 +238,7 @@ class ClaimTable:
             own = [shard.id for shard in self._view.record.epoch.connector_shards if owner in shard.owners]
             moved = bound[~np.isin(table["shard"][bound], own)]
             table["needs_binding"][moved] = False
-            self._remove_claims(moved[~mark_granted(table[moved])], now)
+            self._remove_claims(moved[~mark_granted(self.table.select_rows(moved))], now)
 
     def _split_by_shard(self, sources: IntArray) -> dict[int, BitMap]:
         shards = self.table.rows["shard"][sources]
@@ -251,14 +252,14 @@ class ClaimTable:
         return sealer.find_fence_times(sources)[1] > expiry_ns
 
     def _add_claims(self, sources: IntArray, index: int, now: Instant) -> None:
-        table, rows = self.table.rows, self.table.rows[sources]
+        table, rows = self.table.rows, self.table.select_rows(sources)
         is_recorded = (rows["recorded"] == index) & rows["is_member"]
         is_free = (rows["claimed"] == NO_INPUT) | (mark_granted(rows) & ~self._mark_active(sources, now))
         is_free &= ~rows["is_superseded"] & (is_recorded | (rows["refusal_end"] <= now.monotonic))
         added = sources[is_free & (rows["claimed"] != index)]
         self._remove_claims(added[table["claimed"][added] != NO_INPUT], now)
         table["claimed"][added] = index
-        table["was_granted"][added] = mark_granted(table[added])
+        table["was_granted"][added] = mark_granted(self.table.select_rows(added))
         self.fences.apply_fences(added, self._ownership, now)
         sources = sources[table["claimed"][sources] == index]
         if len(started := sources[table["wait_time"][sources] == math.inf]):
@@ -285,7 +286,7 @@ class ClaimTable:
     def _update_acceptance(self, sources: IntArray, now: Instant) -> None:
         table, sealer = self.table.rows, self._holder.sealer
         for key, own in self.table.split_by_input(sources[table["claimed"][sources] != NO_INPUT]):
-            rows, index = table[own], self.table.get_input_index(key)
+            rows, index = self.table.select_rows(own), self.table.get_input_index(key)
             is_granted, was_accepted = mark_granted(rows), self.table.accepted[own] == index
             # A load balancer gives two such gateways parts of one source, and one of them may be cut off.
             is_optimistic = self._is_optimistic and key != EXCLUSIVE_HTTP
@@ -310,7 +311,7 @@ class ClaimTable:
             return
         table, index = self.table.rows, self.table.get_input_index(request.input)
         sources = self._holder.convert_to_own(request.sources)
-        is_retained = self._mark_active(sources, now) & mark_granted(table[sources])
+        is_retained = self._mark_active(sources, now) & mark_granted(self.table.select_rows(sources))
         is_retained &= np.isin(
             table["claimed"][sources],
             [position for position, key in enumerate(self.table.inputs) if not may_supersede(request.input, key)],
@@ -342,8 +343,9 @@ class ClaimTable:
         self._withdraw_moved_claims(now)
         self._update_optimism(now)
         table = self.table.rows
-        is_needed = (table["wait_time"] < math.inf) & (~mark_granted(table) | (table["suspended_for"] != NO_INPUT))
-        is_needed |= table["needs_binding"] & (table["claimed"] != NO_INPUT) & mark_granted(table)
+        is_granted = mark_granted(table)
+        is_needed = (table["wait_time"] < math.inf) & (~is_granted | (table["suspended_for"] != NO_INPUT))
+        is_needed |= table["needs_binding"] & is_granted
         claims = [
             replace(
                 self.registration,

@@ -76,7 +76,8 @@ class ProducerCore:
         self.follower.on_placer_link = lambda link: link.send(self.claims.registration)
         self.on_view: Callable[[], None] = lambda: None
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
-        self._linked = b"", b""  # the placement and the mask of the sources that the links serve
+        self._linked = b"", np.zeros(0, np.bool_)  # the placement and the mask of the sources that the links serve
+        self._link_addresses: tuple[set[str], set[str]] = set(), set()
         self._is_reported = np.zeros(0, np.bool_)  # by source: whether it is reported even before it is observed
         self._release_requests: list[tuple[IndexArray, IntArray | int]] = []
         self._max_wall_time = self._sealer_start_time = -math.inf
@@ -331,11 +332,17 @@ class ProducerCore:
 
     def _update_links(self, view: PipelineView, now: Instant) -> None:
         """Keep links to exactly the workers of the claimed and owned sources, so that no window waits for one."""
-        is_linked = self._router.is_owned | self.claims.table.mark_claimed()
-        if self._linked != (linked := (view.record.placement_digest, is_linked.tobytes())):
-            self._linked = linked
-            addresses = find_link_addresses(view, self._pipeline_indices[is_linked])
-            self._endpoint.set_destinations(*addresses, now.monotonic)
+        is_linked, (digest, was_linked) = self._router.is_owned | self.claims.table.mark_claimed(), self._linked
+        self._linked = view.record.placement_digest, is_linked
+        if digest != self._linked[0] or len(was_linked) != len(is_linked) or (was_linked & ~is_linked).any():
+            self._link_addresses = find_link_addresses(view, self._pipeline_indices[is_linked])
+        elif len(added := self._pipeline_indices[is_linked & ~was_linked]):
+            (addresses, spares), (added_addresses, added_spares) = (
+                self._link_addresses,
+                find_link_addresses(view, added),
+            )
+            self._link_addresses = addresses | added_addresses, spares | added_spares
+        self._endpoint.set_destinations(*self._link_addresses, now.monotonic)
 
     def _replace_sealer(self, view: PipelineView, now: Instant) -> None:
         self.sealer = StreamReducer(view.graph, *self._time_limits, self.counters)

@@ -62,6 +62,7 @@ class StreamReducer:
         self._refusals = RefusalTable(self._window_ns)
         self._collected: list[SealedRows] = []  # before the caller asked for them
         self._is_removed = np.zeros(0, np.bool_)
+        self._discarded_ns = 0  # the expiry of the latest `discard_expired`
         self._has_raw = False  # whether a source has ever needed raw readings
 
     @property
@@ -233,9 +234,11 @@ class StreamReducer:
 
     def discard_expired(self, wall_time: float) -> None:
         """Close the windows that are due. `collect_sealed` then drops them."""
-        sealing.seal_expired(self.tables.state, self._find_expiry(wall_time))
-        self._refusals.discard_windows(self.schedule.find_first_open_window(wall_time))
-        self.fence_version += self.has_sealed_windows
+        if (expiry_ns := self._find_expiry(wall_time)) != self._discarded_ns:
+            self._discarded_ns = expiry_ns
+            sealing.seal_expired(self.tables.state, expiry_ns)
+            self._refusals.discard_windows(expiry_ns // self._window_ns)
+            self.fence_version += self.has_sealed_windows
 
     def report_unsealed(self, window: int, is_reported: BoolArray) -> SealedRows:
         """Report the sources that have not sealed `window`, if they are observed or `is_reported`."""

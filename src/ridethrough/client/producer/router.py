@@ -11,7 +11,7 @@ import numpy as np
 
 from ridethrough.client.producer.layout import NEVER
 from ridethrough.client.producer.retention import DeliveryCheck, RetainedWindow, SentFrame
-from ridethrough.client.producer.routing import SOURCE_SHIFT, RoutingTable, compile_routes, mark_owned_sources
+from ridethrough.client.producer.routing import SOURCE_SHIFT, RoutingTable, find_edge_keys, mark_owned_sources
 from ridethrough.client.producer.sealed_rows import ROW_DEFERRED, SealedRows, concatenate_rows
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, extend_array
 from ridethrough.model.data.result import PipelineView
@@ -29,10 +29,11 @@ class TableRouter:
     def __init__(self, views: Sequence[PipelineView], pipeline_indices: IntArray, owner: int) -> None:
         self.is_owned = mark_owned_sources(views[-1], pipeline_indices, owner)  # by source
         self._owner = owner
-        self._table = compile_routes(views, pipeline_indices, self.is_owned.nonzero()[0])
+        self._table = self._compile_table(views, pipeline_indices)
         self._placements = [view.record.placement_digest for view in views]
         self._schedule = WindowSchedule.from_graph(views[-1].graph)
-        self._previous: RoutingTable | None = None  # until the replay
+        self._previous: RoutingTable | None = None  # this and the next until the replay
+        self._new_keys = NO_INDICES
         self._draining: list[tuple[int, RoutingTable]] = []  # with the last window of each
         self._windows: dict[int, RetainedWindow] = {}
         self._reported_window = -1
@@ -56,11 +57,16 @@ class TableRouter:
         """`pipeline_indices` may have further sources, and -1 for removed ones. Call `replay_rows` afterwards."""
         previous, view, placements = self._table, views[-1], [view.record.placement_digest for view in views]
         was_owned, self.is_owned = self.is_owned, mark_owned_sources(view, pipeline_indices, self._owner)
-        if placements == self._placements and np.array_equal(was_owned, self.is_owned):
+        if placements == self._placements and len(was_owned) == len(self.is_owned) and self.is_owned[was_owned].all():
             previous.view = view
+            if len(granted := np.flatnonzero(self.is_owned & ~was_owned)):
+                self._new_keys = find_edge_keys(views, pipeline_indices, granted)
+                keys = np.insert(previous.keys, previous.keys.searchsorted(self._new_keys), self._new_keys)
+                self._table = RoutingTable(view, pipeline_indices, keys)
             return
-        self._previous, self._table = previous, compile_routes(views, pipeline_indices, self.is_owned.nonzero()[0])
+        self._previous, self._table = previous, self._compile_table(views, pipeline_indices)
         self._placements, self._schedule = placements, WindowSchedule.from_graph(view.graph)
+        self._new_keys = self._table.select_new_keys(previous)
         self.inherit_limits(self)
         if previous.view.graph.schema_digest != view.graph.schema_digest:
             self._draining = []
@@ -68,12 +74,12 @@ class TableRouter:
 
     def replay_rows(self, wall_time: float) -> Frames:
         """Return the frames for the edges that `activate_epochs` has added."""
-        previous, self._previous, table = self._previous, None, self._table
-        if previous is None:
-            return []
-        self._drain_edges(previous, int(wall_time * 1000 // self._schedule.window_ms))
+        previous, keys, table = self._previous, self._new_keys, self._table
+        self._previous, self._new_keys = None, NO_INDICES
+        if previous is not None:
+            self._drain_edges(previous, int(wall_time * 1000 // self._schedule.window_ms))
         awaited = [window for window in sorted(self._windows) if wall_time < self._schedule.get_release_time(window)]
-        if not awaited or not len(keys := table.select_new_keys(previous)):
+        if not (awaited and len(keys)):
             return []
         added = table if len(keys) == len(table.keys) else RoutingTable(table.view, table.pipeline_indices, keys)
         frames = []
@@ -163,6 +169,10 @@ class TableRouter:
             is_in_transit, is_lost = retained.mark_undelivered(retained.list_row_sources(), self._table, self.is_owned)
             undelivered_count += int(np.count_nonzero(is_in_transit | is_lost))
         return undelivered_count
+
+    def _compile_table(self, views: Sequence[PipelineView], pipeline_indices: IntArray) -> RoutingTable:
+        keys = find_edge_keys(views, pipeline_indices, self.is_owned.nonzero()[0])
+        return RoutingTable(views[-1], pipeline_indices, keys)
 
     def _retain_window(self, window: int) -> RetainedWindow:
         if (retained := self._windows.get(window)) is None:

@@ -157,7 +157,7 @@ def mark_owned_sources(view: PipelineView, pipeline_indices: IntArray, owner: in
     return is_owned[pipeline_indices]
 
 
-def compile_routes(views: Sequence[PipelineView], pipeline_indices: IntArray, sources: IntArray) -> RoutingTable:
+def find_edge_keys(views: Sequence[PipelineView], pipeline_indices: IntArray, sources: IntArray) -> IntArray:
     """`views` are the epochs of one commit, the primary last. A worker with leaves in both gets each row once."""
     graph, parts = views[-1].graph, []
     indices, leaves = graph.find_edges(pipeline_indices[sources])
@@ -167,4 +167,4 @@ def compile_routes(views: Sequence[PipelineView], pipeline_indices: IntArray, so
         parts.append(keys[slots != UNASSIGNED])
     keys = np.sort(np.concatenate(parts))
     is_last = np.diff(keys >> 1, append=-1) != 0  # of a source and worker; it has NEEDS_RAW if any has
-    return RoutingTable(views[-1], pipeline_indices, keys[is_last])
+    return keys.compress(is_last)
