@@ -232,6 +232,19 @@ async def test_a_large_json_body_lets_other_tasks_run():
     assert list_columns(decoding.result()) == [column * 250_000 for column in EXPECTED_COLUMNS]
 
 
+async def test_a_repeated_arrow_column_of_names_follows_a_change_of_the_column_or_of_the_schema():
+    def encode_names(names):
+        return encode_table(pa.table({"source": names, "timestamp_ns": [TIME_NS] * 600, "value": [1.0] * 600}))
+
+    schema, bodies = Schema(), [encode_names(["a", "b", "c"] * 200), encode_names(["a", "b", "c"] * 199 + ["a"] * 3)]
+    for names, expected in ((["a", "b"], [[0, 1, -1], [0, 0, 0]]), (["a", "b", "c"], [[0, 1, 2], [0, 0, 0]])):
+        schema.update_names(names, ["value"])
+        for body, tail in zip(bodies * 2, expected * 2, strict=True):
+            readings = await decode_arrow(body, schema)
+            assert (readings.sources[-3:].tolist(), readings.unknown_names) == (tail, ("c",) * ("c" not in names))
+            readings.sources[:] = SHED  # as the gateway does with the rows of shed sources
+
+
 def encode_shared_dictionary():
     sources = pa.DictionaryArray.from_arrays([0] * 900, [f"source-{index}" for index in range(50_000)])
     return encode_table(replace_column("source", sources, pa.concat_tables([TABLE] * 300)), 1)

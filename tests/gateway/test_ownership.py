@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import time
 
 import aiohttp
 import pytest
@@ -10,8 +11,12 @@ import pytest_asyncio
 from msgspec.structs import replace
 
 import ridethrough
+from ridethrough.model.config import Role, hash_token
+from ridethrough.model.connectors import ConnectorDocument, HttpConnector
+from ridethrough.model.field_mapping import FieldMapping
 from ridethrough.model.inventory import Cluster, Inventory
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
+from ridethrough.testbed.hosting.ports import PortAllocator
 from tests.gateway.encoding import encode_json
 from tests.gateway.pipelines import (
     WINDOW_NS,
@@ -58,9 +63,9 @@ async def deploy_everywhere(cluster, gateways, name):
     await wait_until(is_open)
 
 
-async def post_balanced(gateways, path):
+async def post_balanced(gateways, path, start_ns=None):
     """Post every source's readings in order, each request to the next gateway until one answers."""
-    targets, start_ns = itertools.cycle(gateways), get_next_window_ns()
+    targets, start_ns = itertools.cycle(gateways), start_ns or get_next_window_ns()
     for index in itertools.count():
         timestamp_ns = start_ns + index * WINDOW_NS // READINGS_PER_WINDOW
         await asyncio.sleep((timestamp_ns - get_next_window_ns() + WINDOW_NS) / 1e9)
@@ -153,6 +158,61 @@ async def test_gateways_that_are_no_members_cover_no_part_of_a_balanced_source(c
         await post_window(first, "split", start_ns, {"a": 1, "b": 1})
         result = (await anext(events))[2]
     assert (result["covered_count"], summarize_metric(result)[0]) == (2, 4)
+
+
+async def test_gateways_with_released_files_cover_every_window_behind_a_load_balancer(cluster, tmp_path_factory):
+    """Their files list only their clients' tokens. One restarts, and is then the same owner."""
+    await deploy_pipeline(cluster, replace(make_pipeline("released", SOURCES), deadline_ms=10_000))
+    digests = {Role.ADMIN: (hash_token(cluster.client_config.token),)}
+    fields, path = NON_MEMBER | {"follows_placer_tokens": False, "token_digests": digests}, "/v1/pipelines/released"
+    async with contextlib.AsyncExitStack() as stack:
+        allocator = stack.enter_context(contextlib.closing(PortAllocator(None)))
+        settings = [(tmp_path_factory.mktemp("gateway"), f"127.0.0.1:{allocator.allocate_port()}") for _ in range(2)]
+        starts = (start_gateway(cluster, directory, listen=address, **fields) for directory, address in settings)
+        gateways = [await stack.enter_async_context(start) for start in starts]
+        start_ns = get_next_window_ns() + 10 * WINDOW_NS
+        for gateway, names in zip(gateways, (SOURCES[:6], SOURCES[6:]), strict=True):
+            body = encode_json(make_rows(start_ns, dict.fromkeys(names, 1)))
+            assert (await gateway.send_request("POST", f"{path}/readings", body))[1]["accepted"] == 6
+        async with follow_windows(cluster, "released", post_balanced(gateways, f"{path}/readings", start_ns)) as check:
+            await check()
+        assert [await item.read_metric("readings_total", outcome="not_owner") for item in gateways] == [0, 0]
+        gateways[0].process.kill()
+        gateways[0].process.wait()
+        restart = start_gateway(cluster, settings[0][0], listen=settings[0][1], **fields)
+        gateways[0] = await stack.enter_async_context(restart)
+        await gateways[0].send_request("POST", f"{path}/readings")
+        await cluster.inject_fault("pause", "placer:all")
+        stack.push_async_callback(cluster.inject_fault, "resume", "placer:all")
+        for gateway in gateways:
+
+            async def accepts_all(gateway=gateway):
+                body = encode_json(make_rows(time.time_ns(), dict.fromkeys(SOURCES, 1)))
+                return (await gateway.send_request("POST", f"{path}/readings", body))[1].get("accepted") == len(SOURCES)
+
+            await wait_until(accepts_all)
+
+
+async def test_an_http_connector_maps_the_json_requests_of_its_pipelines(cluster, gateways):
+    await deploy_everywhere(cluster, gateways, "mapped")
+    mapping = FieldMapping(source="station.id", timestamp="time", timestamp_unit="ms", value="mw")
+    async with ridethrough.connect(cluster.client_config) as client, gateways[0].open_stream("mapped") as events:
+        await client.admin.apply_connectors(
+            ConnectorDocument((HttpConnector(name="feed", mapping=mapping, pipelines=("mapped",)),))
+        )
+        start_ns, path = get_next_window_ns() + 5 * WINDOW_NS, "/v1/pipelines/mapped/readings"
+        body = encode_json(
+            [{"station": {"id": name}, "time": start_ns // 10**6, "mw": 2, "note": ""} for name in SOURCES]
+        )
+
+        async def post_mapped():
+            response = await gateways[1].send_request("POST", f"{path}?watermark_ns={start_ns + WINDOW_NS}", body)
+            return response[0] == 200 and response[1]
+
+        assert (await wait_until(post_mapped))["accepted"] == len(SOURCES)
+        assert summarize_metric((await anext(events))[2]) == (len(SOURCES), 2 * len(SOURCES))
+        status, response = await gateways[1].send_request("POST", path, encode_json(make_rows(start_ns, {"a": 1})))
+        assert status == 400 and "station.id" in response["error"]
 
 
 async def test_a_source_with_readings_of_one_input_refuses_the_others(cluster, gateways, tmp_path):

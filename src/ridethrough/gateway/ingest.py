@@ -43,7 +43,7 @@ logger = logging.getLogger(__name__)
 Decoder = Callable[[bytes, Schema], Awaitable[Readings]]
 InputFormat = Literal["json", "arrow"]
 # Nanoseconds of each message, and of each shed and used reading. See journal/bugs/H11-*.md.
-FORMAT_COSTS = {"json": InputCosts(3000, 140, 250), "arrow": InputCosts(100_000, 60, 110)}
+FORMAT_COSTS = {"json": InputCosts(3000, 140, 220), "arrow": InputCosts(100_000, 55, 90)}
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
 _OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "not_owner", "shed")
 
