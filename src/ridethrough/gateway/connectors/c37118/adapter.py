@@ -207,15 +207,14 @@ class DeviceAdapter:
 
     def _compute_interval(self, poll_duration_s: float) -> float:
         """Return the time from a poll's start to the next one's."""
-        max_interval_s = min(self._compute_max_interval() / 2, MAX_POLL_INTERVAL_S)
-        min_interval_s = max(
-            min(len(self._receiver.connected) / _READS_PER_SECOND, max_interval_s), MIN_POLL_INTERVAL_S
-        )
-        if poll_duration_s >= min_interval_s:
-            return poll_duration_s
+        limit_s = self._compute_max_interval()
+        max_delay_s = min(limit_s / 2, MAX_POLL_INTERVAL_S)
+        min_delay_s = max(min(len(self._receiver.connected) / _READS_PER_SECOND, max_delay_s), MIN_POLL_INTERVAL_S)
+        # A rarer read costs little more, so the polls take half of the time at most, as far as the deadline allows.
+        min_delay_s = max(min(max(min_delay_s, poll_duration_s), limit_s - poll_duration_s), 0.0)
         windows_s = {feed.pipeline.graph.window_ms / 1000 for feed in self._receiver.feeds.values()}
-        delays = (compute_poll_delay(self._read_time(), item, min_interval_s, max_interval_s) for item in windows_s)
-        return poll_duration_s + min(delays, default=0.0)
+        delays = (compute_poll_delay(self._read_time(), item, min_delay_s, max_delay_s) for item in windows_s)
+        return poll_duration_s + (min(delays, default=0.0) if min_delay_s else 0.0)
 
     def _check_devices(self, now: float) -> None:
         self._log.report_omitted()
