@@ -43,7 +43,7 @@ runs the real cores under random faults. Seeds 0 to 299 passed before the snapsh
 - **A failover reorders requests.** Each gateway sends its backlog when it gets the epoch, and the first backlog sealed the windows of
   the others. A new primary now waits for every gateway's backlog, for at most 0.1 s, and sorts them.
 - **Unpairing two gateways does not survive their partition.** Both stayed primaries, and a request needs every primary, so the
-  simulator lost all coverage. The placers now keep a fully connected set. The failover still takes about 1 s, and costs a window or more.
+  simulator lost all coverage. The placers now keep a fully connected set. That failover takes about 1 s, so it now follows an attempt [through a worker](gateway-tunnels.md).
 - **A snapshot of fences alone made every rebalance a hazard.** A pause 0.16 s after a new backup had replaced a healthy one cost
   0.33 coverage-seconds. Such a snapshot now has the primary's log. After a failure it still has none: by estimate, 8 MB for each
   survivor of the reference workload would precede rows that are already late.
@@ -85,6 +85,4 @@ gateways still decode every request. The guess that sorting the repeated reading
 ## Open
 
 - Only a primary sheds, and no whole client, so several members bear an overload worse than one gateway.
-- Gateways that are no members cannot forward. Behind a load balancer, one owns a source and the others refuse their parts as `not_owner`,
-  so results have only a part. The owner cannot tell that from a sender to both, which must keep working, without comparing copies again.
 - If only placers that do not lead hear the gateways, their reports of a partition take no effect.

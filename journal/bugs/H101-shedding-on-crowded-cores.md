@@ -19,9 +19,12 @@ redundant producer sends raw readings.
 **Cost:** Probes disturb a real overload. In single runs of H11's benchmarks on a shared machine, mean coverage went from 0.31 to 0.28
 (`kafka-json`), from 0.26 to 0.25 (`http-arrow`) and from 0.28 to 0.32 (concentrators).
 
-**Still open:** A gateway that has never been idle with those senders, or whose senders lag by more, sheds for their lag while it is fully busy.
+**Second fix:** The controller [was replaced](../gateway-overload.md#fourth-attempt). Only a lag that arises while the gateway is busy is its backlog, so it need
+not have been idle. The price is that a backlog at its start counts as the senders' lag, up to 55% of the deadline, until it drains.
+
+**Still open:** A gateway that never sleeps sheds for a senders' lag that begins later, or exceeds 55% of the deadline.
 
 **Tests:**
 
-- `tests/gateway/test_overload.py::test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores` (expected to fail without idle intervals)
+- `tests/gateway/test_overload.py::test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores`
 - `tests/gateway/test_overload.py::test_shedding_ends_after_a_stall_on_crowded_cores`

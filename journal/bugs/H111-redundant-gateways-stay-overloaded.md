@@ -62,7 +62,7 @@ return to 3.8, coverage was 56% after 14 s before the fixes, and whole from the 
 saved little: that overload cost 3.0 instead of 3.7 coverage-seconds, and two pairs of returns at 4.3 million readings/s lost 2.2 and 2.2 instead of 0 and 2.7.
 
 **Tests:** `tests/gateway/connectors/http/test_submission.py`, `test_a_copy_of_a_partly_shed_request_needs_no_join_until_the_shed_sources_change`
-and `test_a_handover_delays_shedding_only_for_a_while_and_a_moderate_lag`
+and `test_the_backlog_of_a_stall_such_as_a_handover_sheds_nothing`. The third fix is now part of [one rule](../gateway-overload.md#fourth-attempt).
 
 **Still open:** In the run that lost 2.59, the survivor was already saturated as the primary of every shard, and the loss began with the move. A move just
 before a deadline replays two windows, for 0.5 s or more, although the former primary has delivered the first. Moving just after a deadline, or

@@ -5,4 +5,6 @@ In the simulator's ownership seeds 59, 261 and 301, coverage is still lacking ov
 
 **Cause.** A forward has no alternate route, unlike a frame between workers. See [the forwarding's design](../http-forwarding.md).
 
-**Open.** `tests/simulation/test_ownership.py` pins those seeds as expected failures.
+**Fix.** While a peer's direct link is silent, [a tunnel through a worker](../gateway-tunnels.md) replaces it.
+
+**Test.** `tests/simulation/test_ownership.py::test_a_partition_between_two_members_loses_no_coverage_and_needs_no_epoch`, and those seeds.

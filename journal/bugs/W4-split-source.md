@@ -24,3 +24,11 @@ before), but a window that no producer observes from its start to its end stays 
 - `tests/worker/test_split_sources.py::test_a_sender_that_moves_at_random_truncates_no_window`
 - `tests/worker/test_split_sources.py::test_two_of_three_parts_are_not_covered_after_the_leaf_moves`
 - `tests/worker/test_split_sources.py::test_the_first_split_window_is_not_truncated_when_its_leaf_moves`
+
+## Since sources have owners
+
+The mechanism above is [deleted](../deleted-reconciliation.md), and members forward to a source's owner. That brought the bug back for gateways that are no
+members: the others refused their parts as `not_owner`. They now [forward through a worker](../gateway-tunnels.md).
+
+**Tests:** `tests/gateway/test_ownership.py::test_gateways_with_released_files_cover_every_window_behind_a_load_balancer`,
+`test_gateways_that_are_no_members_cover_no_part_of_a_balanced_source`, and the simulator's `standalone_gateways`.
