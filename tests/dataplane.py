@@ -231,7 +231,7 @@ class DataPlane:
             next_time = min([node.advance(self.now) for node in (self.placer, *self._list_nodes())])
             replies = [reply for time, reply in self._replies if time <= seconds]
             self._replies = [entry for entry in self._replies if entry[0] > seconds]
-            if not (self.queue or replies or next_time < seconds):
+            if not (self.queue or replies or next_time <= seconds):
                 return
             for reply in replies:
                 reply()

@@ -11,7 +11,7 @@ from pyroaring import BitMap
 from ridethrough.model.config import Role, ServerConfig, hash_token
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
-from ridethrough.transport.compression import LinkCodec
+from ridethrough.transport.compression import compress_message, expand_message
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 from ridethrough.transport.messages import Compressed, Partial, Partials, Ping, Pong, RecordFrame, RowFrame, Stage
 from ridethrough.transport.node import ProtocolError
@@ -54,7 +54,7 @@ async def connect_networks(link_type=TcpLink):
     return server, client, link
 
 
-async def test_repeated_source_means_cross_a_link_once():
+async def test_source_means_cross_a_link_in_less_than_half_of_their_bytes():
     received_sizes = []
 
     class CountingLink(TcpLink):
@@ -63,44 +63,37 @@ async def test_repeated_source_means_cross_a_link_once():
             super().data_received(data)
 
     server, client, link = await connect_networks(CountingLink)
-    messages = [
-        make_partials(1, 1),
-        make_partials(1, 9, 16),
-        make_partials(2, 1),
-        make_partials(2, 2),
-        make_partials(1, 2),
-    ]
-    messages = [replace(message, incarnation=client.keychain.incarnation) for message in messages]
+    means = np.column_stack([np.arange(1000), np.random.default_rng(0).normal(60, 0.02, 1000)]).tobytes()
+    messages = [RecordFrame(client.keychain.incarnation, 1, b"digest", 0, window, means) for window in range(4)]
+    messages.append(replace(make_partials(1, 9, 16), incarnation=client.keychain.incarnation))
     async with asyncio.timeout(30):
         for message in messages:
             link.send(message)
         assert [await server.node.messages.get() for _ in messages] == messages
-    assert sum(received_sizes) // MEAN_BYTES == 2
+    assert sum(received_sizes) < 2 * len(means)
     client.stop()
     server.stop()
 
 
-def test_a_message_larger_than_the_retained_base_is_expanded_whole():
-    sender, receiver = LinkCodec(), LinkCodec()
-    for message in (make_partials(1, 1, 3 << 20), make_partials(2, 1, 3 << 20)):
-        assert receiver.expand_message(sender.compress_message(message)) == ENCODER.encode(message)
+def test_a_large_incompressible_message_is_expanded_whole():
+    message = make_partials(1, 1, 3 << 20)
+    assert expand_message(compress_message(message)) == ENCODER.encode(message)
 
 
 @pytest.mark.parametrize("row_count", [2000, 2001, 5003])
-def test_rows_and_raw_readings_are_compressed_by_column_between_records(row_count):
-    sender, receiver, values = LinkCodec(), LinkCodec(), np.random.default_rng(0).normal(60, 0.02, row_count)
+def test_rows_and_raw_readings_are_compressed_by_column(row_count):
+    values = np.random.default_rng(0).normal(60, 0.02, row_count)
     raw = np.stack([values, np.arange(row_count) % 50 * 2e7], axis=1).tobytes()
-    rows, records = RowFrame(1, 1, b"digest", 7, values.tobytes(), b"", raw), RecordFrame(1, 1, b"digest", 0, 7, raw)
-    compressed = [sender.compress_message(message) for message in (records, rows, records)]
-    assert list(map(receiver.expand_message, compressed)) == list(map(ENCODER.encode, (records, rows, records)))
-    assert len(compressed[1].payload) < 0.65 * len(ENCODER.encode(rows)) and len(compressed[2].payload) < 100
+    compressed = compress_message(rows := RowFrame(1, 1, b"digest", 7, values.tobytes(), b"", raw))
+    assert expand_message(compressed) == ENCODER.encode(rows)
+    assert len(compressed.payload) < 0.65 * len(ENCODER.encode(rows))
 
 
 def test_malformed_and_oversized_payloads_are_refused():
     with pytest.raises(ProtocolError, match="malformed"):
-        LinkCodec().expand_message(Compressed(b"not a zstd frame"))
+        expand_message(Compressed(b"not a zstd frame"))
     with pytest.raises(ProtocolError, match=f"declares {MAX_FRAME_BYTES + 1} bytes"):
-        LinkCodec().expand_message(Compressed(zstandard.compress(bytes(MAX_FRAME_BYTES + 1))))
+        expand_message(Compressed(zstandard.compress(bytes(MAX_FRAME_BYTES + 1))))
 
 
 async def test_the_sender_drops_an_oversized_message_and_keeps_the_link(caplog):

@@ -1,8 +1,7 @@
 """Compresses the large data messages of a link between hosts. See journal/delivery.md.
 
-- Records, partials and replicated inputs are large only by their source means. Each cumulative partial, and each epoch
-  that computes the window, repeats those. So they are compressed against the previous such message on their link.
-- Rows and raw readings never repeat. They are compressed by byte column, so that equal exponents are adjacent.
+They are large by their rows, raw readings or source means, which are all tables of 8-byte words. So they are compressed
+by byte column, in which equal exponents and the bytes of ascending indices are adjacent.
 """
 
 import threading
@@ -11,7 +10,7 @@ import numpy as np
 import zstandard
 
 from ridethrough.model.data.operator_state import InputRecord
-from ridethrough.model.encoding import ENCODER, compress, decompress
+from ridethrough.model.encoding import ENCODER
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 from ridethrough.transport.messages import Compressed, Message, Partials, RecordFrame, RowFrame, StateRecords
 from ridethrough.transport.node import ProtocolError
@@ -19,8 +18,7 @@ from ridethrough.transport.node import ProtocolError
 MIN_COMPRESSED_BYTES = 4096  # of source means
 MIN_COMPRESSED_INPUT_BYTES = 64 << 10  # of an input that goes to a standby; a leaf's is usually smaller
 MIN_COMPRESSED_ROW_BYTES = 32 << 10  # below this, compression costs more CPU time than the rest of the frame's path
-MAX_BASE_BYTES = 1 << 20
-COLUMN_COUNT = 16  # the bytes of a raw reading, and of two words of a row
+COLUMN_COUNT = 16  # the bytes of a raw reading, of a source mean, and of two words of a row
 COMPRESSIBLE_MESSAGES = frozenset({RecordFrame, RowFrame, Partials, StateRecords})
 
 
@@ -52,31 +50,19 @@ def _is_large(message: Message) -> bool:
     return sum(len(partial.summary.source_means) for partial in partials) >= MIN_COMPRESSED_BYTES
 
 
-class LinkCodec:
-    """One end of one direction of a link."""
+def compress_message(message: Message) -> Message:
+    if not _is_large(message):
+        return message
+    if len(data := ENCODER.encode(message)) > MAX_FRAME_BYTES:  # `append_frame` drops it
+        return message
+    return Compressed(_contexts.compressor.compress(_transpose_bytes(data)))
 
-    def __init__(self) -> None:
-        self._base = b""
 
-    def compress_message(self, message: Message) -> Message:
-        if not _is_large(message):
-            return message
-        if len(data := ENCODER.encode(message)) > MAX_FRAME_BYTES:  # `append_frame` drops it
-            return message
-        if type(message) is RowFrame:
-            return Compressed(_contexts.compressor.compress(_transpose_bytes(data)), is_transposed=True)
-        payload, self._base = compress(data, self._base), data[:MAX_BASE_BYTES]
-        return Compressed(payload)
-
-    def expand_message(self, message: Compressed) -> bytes:
-        """Return the encoding of the original message."""
-        try:
-            if not 0 <= (size := zstandard.frame_content_size(message.payload)) <= MAX_FRAME_BYTES:
-                raise ProtocolError(f"a compressed message declares {size} bytes; the limit is {MAX_FRAME_BYTES}")
-            if message.is_transposed:
-                return _transpose_bytes(_contexts.decompressor.decompress(message.payload), is_inverse=True)
-            data = decompress(message.payload, self._base)
-        except zstandard.ZstdError as error:
-            raise ProtocolError(f"a compressed message is malformed: {error}") from None
-        self._base = data[:MAX_BASE_BYTES]
-        return data
+def expand_message(message: Compressed) -> bytes:
+    """Return the encoding of the original message."""
+    try:
+        if not 0 <= (size := zstandard.frame_content_size(message.payload)) <= MAX_FRAME_BYTES:
+            raise ProtocolError(f"a compressed message declares {size} bytes; the limit is {MAX_FRAME_BYTES}")
+        return _transpose_bytes(_contexts.decompressor.decompress(message.payload), is_inverse=True)
+    except zstandard.ZstdError as error:
+        raise ProtocolError(f"a compressed message is malformed: {error}") from None

@@ -24,7 +24,7 @@ from ridethrough.model.reports.status import CertificateExpiry
 from ridethrough.process.resolver import resolve_host
 from ridethrough.transport import framing
 from ridethrough.transport.clock import FleetClock, SynchronizedNode
-from ridethrough.transport.compression import COMPRESSIBLE_MESSAGES, LinkCodec
+from ridethrough.transport.compression import COMPRESSIBLE_MESSAGES, compress_message, expand_message
 from ridethrough.transport.keychain import RETIRED_TOKEN_REASON, Keychain, get_token_digest
 from ridethrough.transport.listener import HANDSHAKE_TIMEOUT, Listener, get_peer_host
 from ridethrough.transport.messages import (
@@ -156,7 +156,6 @@ class TcpLink(asyncio.Protocol):
         self._usual_bytes = INITIAL_WINDOW_BYTES  # of one write
         self._unwritten_bytes = 0  # that the last `flush` left in `_output`
         self._overflow_time = math.inf  # since which over MAX_QUEUED_BYTES are queued
-        self._codec = LinkCodec()
         # Only the connecting end compresses. On loopback, bytes cost less than compression.
         self._is_compressing = address is not None and network.is_remote
         self.peer_expiry: CertificateExpiry | None = None
@@ -174,7 +173,7 @@ class TcpLink(asyncio.Protocol):
             if type(message) is EpochUpdate:
                 message = replace(message, signature=self.network.keychain.sign_epoch(message))
             is_compressible = self._is_compressing and type(message) in COMPRESSIBLE_MESSAGES
-            encoded = self._codec.compress_message(message) if is_compressible else message
+            encoded = compress_message(message) if is_compressible else message
             framing.append_frame(self._output, encoded)
             self.network.schedule_flush(self)
             # An `AcknowledgementRequest` may follow a data message.
@@ -317,7 +316,7 @@ class TcpLink(asyncio.Protocol):
     def _inspect_message(self, message: Message) -> Message | None:
         """Return what the node receives for one of `_INSPECTED_MESSAGES`, once its origin is verified."""
         if type(message) is Compressed:
-            message = self._reader.decode_message(self._codec.expand_message(message))
+            message = self._reader.decode_message(expand_message(message))
         if type(message) in _SELF_IDENTIFYING_MESSAGES:
             self._verify_incarnation(message.incarnation)  # type: ignore[attr-defined]
         elif type(message) is EpochUpdate:

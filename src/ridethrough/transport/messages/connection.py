@@ -59,7 +59,6 @@ class Pong(Message, frozen=True):
 
 
 class Compressed(Message, frozen=True):
-    """Another message, as encoded by `LinkCodec`. A link expands it before its node sees it."""
+    """Another message, as encoded by `compress_message`. A link expands it before its node sees it."""
 
     payload: bytes
-    is_transposed: bool = False

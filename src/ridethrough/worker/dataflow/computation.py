@@ -126,8 +126,7 @@ class Computation:
             return False
         item = self._create_input(index, spec, summary)
         on_output = functools.partial(self._accept_output, index)
-        replica.submit_input(Submission(assignment.epoch, item, state.stage, summary, on_output), now)
-        self._host.wake_replica(replica)
+        self._host.submit_input(replica, Submission(assignment.epoch, item, state.stage, summary, on_output), now)
         return True
 
     def _create_input(self, index: int, spec: OperatorSpec, summary: Summary) -> WindowInput:

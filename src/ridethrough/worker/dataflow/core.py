@@ -43,6 +43,7 @@ class Dataflow:
         self._subscribers = SubscriberTable()
         self.hosted = HostedDataflow(incarnation, operators, self._subscribers, self._send_partials)
         self.is_hosting = False  # whether it has other operators or their states; may stay True until they expire
+        self._has_yielded = False
         self._epoch = 0
         self._placement_digest = b""
         self._addresses: set[str] = set()
@@ -90,11 +91,12 @@ class Dataflow:
 
     def advance(self, now: Instant) -> float:
         """Send what is ready, and return the monotonic time of the next call."""
-        if now.monotonic >= self.tables.emission_time:
-            self._emit_records(now)
+        has_sent = now.monotonic >= self.tables.emission_time and self._emit_records(now)
         next_time = self.tables.emission_time
         if self.is_hosting:
-            next_time = min(next_time, self.hosted.advance(now))
+            # The driver writes after this call, so the other operators yield to the records, but never twice in a row.
+            self._has_yielded = has_sent and self.hosted.has_pending_inputs and not self._has_yielded
+            next_time = now.monotonic if self._has_yielded else min(next_time, self.hosted.advance(now))
         return min(next_time, self.endpoint.advance(now.monotonic))
 
     def expire_windows(self, now: Instant) -> float:
@@ -153,7 +155,8 @@ class Dataflow:
             reply = LeafFenceReply(request.epoch, request.schema_digest, request.sources, fences)
             self.endpoint.send(sender, reply, now.monotonic, now.monotonic + FENCE_REPLY_TIMEOUT)
 
-    def _emit_records(self, now: Instant) -> None:
+    def _emit_records(self, now: Instant) -> bool:
+        """Return whether the tables had a frame for another process."""
         frames, host_inputs = self.tables.collect_emission(now)
         for destination, frame, deadline in frames:
             expiry = now.monotonic + deadline - now.wall
@@ -163,6 +166,7 @@ class Dataflow:
                 self.endpoint.send(receiver, frame, now.monotonic, expiry, None, len(frame.records))
         for host_input in host_inputs:
             self.hosted.accept_host_input(host_input, now)
+        return bool(frames)
 
     def _send_partials(
         self, destination: str | int, message: Partials, schedule: WindowSchedule, byte_count: int, now: Instant

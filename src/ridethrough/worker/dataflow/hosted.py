@@ -88,6 +88,10 @@ class HostedDataflow:
         self._pending: dict[Computation, float] = {}  # when each has to emit next
         self._backlog: Backlog[Partials] = Backlog()
 
+    @property
+    def has_pending_inputs(self) -> bool:
+        return -math.inf in self._pending.values()
+
     def activate_placement(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         """`slot` is None if this worker takes none of the epoch's operators."""
         self._record = record

@@ -15,6 +15,7 @@ from ridethrough.worker.operator_host.config import ReplicaConfig, find_offer_ta
 from ridethrough.worker.operator_host.instance import ProcessLauncher
 from ridethrough.worker.operator_host.replica import OperatorReplica
 from ridethrough.worker.operator_host.reports import create_report, describe_phase
+from ridethrough.worker.operator_host.windows import Submission
 from ridethrough.worker.replication.lineage import EpochHistory
 from ridethrough.worker.replication.log import StateLog
 from ridethrough.worker.replication.resumption import RetainedState
@@ -23,7 +24,8 @@ from ridethrough.worker.replication.stream import StreamReceiver, StreamSchedule
 
 LIMIT_CHECK_INTERVAL = 0.5
 MIN_REPORT_INTERVAL = 0.1
-MAX_REPLICAS_PER_STEP = 32  # so that the event loop answers a probe within a few milliseconds
+# So that the event loop answers a probe, and merges the aggregates' frames, within a few milliseconds.
+MAX_REPLICAS_PER_STEP, MAX_SOURCES_PER_STEP = 32, 20_000  # the sources of new inputs
 
 _Name = tuple[str, str]  # pipeline and operator
 _Holder = OperatorReplica | RetainedState
@@ -45,6 +47,7 @@ class OperatorHost:
         self._unsent: dict[StreamSender, _Holder] = {}
         self._unacknowledged: dict[StreamSender, _Holder] = {}  # that may have bulk bytes in flight
         self._due: dict[_Holder, None] = {}
+        self._submitted_counts: dict[_Holder, int] = {}  # of a new input's sources
         self._timers: dict[_Holder, float] = {}
         self._next_time = math.inf
         self._removal_times: dict[_Name, float] = {}  # of the replicas that only drain
@@ -107,6 +110,10 @@ class OperatorHost:
             if replica.log is not None and sender.is_required and sender.acknowledged is None
         ]
         return sum(counts) if counts else None
+
+    def submit_input(self, replica: OperatorReplica, submission: Submission, now: Instant) -> None:
+        replica.submit_input(submission, now)
+        self._due[replica], self._submitted_counts[replica] = None, submission.item.source_count
 
     def wake_replica(self, replica: OperatorReplica) -> None:
         self._due[replica] = None
@@ -171,7 +178,11 @@ class OperatorHost:
             self._due.update((replica, None) for replica, time in self._timers.items() if time <= now.monotonic)
         elif not self._due:
             return min(route_time, self._next_time)
+        source_count = 0
         for replica in list(itertools.islice(self._due, MAX_REPLICAS_PER_STEP)):
+            if source_count >= MAX_SOURCES_PER_STEP:
+                break
+            source_count += self._submitted_counts.pop(replica, 0)
             del self._due[replica]
             self._timers[replica] = replica.advance(now)
             for sender in replica.senders.values():
@@ -286,6 +297,7 @@ class OperatorHost:
         self._remove_holder(replica)
 
     def _remove_holder(self, holder: _Holder) -> None:
+        self._submitted_counts.pop(holder, None)
         holder.senders = {}
         self._due.pop(holder, None)
         self._timers.pop(holder, None)
