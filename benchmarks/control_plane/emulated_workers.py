@@ -1,4 +1,4 @@
-"""Workers as the placers see them, without operators and without links to each other.
+"""Workers as the placers see them, without operators and heartbeats. Only relays have links to each other.
 
 Each has its own key, clock and TLS links, and reconnects as a real worker does. Those of one process share an epoch
 feed, so they decode each epoch once. A *host* is a few clusters whose workers stall together.
@@ -16,8 +16,9 @@ from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.transport import messages, tcp
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
+from ridethrough.worker import relay
 from ridethrough.worker.control_plane import PLACER_BACKOFF_PER_WORKER
-from ridethrough.worker.relay import Relay
+from ridethrough.worker.relay_monitor import assign_monitors
 
 WORKER_HOST = "127.0.0.3"  # not the testbed's, to whose nodes a placer would send its preamble
 CLUSTERS_PER_HOST = 3
@@ -34,8 +35,9 @@ class Disturbances:
 class EmulatedWorker:
     def __init__(self, cluster, index, address, network, fleet):
         self.identity = messages.Register(cluster, index, network.keychain.incarnation, address)
-        self.network, self.relay, self.stall_end_time = network, Relay(self.identity.incarnation), -math.inf
+        self.network, self.stall_end_time = network, -math.inf
         self.links = LinkPool(network, lambda _, link: link.send(self.identity))
+        self.relay = relay.Relay(self.identity.incarnation, network, self.links)
         self._fleet, self._unread, self._is_started = fleet, [], False
 
     def handle_message(self, link, message, now):
@@ -43,6 +45,9 @@ class EmulatedWorker:
             self._unread.append((link, message))
         elif isinstance(message, messages.Probe):
             link.send(messages.ProbeReply(message.sequence, self._fleet.feed.number))
+            self.relay.repeat_report(link)
+        elif isinstance(message, messages.RelayProbe):
+            self.relay.monitor.handle_probe(link, message, now.monotonic)
         elif isinstance(message, messages.ReportAcknowledgement):
             self.relay.record_acknowledgement(link)
         elif isinstance(message, messages.AcknowledgementRequest):  # of a placer's dashboard, which subscribes
@@ -68,9 +73,8 @@ class EmulatedWorker:
         unread, self._unread = self._unread, []
         for link, message in unread:
             self.handle_message(link, message, now)
-        if now.monotonic >= self.relay.next_report_time:
-            self.relay.send_report(self.links.list_links(), self._fleet.feed.number, now)
-        return min(self.relay.next_report_time, self.links.advance(now.monotonic))
+        pools = self.links, self.relay.monitor.links
+        return min(self.relay.advance(now), *(pool.advance(now.monotonic) for pool in pools))
 
 
 class EmulatedFleet:
@@ -96,19 +100,20 @@ class EmulatedFleet:
                 await asyncio.sleep(0.001)
 
     def adopt_epoch(self, epoch, now):
-        relays = set(epoch.incarnations[epoch.relay_slots].tolist())
+        relay_slots = dict(zip(epoch.incarnations[epoch.relay_slots].tolist(), epoch.relay_slots.tolist(), strict=True))
         backoff = min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
-        for cluster in self._clusters:
-            for worker in cluster:
-                worker.links.min_backoff = (1 - worker.identity.incarnation % 256 / 1024) * backoff
-                is_relay = worker.identity.incarnation in relays
-                if is_relay and worker.relay.next_report_time == math.inf:
-                    for member in set(cluster) - {worker}:
-                        heartbeat = messages.Heartbeat(member.identity.incarnation, math.inf)
-                        worker.relay.record_heartbeat(member, heartbeat, now)
-                worker.relay.set_report_interval(epoch.report_interval if is_relay else math.inf, now.monotonic)
-                if is_relay:
-                    worker.network.schedule_advance()
+        with mock.patch.object(relay, "assign_monitors", return_value=assign_monitors(epoch)):
+            for cluster in self._clusters:
+                for worker in cluster:
+                    worker.links.min_backoff = (1 - worker.identity.incarnation % 256 / 1024) * backoff
+                    slot = relay_slots.get(worker.identity.incarnation)
+                    if slot is not None and worker.relay.next_check_time == math.inf:
+                        for member in set(cluster) - {worker}:
+                            heartbeat = messages.Heartbeat(member.identity.incarnation, math.inf)
+                            worker.relay.record_heartbeat(member, heartbeat, now)
+                    worker.relay.set_epoch(epoch, slot, now)
+                    if slot is not None:
+                        worker.network.schedule_advance()
 
     async def inject_disturbances(self, disturbances, generator):
         """Stall hosts and reset links, as a Poisson process, until cancelled."""

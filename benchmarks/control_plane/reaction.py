@@ -15,6 +15,7 @@ import json
 import math
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -35,7 +36,6 @@ from ridethrough.testbed.hosting.configuration import FleetOptions
 from ridethrough.testbed.hosting.nodes import NodeRunner
 
 CLUSTERS_PER_PROCESS = 15  # with 60, their own handshakes made the workers of a returning domain late
-REST_SECONDS = 20
 SETTLE_SECONDS = 4.0  # repairs are prepared by then
 MAX_SETTLE_SECONDS = 30.0  # false failures may never cease
 PHASE_TIMEOUT = 180.0
@@ -104,6 +104,7 @@ class PhaseMeter:
         line = {"seed": self._seed, "phase": name, "seconds": round(end_time - start_time, 3)}
         if epochs and epochs[0].detected_ms:
             line["detected"] = round(epochs[0].detected_ms / 1000 - start_time, 3)
+            line["proposed"] = round(epochs[0].created_ms / 1000 - start_time, 3)
         line["epochs"] = Counter(epoch.cause_kind.value for epoch in epochs)
         if evictions := [epoch.cause for epoch in epochs if epoch.cause_kind is CauseKind.EVACUATION]:
             line["evictions"] = evictions
@@ -148,7 +149,7 @@ def is_complete(epoch):
     return epoch.incarnations.all()
 
 
-async def measure_fault(cluster, meter, domains, restart_domain, signal_number):
+async def measure_fault(cluster, meter, domains, restart_domain, signal_number, rest_seconds):
     epoch, (graph,) = meter.epochs[-1][1].epoch, meter.epochs[-1][1].graphs.values()
     root_cluster = epoch.find_cluster(epoch.operator_slots[next(iter(graph.outputs.values()))])
     (domain,) = domains.keys() & cluster.inventory.clusters[root_cluster].domains
@@ -171,7 +172,7 @@ async def measure_fault(cluster, meter, domains, restart_domain, signal_number):
 
     await meter.measure_phase(name, inject_fault, lambda epoch: not epoch.capacities[lost_clusters].any())
     await meter.measure_phase(f"{name}-return", reverse_fault, is_complete)
-    await meter.measure_phase(f"{name}-rebalance", lambda: asyncio.sleep(REST_SECONDS), None)
+    await meter.measure_phase(f"{name}-rebalance", lambda: asyncio.sleep(rest_seconds), None)
 
 
 async def run_benchmark(directory, seed, arguments):
@@ -198,6 +199,8 @@ async def run_benchmark(directory, seed, arguments):
 
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback(cluster.stop)
+        if arguments.logs:
+            stack.callback(shutil.copytree, cluster.directory.logs_path, arguments.logs / str(seed), dirs_exist_ok=True)
         await cluster.start()
         client = await stack.enter_async_context(ridethrough.connect(cluster.client_config))
         while not all(health and health.is_ready for health in await client.admin.get_health()):
@@ -211,10 +214,10 @@ async def run_benchmark(directory, seed, arguments):
         stack.callback(lambda: stop_processes([process for group in domains.values() for process in group]))
         await meter.measure_phase("start", start_workers, is_complete)
         await meter.measure_phase("deploy", lambda: client.admin.deploy(pipeline), lambda epoch: epoch.deployments)
-        await asyncio.sleep(REST_SECONDS)  # for the rebalance, and for the probe timeout to fall after the handshakes
-        await meter.measure_phase("rest", lambda: asyncio.sleep(REST_SECONDS), None)
+        await asyncio.sleep(arguments.rest)  # for the rebalance, and for the probe timeout to fall after the handshakes
+        await meter.measure_phase("rest", lambda: asyncio.sleep(arguments.rest), None)
         for signal_number in (signal.SIGKILL, signal.SIGSTOP):
-            await measure_fault(cluster, meter, domains, restart_domain, signal_number)
+            await measure_fault(cluster, meter, domains, restart_domain, signal_number, arguments.rest)
 
 
 if __name__ == "__main__":
@@ -224,7 +227,9 @@ if __name__ == "__main__":
     parser.add_argument("--stall-rate", type=float, default=0.05, help="stalls per second of each host of 60 workers")
     parser.add_argument("--stall-ms", type=float, default=30, help="their mean duration")
     parser.add_argument("--reset-rate", type=float, default=1e-4, help="resets per second of each link to a placer")
+    parser.add_argument("--rest", type=float, default=20, help="seconds of each phase without a fault")
     parser.add_argument("--profile", type=Path, metavar="DIRECTORY")
+    parser.add_argument("--logs", type=Path, metavar="DIRECTORY", help="keep the placers' logs")
     arguments = parser.parse_args()
     for seed in arguments.seeds:
         with tempfile.TemporaryDirectory() as directory:

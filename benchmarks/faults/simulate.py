@@ -17,6 +17,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from ridethrough.model.epoch import placement
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import Schedule, draw_fast_schedule, draw_ownership_schedule, draw_schedule
 
@@ -68,10 +69,13 @@ def main() -> None:
     parser.add_argument("--long", action="store_true", help="draw only schedules with faults of several seconds")
     parser.add_argument("--ownership", action="store_true", help="draw only schedules with several owners")
     parser.add_argument("--fast", action="store_true", help="draw short deadlines, long round trips and CPU costs")
+    parser.add_argument("--monitors", action="store_true", help="relays monitor each other, as in a large fleet")
     parser.add_argument("--replay", type=int, metavar="SEED", help="run one schedule and print its trace")
     arguments = parser.parse_args()
     if min(arguments.count, arguments.processes) < 1:
         parser.error("--count and --processes must be positive")
+    if arguments.monitors:
+        placement.MAX_UNMONITORED_RELAY_COUNT = 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     draw = draw_ownership_schedule if arguments.ownership else draw_fast_schedule if arguments.fast else draw_schedule
     draw = partial(draw, is_long=arguments.long)

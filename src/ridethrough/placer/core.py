@@ -42,6 +42,7 @@ logger = logging.getLogger(__name__)
 URGENT_TICK_INTERVAL = 0.002  # while a failure is decided, and while its repair is distributed
 STALL_THRESHOLD = 0.25
 SLOW_TICK_INTERVAL = 0.05
+REVIEW_SECONDS = 50e-6  # per joining worker, between slow ticks; each reviews them all, in a tenth of that time
 DIAGNOSIS_INTERVAL = 0.5
 HEAD_POLL_INTERVAL = 1.0  # finds an epoch whose committer failed before distributing it
 PREPARATION_DELAY = 1.0  # after an epoch, so that preparing repairs does not compete with its activation
@@ -71,7 +72,7 @@ class PlacerCore:
         self.controller = Controller(
             store, runtime, config.settings, self._handle_state, self.evidence, self.members.configured, cipher
         )
-        self.detector = FailureDetector(config.settings)
+        self.detector = FailureDetector(config.settings, config.index)
         self.gateway_detector = GatewayDetector()
         self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation)
         self.feed = EpochFeed(defers_updates=True)
@@ -321,7 +322,7 @@ class PlacerCore:
         blocking_reason = self._find_blocking_reason(self._startup.permits_repairs)
         self.reconciler.repair_failures(agreed, blocking_reason, now)
         if now.monotonic >= self._next_slow_tick_time:
-            self._next_slow_tick_time = now.monotonic + SLOW_TICK_INTERVAL
+            self._next_slow_tick_time = now.monotonic + max(SLOW_TICK_INTERVAL, len(agreed.joined) * REVIEW_SECONDS)
             self._run_slow_tick(agreed, now)
         self._claims.advance(blocking_reason is None and agreed.failed.isdisjoint(self.detector.members), now)
 

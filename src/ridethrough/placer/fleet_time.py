@@ -12,7 +12,7 @@ from ridethrough.transport.clock import CLOCK_TOLERANCE, MAX_CLOCK_ERROR, FleetC
 from ridethrough.transport.messages import Bounds, TimeReply, TimeRequest
 from ridethrough.transport.node import Link
 
-UPDATE_SECONDS_PER_WORKER = 100e-6  # keeps the median's cost below 1% of a core
+UPDATE_SECONDS_PER_WORKER = 250e-6  # keeps the median's cost below 1% of a core
 ABSENCE_TIMEOUT = 60.0  # for which removed workers count as unknown clocks, so that an outage promotes no minority
 
 

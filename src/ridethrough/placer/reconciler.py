@@ -35,7 +35,6 @@ from ridethrough.transport.node import Instant
 
 logger = logging.getLogger(__name__)
 
-FLEET_SILENCE_TIMEOUT = 0.5  # without any relay report; only then may an epoch remove every worker
 REGISTRATION_TIMEOUT = 2.0  # a placer that a joining worker has not reached by then cannot admit it
 OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded workers have no CPU time for
 MAX_REBALANCE_DELAY = 60.0  # by an overload, a slow worker or a detoured link
@@ -199,7 +198,7 @@ class Reconciler:
         """If every member is voted failed while relays still report, the placers are at fault: keep the connected."""
         detector = self._detector
         failed = _intersect_sets(agreed.failed, detector.members)
-        if len(failed) < len(detector.members) or agreed.joined or now > detector.report_time + FLEET_SILENCE_TIMEOUT:
+        if len(failed) < len(detector.members) or agreed.joined or detector.is_fleet_silent(now):
             return failed
         return frozenset(incarnation for incarnation in failed if detector.get_link(incarnation) is None)
 

@@ -46,7 +46,7 @@ class ControlPlane:
         self._identity = identity
         self._placer_addresses, self._keychain = placer_addresses, network.keychain
         self._activate_epoch, self._is_idle = activate_epoch, is_idle
-        self._relay = Relay(identity.incarnation)
+        self._relay = Relay(identity.incarnation, network, self.placer_links)
         self._timer_delays = deque([0.0] * TIMER_SAMPLE_COUNT, TIMER_SAMPLE_COUNT)
         self._traffic = TrafficMeter()
         self._prober = PathProber(identity.incarnation, network)
@@ -85,10 +85,14 @@ class ControlPlane:
             case messages.ReportAcknowledgement():
                 self._relay.record_acknowledgement(link)
                 return
+            case messages.RelayProbe():
+                self._relay.monitor.handle_probe(link, message, now.monotonic)
+                return
             case messages.OperatorReports() if message.incarnation == self._relay.get_incarnation(link):
                 self.placer_links.broadcast(message)
             case messages.Probe():
                 self._answer_probe(link, message, now)
+                self._relay.repeat_report(link)
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.PathProbeRequest() if self.placer_links.get_address(link):
                 self._prober.start_probe(link, message, now.monotonic)
@@ -121,12 +125,11 @@ class ControlPlane:
             self.placer_links.set_addresses(self._placer_addresses, now.monotonic)
         if now.monotonic >= self.next_heartbeat_time:
             self._send_heartbeat(now.monotonic - self.next_heartbeat_time, now)
-        if now.monotonic >= self._relay.next_report_time:
-            self._relay.send_report(self.placer_links.list_links(), self.feed.number, now)
+        check_time = self._relay.advance(now)
         if now.monotonic >= self._link_time:
-            components = (self._prober, self.placer_links, self._relay_links)
+            components = (self._prober, self.placer_links, self._relay_links, self._relay.monitor.links)
             self._link_time = min(component.advance(now.monotonic) for component in components)
-        return min(self.next_heartbeat_time, self._relay.next_report_time, self._link_time)
+        return min(self.next_heartbeat_time, check_time, self._link_time)
 
     def _send_heartbeat(self, timer_delay: float, now: Instant) -> None:
         interval = IDLE_HEARTBEAT_INTERVAL if self._is_idle() else HEARTBEAT_INTERVAL
@@ -154,16 +157,13 @@ class ControlPlane:
     def _adopt_epoch(self, record: EpochRecord, now: Instant) -> None:
         epoch = record.epoch
         slot = epoch.find_slot(self._identity.incarnation)
-        is_relay = slot is not None and slot in epoch.relay_slots
-        report_interval = epoch.report_interval if is_relay else math.inf
-        if self._identity.cluster not in epoch.cluster_names and self._relay.next_report_time < math.inf:
-            # A removed cluster's relay reports once more, so that the removal can be acknowledged.
-            self._relay.send_report(self.placer_links.list_links(), epoch.number, now)
+        if self._identity.cluster not in epoch.cluster_names:
+            self._relay.send_final_report(epoch.number)
         placer_addresses = epoch.placers.merge_seeds(self._placer_addresses)
         self._keychain.placer_addresses = set(placer_addresses)
         self.placer_links.set_addresses(placer_addresses, now.monotonic)
         self._catalogs.set_epoch(epoch)
-        self._relay.set_report_interval(report_interval, now.monotonic)
+        self._relay.set_epoch(epoch, slot, now)
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
         jitter = 1 - self._identity.incarnation % 256 / 1024
         self.placer_links.min_backoff = jitter * min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)

@@ -20,6 +20,10 @@ from ridethrough.model.reports.operator_report import OperatorRole
 FORMAT_VERSION = 1
 UNASSIGNED = -1
 
+MIN_REPORT_INTERVAL = 0.05  # seconds
+MAX_UNMONITORED_RELAY_COUNT = 128  # their reports cost each placer a fifth of a core, and save a hop in a detection
+MONITORED_REPORT_INTERVAL = 2.0  # it detects only a cluster that fails together with its monitors
+
 
 class Deployment(msgspec.Struct, frozen=True):
     name: str
@@ -207,8 +211,9 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
 
     @property
     def report_interval(self) -> float:
-        """Seconds between a relay's reports. It grows with the fleet to limit each placer's message rate."""
-        return min(max(len(self.relay_slots) / 2400, 0.05), 0.2)
+        """The most seconds between a relay's reports. Above MIN_REPORT_INTERVAL, relays monitor each other."""
+        count = len(self.relay_slots)
+        return MIN_REPORT_INTERVAL if count <= MAX_UNMONITORED_RELAY_COUNT else MONITORED_REPORT_INTERVAL
 
 
 def _get_item(values: IntArray | BoolArray | None, index: int) -> int:

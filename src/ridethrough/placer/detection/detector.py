@@ -3,14 +3,17 @@
 A worker is alive while a relay's recent report names it. Once none does, the placer probes it on its own idle link.
 It has failed if that link is closed, or if the probe times out, alone or with its group. A closed link needs no
 timeout, and dead relays are not a dead cluster. A report counts only for the members of its sender's cluster.
+Another relay's accusation discards a cluster's reports until its relays answer a probe.
 """
 
 import heapq
 import math
+import random
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from ridethrough.model.epoch import Epoch, EpochRecord
+from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.cpu_load import CpuLoads
 from ridethrough.placer.detection.groups import FailureGroups, Silence
@@ -18,7 +21,15 @@ from ridethrough.placer.detection.loading import MAX_LOADING_SECONDS, LoadingPer
 from ridethrough.placer.detection.startup import GracePeriod
 from ridethrough.placer.detection.suspicion import Suspicion
 from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, SAFETY_FACTOR, Timeouts, WorkerDelays
-from ridethrough.transport.messages import ACTIVATION_PERIOD, Probe, ProbeReply, Register, RelayReport, Votes
+from ridethrough.transport.messages import (
+    ACTIVATION_PERIOD,
+    MONITOR_COUNT,
+    Probe,
+    ProbeReply,
+    Register,
+    RelayReport,
+    Votes,
+)
 from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Link
 
 POLL_INTERVAL = 0.1  # between probes of an unreported or late worker; about a heartbeat's interval
@@ -26,6 +37,8 @@ MAX_POLL_RATE = 1000  # probes per second, which cost a tenth of a core
 SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the fleet
 # Sending and counting votes takes time in proportion to their number, so many votes are updated less often.
 MAX_UNDELAYED_VOTES, DELAY_PER_VOTE = 250, 25e-6
+# In a large fleet, only this many of a lost report's workers are probed, unless one of them answers.
+WITNESS_COUNT = 3
 MISSED_REPORT_FACTOR = 1.6  # of a report's timeout over its interval; an expired report only starts probes
 
 
@@ -51,6 +64,8 @@ class _Worker:
     has_timed_out: bool = False  # `probe` has caused its failure
     is_sampled: bool = False  # its next reply counts towards the fleet's median
     is_stalled: bool = False  # its latest late reply had twice the limit's delay
+    is_accused: bool = False  # so its reports do not count: it may be able to send, but not to receive
+    is_deferred: bool = False  # `probe` is not sent while the cluster's witnesses are silent
     check_time: float = math.inf
 
     @property
@@ -61,12 +76,14 @@ class _Worker:
 class FailureDetector:
     """`now.monotonic` must come from an `ObserverClock`, so that a stall of this process expires no timeout."""
 
-    def __init__(self, settings: PlacerSettings) -> None:
+    def __init__(self, settings: PlacerSettings, seed: int = 0) -> None:
+        """Placers with different values of `seed` choose different witnesses."""
+        self._random = random.Random(seed)
         self.members: frozenset[int] = frozenset()
         self.suspects: set[int] = set()  # of the members, as is the next
         self.leaving_members: set[int] = set()
         self.timeouts = Timeouts(settings)
-        self.report_time = 0.0  # of the latest report
+        self._report_time = 0.0  # of the latest report
         self._epoch: Epoch | None = None
         self._grace = GracePeriod()
         self._cpu_loads = CpuLoads()
@@ -104,7 +121,8 @@ class FailureDetector:
 
     @property
     def vote_interval(self) -> float:
-        return max(len(self._votes.failed) + len(self._votes.joined) - MAX_UNDELAYED_VOTES, 0) * DELAY_PER_VOTE
+        """A join is not urgent, so its votes weigh more."""
+        return max(len(self._votes.failed) + 4 * len(self._votes.joined) - MAX_UNDELAYED_VOTES, 0) * DELAY_PER_VOTE
 
     def is_settled(self, agreed: frozenset[int]) -> bool:
         """Whether `agreed` holds every failed member and each silent cluster, and no timeout is likely to recur."""
@@ -113,6 +131,9 @@ class FailureDetector:
         if any(any(map(self.get_link, agreed & self._list_neighbors(key))) for key in self.suspects - agreed):
             return False  # a suspect's neighbor has timed out
         return all(self._list_neighbors(key) <= agreed for key in self._silent_clusters.values())
+
+    def is_fleet_silent(self, now: float) -> bool:
+        return now > self._report_time + self._report_timeout + self.timeouts.ceiling
 
     def get_votes(self) -> Votes:
         """Return the same object until the votes change."""
@@ -198,6 +219,7 @@ class FailureDetector:
         if worker.identity is None and may_be_member:
             self._grace.record_registration(len(self.members), len(self._workers_by_link), now.monotonic)
         worker.identity, worker.link, worker.probe = worker.identity or identity, link, None
+        worker.is_accused = worker.is_deferred = False
         if not worker.report_count:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
@@ -216,20 +238,25 @@ class FailureDetector:
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
         is_activating = self._is_activating(now.monotonic)  # probes would add to the workers' load
         extension = min(self._report_timeout, POLL_INTERVAL) if is_activating else 0
-        self.report_time = now.monotonic
+        self._report_time, sender = now.monotonic, self._workers_by_link.get(link)
+        if sender is None or sender.is_accused:
+            return
+        for incarnation in report.silent_relays[:MONITOR_COUNT] if sender.incarnation in self.members else ():
+            self._check_accusation(incarnation, now)
         self._report_deadlines.pop(link, None)
         self._report_deadlines[link] = now.monotonic + self._report_timeout + extension
         incarnations = self.get_cluster_members(link).intersection(report.incarnations)
         if incarnations != self._reports.get(link):
             self._replace_report(link, incarnations, now)
         if incarnations:
-            self._set_cluster_silent(self._workers_by_link[link], False)
+            self._set_cluster_silent(sender, False)
 
     def record_probe_reply(self, link: Link, reply: ProbeReply, now: Instant) -> None:
         worker = self._workers_by_link.get(link)
         if worker is None or worker.probe is None or worker.probe[0] != reply.sequence:
             return
         sent_time, worker.probe, worker.byte_rate = worker.probe[1], None, reply.byte_rate
+        worker.is_accused = False
         if worker.identity is not None:
             self._cpu_loads.record_reply(worker.identity, reply)
         if now.monotonic - sent_time < MAX_TIMEOUT and sent_time >= self._loading.get_end_time(worker.incarnation):
@@ -243,7 +270,7 @@ class FailureDetector:
         if self._report_deadlines.pop(link, None) is not None:
             self._replace_report(link, frozenset(), now)
         if worker := self._workers_by_link.pop(link, None):
-            worker.link = worker.probe = None
+            worker.link, worker.probe, worker.is_deferred = None, None, False
             if worker.identity is not None:
                 self._cpu_loads.remove_worker(worker.identity)
             self._check_worker(worker, now)
@@ -279,6 +306,14 @@ class FailureDetector:
     def _list_neighbors(self, incarnation: int) -> frozenset[int]:
         """Return the members of the cluster of which `incarnation` is a member."""
         return self._get_groups().clusters[incarnation] if incarnation in self.members else frozenset()
+
+    def _check_accusation(self, incarnation: int, now: Instant) -> None:
+        """Every relay of the cluster is checked, because the other one's monitor may have failed too."""
+        for worker in map(self._workers.__getitem__, sorted(self._list_neighbors(incarnation))):
+            if worker.link is not None and self._report_deadlines.pop(worker.link, None) is not None:
+                worker.is_accused = True
+                self._replace_report(worker.link, frozenset(), now)
+                self.sample_worker(worker.incarnation, now)
 
     def _compute_poll_interval(self, worker: _Worker) -> float:
         polled_count = max(len(self._unreported) - len(self._failed), len(self._late_workers))
@@ -332,15 +367,34 @@ class FailureDetector:
         for incarnation in current - previous:
             worker = self._workers[incarnation]
             worker.report_count += 1
+            if worker.is_deferred:
+                worker.is_deferred, worker.probe = False, None
             self._unreported.discard(incarnation)
             self._set_alive(worker, True)
-        for incarnation in previous - current:
-            worker = self._workers[incarnation]
+        omitted = [self._workers[incarnation] for incarnation in previous - current]
+        deferred = set() if current else self._select_deferred(link, omitted)
+        for worker in omitted:
             worker.report_count -= 1
             if not worker.report_count:
-                self._unreported.add(incarnation)
+                self._unreported.add(worker.incarnation)
                 self._set_cluster_silent(worker, True)
+                if worker.incarnation in deferred:
+                    worker.is_deferred, worker.probe = True, (0, now.monotonic)
                 self._check_worker(worker, now)
+
+    def _select_deferred(self, link: Link, omitted: list[_Worker]) -> set[int]:
+        """Return the workers of the lost report on `link` other than its sender and its random witnesses."""
+        if self._epoch is None or self._epoch.report_interval == MIN_REPORT_INTERVAL:
+            return set()
+        others = [item.incarnation for item in omitted if item.link not in (link, None) and not item.probe]
+        others = [key for key in others if key in self.members and self._workers[key].link not in self._reports]
+        return set(self._random.sample(others, max(len(others) + 1 - WITNESS_COUNT, 0)))
+
+    def _are_witnesses_silent(self, worker: _Worker) -> bool:
+        """Whether no member of its cluster answers, and enough of them have a probe on an open link."""
+        neighbors = [self._workers[key] for key in self._list_neighbors(worker.incarnation)]
+        probed_count = sum(item.probe is not None and not item.is_deferred for item in neighbors)
+        return probed_count >= WITNESS_COUNT and all(item.liveness is not Liveness.ALIVE for item in neighbors)
 
     def _check_worker(self, worker: _Worker, now: Instant) -> None:
         if worker.report_count:
@@ -354,10 +408,15 @@ class FailureDetector:
                 self._set_alive(worker, False)
             return
         sent_time = worker.probe[1] if worker.probe else now.monotonic
-        if worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + CONNECT_TIMEOUT):
+        is_due = worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + CONNECT_TIMEOUT)
+        if worker.is_deferred and now.monotonic > sent_time:
+            is_due = not (worker.is_alive and self._are_witnesses_silent(worker))
+        if is_due:
             self._send_probe(worker, now)
             sent_time = now.monotonic
         shortest, timeout = self._compute_timeouts(worker, sent_time)
+        if worker.is_deferred:  # it fails only with its group
+            timeout = MAX_TIMEOUT + now.monotonic - sent_time
         if not worker.is_alive or now.monotonic >= sent_time + timeout:
             self._fail_worker(worker, now.monotonic)
             return
@@ -367,13 +426,17 @@ class FailureDetector:
             self.suspects.add(worker.incarnation)
             if is_overdue:
                 self._overdue[worker.incarnation] = Silence(sent_time, timeout)
-        self._schedule_check(worker, sent_time + (timeout if is_overdue else shortest))
+        deadline = now.monotonic + shortest if worker.is_deferred else sent_time + timeout
+        self._schedule_check(worker, deadline if is_overdue else sent_time + shortest)
 
     def _fail_worker(self, worker: _Worker, now: float) -> None:
         """The probe is repeated in case it was lost, once its reply would show no more than an outage."""
         worker.has_timed_out |= worker.is_alive
         self._set_alive(worker, False)
-        self._schedule_check(worker, max(worker.probe[1] + CONNECT_TIMEOUT, now) if worker.probe else now)
+        retry_time = (
+            now + ACTIVATION_PERIOD if worker.is_deferred or not worker.probe else worker.probe[1] + CONNECT_TIMEOUT
+        )
+        self._schedule_check(worker, max(retry_time, now))
 
     def _is_activating(self, time: float) -> bool:
         return 0 <= time - self._epoch_time < ACTIVATION_PERIOD
@@ -398,7 +461,8 @@ class FailureDetector:
         if cluster not in self._relay_addresses:
             self._relay_addresses[cluster] = epoch.list_relay_addresses(cluster) if epoch else ()
         self._probe_count += 1
-        worker.has_timed_out = False
+        worker.has_timed_out = worker.is_deferred = False
+        self._overdue.pop(worker.incarnation, None)
         worker.probe, worker.is_outage_probe = (self._probe_count, now.monotonic), not worker.is_alive
         number, addresses = epoch.number if epoch else 0, self._relay_addresses[cluster]
         worker.link.send(Probe(self._probe_count, number, addresses))

@@ -29,6 +29,7 @@ GROUP_FAILURE_SHARE = 0.01  # of the members; such a failure is not paced
 MASS_FAILURE_DELAY = 3.0  # when most of the fleet looks dead, the observers are the likelier fault
 JOIN_QUIET_PERIOD = 0.2
 MAX_JOIN_DELAY = 1.0
+JOIN_DELAY_PER_WORKER = 0.002  # in addition; about the time of its handshakes with five placers
 BASE_READMISSION_BACKOFF = 0.5
 MAX_READMISSION_BACKOFF = 30.0
 BRIEF_OUTAGE = 1.0  # a process that answers again within this time was probably never down, and may end a shedding
@@ -168,7 +169,11 @@ class MembershipPolicy:
             )
         times = {key: time for key in admissible if (time := self._admission_times[key]) <= horizon}
         ready = {(key.cluster, key.index): key for key, time in times.items() if time <= now and key not in pending}
-        if not ready or not (is_urgent or len(ready) == len(times) or now - min(times.values()) >= MAX_JOIN_DELAY):
+        if not ready:
+            return None
+        handshake_seconds = len(times) * JOIN_DELAY_PER_WORKER  # more workers take longer to connect, in waves
+        is_quiet = len(ready) == len(times) and now >= max(times.values()) + min(handshake_seconds, MAX_JOIN_DELAY)
+        if not (is_urgent or is_quiet or now - min(times.values()) >= MAX_JOIN_DELAY + handshake_seconds):
             return None
         # If the whole fleet was removed and one of its processes returns, the others are probably still running the
         # last assignment. An epoch with the first few of them would shed most of it.

@@ -136,8 +136,14 @@ class Election:
     def count_votes(self, own_votes: Votes) -> Votes:
         """Return the changes on which a majority of all placers agree, as the same object until they change."""
         ballots = [own_votes, *(peer.votes for peer in self._voters.values())]
-        if ballots != self._tally[0]:
-            agreed = Votes(*map(self._select_majority, zip(*map(astuple, ballots), strict=True)))
+        if ballots != self._tally[0]:  # usually one field changes, and another may be large
+            fields, previous = (list(zip(*map(astuple, item), strict=True)) for item in (ballots, self._tally[0]))
+            agreed = Votes(
+                *(
+                    result if previous and sets == previous[index] else self._select_majority(sets)
+                    for index, (sets, result) in enumerate(zip(fields, astuple(self._tally[1]), strict=True))
+                )
+            )
             if agreed != self._tally[1]:
                 self._tally = (ballots, agreed)
         self._tally = (ballots, self._tally[1])  # so that the next comparison is one of identities

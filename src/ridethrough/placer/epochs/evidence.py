@@ -9,6 +9,7 @@ replaces that evidence. See journal/store-generations.md.
 import math
 from collections.abc import Callable
 from enum import StrEnum
+from itertools import takewhile
 from typing import NamedTuple
 
 from ridethrough.model.epoch import CauseKind, Epoch
@@ -16,7 +17,7 @@ from ridethrough.model.placers import StoreReport
 from ridethrough.placer.election.elector import Election
 from ridethrough.transport.node import Instant
 
-RELAY_REPORT_LIFETIME = 2.0
+RELAY_REPORT_LIFETIME = 2.0  # after the next one is due
 MAX_PROBE_COUNT = 128  # more workers are sampled evenly
 MIN_NUMBER_GAP = 1000  # applies if the clock is behind the epoch numbers
 
@@ -47,7 +48,7 @@ class StoreEvidence:
         self.request_copies: Callable[[int], None] = lambda _: None  # asks every replica to save that epoch at once
         self._is_bootstrap_member = False  # was bootstrapped, and some placer or worker has not been heard since
         self._index, self._election = index, election
-        self._relays: dict[int, _RelayState] = {}  # by incarnation
+        self._relays: dict[int, _RelayState] = {}  # by incarnation, oldest first
         # By placer, as last heard in this generation. An absent placer can save no epoch that this generation lacks.
         self._saved_epochs: dict[int, int] = {}
 
@@ -73,6 +74,7 @@ class StoreEvidence:
 
     def record_relay(self, incarnation: int | None, epoch: int, now: float) -> None:
         if incarnation is not None:
+            self._relays.pop(incarnation, None)
             self._relays[incarnation] = _RelayState(epoch, now)
 
     def get_reports(self) -> dict[int, StoreReport]:
@@ -131,8 +133,9 @@ class StoreEvidence:
 
     def update_evidence(self, epoch: Epoch, highest_seen_epoch: int, now: Instant) -> None:
         """`epoch` is the loaded one."""
-        oldest_time = now.monotonic - RELAY_REPORT_LIFETIME
-        self._relays = {key: item for key, item in self._relays.items() if item.report_time > oldest_time}
+        oldest_time = now.monotonic - RELAY_REPORT_LIFETIME - epoch.report_interval
+        for key in list(takewhile(lambda key: self._relays[key].report_time <= oldest_time, self._relays)):
+            del self._relays[key]
         self.min_number = max([self.min_number, *(peer.heartbeat.min_number for peer in self._election.peers.values())])
         self._saved_epochs = self._list_saved_epochs() if self.report.state == "voter" else {}
         self._is_bootstrap_member |= epoch.number == 1

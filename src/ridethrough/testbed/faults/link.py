@@ -26,7 +26,9 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         Traffic.HEARTBEATS,
     ),
     messages.PathProbe: Traffic.DATA,
-    **dict.fromkeys((messages.ReportAcknowledgement, messages.GatewayHeartbeat), Traffic.HEARTBEATS),
+    **dict.fromkeys(
+        (messages.ReportAcknowledgement, messages.RelayProbe, messages.GatewayHeartbeat), Traffic.HEARTBEATS
+    ),
     **dict.fromkeys((messages.Forward, messages.ForwardReply, messages.GatewayProbe), Traffic.DATA),
     messages.PartitionReport: Traffic.DATA,
     **dict.fromkeys((messages.DataMessage, messages.DeliveryMessage, messages.Ping, messages.Pong), Traffic.DATA),

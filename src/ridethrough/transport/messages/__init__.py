@@ -59,6 +59,7 @@ from ridethrough.transport.messages.gateways import (
 from ridethrough.transport.messages.liveness import (
     MAX_PATH_PROBE_BYTES,
     MAX_TIMER_DELAY,
+    MONITOR_COUNT,
     PATH_PROBE_TIMEOUT,
     Heartbeat,
     Leave,
@@ -69,6 +70,7 @@ from ridethrough.transport.messages.liveness import (
     Probe,
     ProbeReply,
     Register,
+    RelayProbe,
     RelayReport,
     ReportAcknowledgement,
 )
@@ -81,6 +83,7 @@ __all__ = [
     "LINK_REPORT_INTERVAL",
     "MAX_PATH_PROBE_BYTES",
     "MAX_TIMER_DELAY",
+    "MONITOR_COUNT",
     "PATH_PROBE_TIMEOUT",
     "PERMITTED_MESSAGES",
     "PROTOCOL_VERSION",
@@ -138,6 +141,7 @@ __all__ = [
     "RecordFrame",
     "Refusal",
     "Register",
+    "RelayProbe",
     "RelayReport",
     "Release",
     "ReportAcknowledgement",

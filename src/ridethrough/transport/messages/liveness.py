@@ -10,6 +10,7 @@ from ridethrough.transport.messages.base import Message
 MAX_TIMER_DELAY = 0.015  # seconds, of a worker that keeps up with its input
 PATH_PROBE_TIMEOUT = 1.0
 MAX_PATH_PROBE_BYTES = 1 << 20
+MONITOR_COUNT = 2  # of each cluster, so that one domain's failure leaves every other cluster monitored
 
 
 class Register(Message, frozen=True):
@@ -45,7 +46,14 @@ class RelayReport(Message, frozen=True):
 
     epoch: int
     incarnations: tuple[int, ...]  # with a recent heartbeat, and the relay's own
+    silent_relays: tuple[int, ...] = ()  # of other clusters, which it monitors
     needs_acknowledgement: bool = False
+
+
+class RelayProbe(Message, frozen=True):
+    """From a relay to one that it monitors, which sends it back."""
+
+    target: int
 
 
 class ReportAcknowledgement(Message, frozen=True):

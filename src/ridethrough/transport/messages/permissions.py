@@ -45,6 +45,7 @@ from ridethrough.transport.messages.liveness import (
     Probe,
     ProbeReply,
     Register,
+    RelayProbe,
     RelayReport,
     ReportAcknowledgement,
 )
@@ -59,7 +60,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.WORKER: (
         *(TimeRequest, CatalogRequest, PathProbe, PathProbeResult, WorkerLinkReport),
         *_ENDPOINT_MESSAGES,
-        *(Register, Leave, Heartbeat, RelayReport, ProbeReply, OperatorReports),
+        *(Register, Leave, Heartbeat, RelayProbe, RelayReport, ProbeReply, OperatorReports),
         *(Watch, EpochUpdate, RecordFrame, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),
     ),
     Role.PRODUCER: (
@@ -89,6 +90,7 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     TimeReply,
     PathProbeRequest,
     PathProbe,
+    RelayProbe,
     ReportAcknowledgement,
     StateAcknowledgements,
     RecordFrame,
