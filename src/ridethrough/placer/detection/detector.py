@@ -12,6 +12,8 @@ import random
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+import numpy as np
+
 from ridethrough.model.epoch import Epoch, EpochRecord
 from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.placer.config import PlacerSettings
@@ -19,7 +21,7 @@ from ridethrough.placer.detection.cpu_load import CpuLoads
 from ridethrough.placer.detection.groups import FailureGroups, Silence
 from ridethrough.placer.detection.loading import MAX_LOADING_SECONDS, LoadingPeriods
 from ridethrough.placer.detection.startup import GracePeriod
-from ridethrough.placer.detection.suspicion import Suspicion
+from ridethrough.placer.detection.suspicion import SLOW_SCORE, Suspicion
 from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, SAFETY_FACTOR, Timeouts, WorkerDelays
 from ridethrough.transport.messages import (
     ACTIVATION_PERIOD,
@@ -93,7 +95,8 @@ class FailureDetector:
         self._reports: dict[Link, frozenset[int]] = {}
         self._report_deadlines: dict[Link, float] = {}  # oldest first
         self._report_timeout = 0.1
-        self._epoch_time = -math.inf
+        self._epoch_time = self._move_time = -math.inf
+        self._examined: set[int] = set()  # the members of the clusters in which a worker is half slow
         self._late_workers: dict[int, _Worker] = {}
         self._lateness_votes: tuple[frozenset[int], frozenset[int]] = (frozenset(), frozenset())
         self._checks: list[tuple[float, int]] = []
@@ -170,9 +173,10 @@ class FailureDetector:
         return identity is not None and self._cpu_loads.is_busy(identity)
 
     def list_overdue_workers(self) -> frozenset[int]:
-        """Return the late members that are silent past their shortest timeout, unless an epoch explains that."""
-        overdue = (key for key, item in self._overdue.items() if not self._is_activating(item.start_time))
-        return frozenset(filter(self._late_workers.__contains__, overdue))
+        """Return the late workers whose probe is unanswered past the ceiling, unless moved operators explain that."""
+        start_time, end_time = self._move_time + ACTIVATION_PERIOD, self._time - self.timeouts.ceiling
+        probes = ((key, item.probe) for key, item in self._late_workers.items())
+        return frozenset(key for key, probe in probes if probe and start_time <= probe[1] <= end_time)
 
     def list_responsive_workers(self) -> list[Register]:
         """Return the connected workers that are neither suspect nor late."""
@@ -194,6 +198,8 @@ class FailureDetector:
         self.members = previous if members == previous else members  # caches compare an identical set in constant time
         if self._epoch is None or self._epoch.placement != epoch.placement:  # otherwise no worker has work to do
             self._epoch_time = now.monotonic
+        if self._epoch is None or not np.array_equal(self._epoch.operator_slots, epoch.operator_slots):
+            self._move_time = now.monotonic
         self._epoch, self._relay_addresses, self._groups = epoch, {}, None
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
@@ -297,6 +303,7 @@ class FailureDetector:
             self._next_lateness_time = now.monotonic + POLL_INTERVAL
             self.timeouts.update_estimates(now.monotonic)
             self._update_lateness_votes(now.monotonic)
+            self._examine_neighbors(now)
 
     def _get_groups(self) -> FailureGroups:
         assert self._epoch is not None
@@ -331,8 +338,9 @@ class FailureDetector:
             self.timeouts.record_stall(sample.delay, now)
             if worker.has_timed_out:
                 self._next_lateness_time = now
-        # A late worker must meet half of the limit, or a delay near it would flap.
-        if sample.delay > (limit := self.timeouts.delay_limit) / (2 if worker.incarnation in self._late_workers else 1):
+        # Without this hysteresis, a delay near the limit would flap, and a cluster would leave worker by worker.
+        is_suspected = worker.incarnation in self._late_workers or worker.incarnation in self._examined
+        if sample.delay > (limit := self.timeouts.delay_limit) / (2 if is_suspected else 1):
             worker.suspicion.record_lateness(sample.delay + self._compute_poll_interval(worker), now)
             worker.is_stalled = sample.delay > SAFETY_FACTOR * limit
             self._late_workers[worker.incarnation] = worker
@@ -346,6 +354,14 @@ class FailureDetector:
         votes = frozenset(workers), frozenset(key for key, item in workers.items() if item.suspicion.is_slow(now))
         if votes != self._lateness_votes:
             self._lateness_votes, self._are_votes_stale = votes, True
+
+    def _examine_neighbors(self, now: Instant) -> None:
+        """Learn the extent of a fault before its first worker is slow."""
+        scores = ((key, item.suspicion.get_score(now.monotonic)) for key, item in self._late_workers.items())
+        self._examined = set().union(*{self._list_neighbors(key) for key, score in scores if score > SLOW_SCORE / 2})
+        others = sorted(self._examined.difference(self._late_workers))
+        for incarnation in self._random.sample(others, min(len(others), int(MAX_POLL_RATE * POLL_INTERVAL / 2))):
+            self.sample_worker(incarnation, now)
 
     def _set_cluster_silent(self, worker: _Worker, is_silent: bool) -> None:
         if worker.identity is not None and is_silent:
