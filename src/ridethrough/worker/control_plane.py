@@ -53,7 +53,7 @@ class ControlPlane:
         self._catalogs = CatalogProxy(self.placer_links)
         self._relay_links = LinkPool(network, lambda _, link: link.send(messages.Watch(self.feed.number)))
         self._relay_epoch = 0  # the epoch that names the relays in `_relay_links`
-        self._heartbeat_address = ""
+        self._heartbeat_address, self._heartbeat_interval = "", HEARTBEAT_INTERVAL
         self._heartbeat_offset = zlib.crc32(identity.cluster.encode()) / 2**32  # common to a cluster's workers
         self._is_leaving = False
         self._link_time = -math.inf  # most wake-ups skip the link pools and the prober until then
@@ -132,7 +132,7 @@ class ControlPlane:
         return min(self.next_heartbeat_time, check_time, self._link_time)
 
     def _send_heartbeat(self, timer_delay: float, now: Instant) -> None:
-        interval = IDLE_HEARTBEAT_INTERVAL if self._is_idle() else HEARTBEAT_INTERVAL
+        interval = IDLE_HEARTBEAT_INTERVAL if self._is_idle() else self._heartbeat_interval
         self.next_heartbeat_time = now.find_next_multiple(interval, self._heartbeat_offset)
         self._relay_links.send(self._heartbeat_address, messages.Heartbeat(self._identity.incarnation, interval))
         self._timer_delays.append(timer_delay)
@@ -165,6 +165,9 @@ class ControlPlane:
         self._catalogs.set_epoch(epoch)
         self._relay.set_epoch(epoch, slot, now)
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
+        # No repair meets a deadline of two heartbeats, so more of them would save little beside their cost.
+        is_urgent = any(graph.deadline_ms / 1000 > 2 * HEARTBEAT_INTERVAL for graph in record.graphs.values())
+        self._heartbeat_interval = HEARTBEAT_INTERVAL if is_urgent else 2 * HEARTBEAT_INTERVAL
         jitter = 1 - self._identity.incarnation % 256 / 1024
         self.placer_links.min_backoff = jitter * min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
         # Placers that hear no worker may be the ones that are cut off. Like the clients, stay on the previous epoch.
