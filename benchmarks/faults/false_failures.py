@@ -14,6 +14,7 @@ import math
 import os
 import random
 import signal
+import sys
 import time
 from collections import Counter, defaultdict
 
@@ -61,6 +62,7 @@ async def run_case(arguments, seed):
         async def record_epochs():
             async for record in client.watch_epochs():
                 causes.append(record.epoch.cause_kind.value)
+                print(f"{time.time() - start_time:.1f} s: {record.epoch.cause:.200}", file=sys.stderr)
 
         tasks, start_time = [asyncio.create_task(record_epochs())], time.time()
         for index, process_ids in enumerate(clusters.values()):
@@ -76,7 +78,7 @@ async def run_case(arguments, seed):
         await asyncio.gather(*tasks, return_exceptions=True)
         end_time, report = time.time(), await run.check_history()
     points = [point for point in report.series if start_time < point.window_end_ms / 1000 < end_time]
-    line = {"seed": seed, "epochs": Counter(causes[1:]), "violations": len(report.violations)}
+    line = {"seed": seed, "epochs": Counter(causes[1:]), "violations": [item.message for item in report.violations]}
     print(json.dumps(line | {"coverage": round(sum(point.coverage for point in points) / len(points), 3)}), flush=True)
 
 

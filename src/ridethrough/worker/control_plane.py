@@ -138,7 +138,7 @@ class ControlPlane:
         self._timer_delays.append(timer_delay)
 
     def _answer_probe(self, link: Link, probe: messages.Probe, now: Instant) -> None:
-        load = self._traffic.byte_rate, self.cpu_meter.measure_cores(now.monotonic), self.cpu_meter.core_count
+        load = self._traffic.byte_rate, self.cpu_meter.measure_cores(now.monotonic), self.cpu_meter.count_cores()
         link.send(messages.ProbeReply(probe.sequence, self.feed.number, median_low(self._timer_delays), *load))
 
     def _register_worker(self, address: str, link: Link) -> None:

@@ -76,7 +76,7 @@ class CpuMeter:
 
     def __init__(self) -> None:
         self.read_cpu_seconds: Callable[[], float] = float
-        self.core_count = 1
+        self.count_cores: Callable[[], int] = lambda: 1  # on which this process may run at present
         self._cores = 0.0
         self._previous: tuple[float, float] | None = None  # CPU seconds and time
 

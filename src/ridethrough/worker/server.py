@@ -54,7 +54,7 @@ def run_worker(config: WorkerConfig) -> None:
         core = WorkerCore(identity, [placer.address for placer in config.placers], network, launcher)
         core.count_bytes = lambda: network.byte_count
         core.control.cpu_meter.read_cpu_seconds = time.process_time
-        core.control.cpu_meter.core_count = len(os.sched_getaffinity(0))
+        core.control.cpu_meter.count_cores = lambda: len(os.sched_getaffinity(0))
         network.start(core)
         logger.info("started", extra={"address": identity.address, "incarnation": identity.incarnation})
         async with contextlib.AsyncExitStack() as stack:
