@@ -172,7 +172,7 @@ class Reconciler:
         if self._tasks.is_ready("commit", now) and (change := self.gateways.select_change(state, agreed, now)):
             self._start_commit(change, now)
         is_busy = not self._tasks.is_ready("commit", now) or self.membership.is_rate_limited(now.monotonic)
-        if is_busy or self._evict_slow_members(state, agreed, now) or not agreed.failed.isdisjoint(members):
+        if is_busy or not agreed.failed.isdisjoint(members) or self._evict_slow_members(state, agreed, now):
             return
         admissible = [item for item in candidates if item not in self.admission.refusals]
         if join := self.membership.select_joins(

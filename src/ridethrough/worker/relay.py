@@ -9,8 +9,9 @@ from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import LinkPool
 from ridethrough.worker.relay_monitor import RelayMonitor, assign_monitors
 
-# Of a heartbeat, of a monitored relay's answer or of a placer's. A miss only makes the placers probe, so it is short.
-DELAY_TOLERANCE = 0.045
+# A miss only makes the placers probe, so these are short.
+HEARTBEAT_TIMEOUT_FACTOR = 1.4  # times its interval
+DELAY_TOLERANCE = 0.045  # of an answer from a monitored relay or a placer
 
 
 class Relay:
@@ -43,7 +44,7 @@ class Relay:
         self.monitor.set_targets({epoch.get_address(key): epoch.incarnations.item(key) for key in slots}, now.monotonic)
 
     def record_heartbeat(self, link: Link, heartbeat: Heartbeat, now: Instant) -> None:
-        self._members[link] = (heartbeat.incarnation, now.monotonic + heartbeat.interval + DELAY_TOLERANCE)
+        self._members[link] = (heartbeat.incarnation, now.monotonic + heartbeat.interval * HEARTBEAT_TIMEOUT_FACTOR)
 
     def get_incarnation(self, link: Link) -> int | None:
         return self._members[link][0] if link in self._members else None

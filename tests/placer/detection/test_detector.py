@@ -171,7 +171,7 @@ def test_only_a_repeated_stall_raises_the_timeout_of_the_fleet():
     for _ in range(SAMPLE_COUNT):
         timeouts.record_sample(Sample(0.001, 0.0, 0.0))
     assert [record_stall(now) for now in (100.0, 100.01, 120.0)] == [0.05] * 3  # two workers in one stall; a later one
-    assert record_stall(121.0) >= 0.6 and (timeouts.peer_timeout, timeouts.shortest) == (0.3, 0.05)
+    assert record_stall(121.0) >= 0.6 and (timeouts.peer_timeout, timeouts.shared) == (0.3, 0.05)
     assert record_stall(200.0) == 0.05
 
 

@@ -21,7 +21,7 @@ FORMAT_VERSION = 1
 UNASSIGNED = -1
 
 MIN_REPORT_INTERVAL = 0.05  # seconds
-MAX_UNMONITORED_RELAY_COUNT = 128  # their reports cost each placer a fifth of a core, and save a hop in a detection
+MAX_UNMONITORED_RELAY_COUNT = 64  # their reports cost each placer a tenth of a core, and save a hop in a detection
 MONITORED_REPORT_INTERVAL = 2.0  # it detects only a cluster that fails together with its monitors
 
 

@@ -18,7 +18,7 @@ from ridethrough.model.epoch import Epoch, EpochRecord
 from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.cpu_load import CpuLoads
-from ridethrough.placer.detection.groups import FailureGroups, Silence
+from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, FailureGroups, Silence
 from ridethrough.placer.detection.loading import MAX_LOADING_SECONDS, LoadingPeriods
 from ridethrough.placer.detection.startup import GracePeriod
 from ridethrough.placer.detection.suspicion import SLOW_SCORE, Suspicion
@@ -35,7 +35,7 @@ from ridethrough.transport.messages import (
 from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Link
 
 POLL_INTERVAL = 0.1  # between probes of an unreported or late worker; about a heartbeat's interval
-MAX_POLL_RATE = 1000  # probes per second, which cost a tenth of a core
+MAX_POLL_RATE = 400  # probes per second; they add to the load of workers that are late already
 SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the fleet
 # Sending and counting votes takes time in proportion to their number, so many votes are updated less often.
 MAX_UNDELAYED_VOTES, DELAY_PER_VOTE = 250, 25e-6
@@ -102,7 +102,7 @@ class FailureDetector:
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
         self._failed: set[int] = set()
-        self._overdue: dict[int, Silence] = {}  # the suspects that have passed the shortest timeout
+        self._overdue: dict[int, Silence] = {}  # the suspects that have passed the network's timeout
         self._groups: FailureGroups | None = None  # of `_epoch`; built on demand
         self._joined: set[int] = set()
         self._votes = Votes()
@@ -128,12 +128,18 @@ class FailureDetector:
         return max(len(self._votes.failed) + 4 * len(self._votes.joined) - MAX_UNDELAYED_VOTES, 0) * DELAY_PER_VOTE
 
     def is_settled(self, agreed: frozenset[int]) -> bool:
-        """Whether `agreed` holds every failed member and each silent cluster, and no timeout is likely to recur."""
-        if not self._failed <= agreed:
+        """Whether no further member is likely to fail together with `agreed`.
+
+        A large fleet always has a stalled machine, so a few undecided members of unrelated domains are not awaited.
+        """
+        undecided = self._failed - agreed
+        for cluster in set(map(self._list_neighbors, self.suspects - agreed)):
+            if any(map(self.get_link, agreed & cluster)):  # a suspect's neighbor has timed out
+                undecided |= cluster - agreed
+        undecided.update(*(self._list_neighbors(key) - agreed for key in self._silent_clusters.values()))
+        if len(undecided) > MAX_UNEXPLAINED_SHARE * len(agreed):
             return False
-        if any(any(map(self.get_link, agreed & self._list_neighbors(key))) for key in self.suspects - agreed):
-            return False  # a suspect's neighbor has timed out
-        return all(self._list_neighbors(key) <= agreed for key in self._silent_clusters.values())
+        return not (undecided and self._get_groups().share_domain(undecided, agreed))
 
     def is_fleet_silent(self, now: float) -> bool:
         return now > self._report_time + self._report_timeout + self.timeouts.ceiling
@@ -325,6 +331,8 @@ class FailureDetector:
     def _compute_poll_interval(self, worker: _Worker) -> float:
         polled_count = max(len(self._unreported) - len(self._failed), len(self._late_workers))
         interval = POLL_INTERVAL if worker.incarnation in self.members else 2 * POLL_INTERVAL
+        if worker.report_count and self.is_busy(worker.incarnation):  # no reply could lead to its eviction
+            interval = SLOW_SCORE
         return max(interval, polled_count / MAX_POLL_RATE)
 
     def _record_round_trip(self, worker: _Worker, round_trip: float, timer_delay: float, now: float) -> None:
@@ -357,8 +365,10 @@ class FailureDetector:
 
     def _examine_neighbors(self, now: Instant) -> None:
         """Learn the extent of a fault before its first worker is slow."""
-        scores = ((key, item.suspicion.get_score(now.monotonic)) for key, item in self._late_workers.items())
-        self._examined = set().union(*{self._list_neighbors(key) for key, score in scores if score > SLOW_SCORE / 2})
+        keys = (
+            key for key, item in self._late_workers.items() if item.suspicion.get_score(now.monotonic) > SLOW_SCORE / 2
+        )
+        self._examined = set().union(*{self._list_neighbors(key) for key in keys if not self.is_busy(key)})
         others = sorted(self._examined.difference(self._late_workers))
         for incarnation in self._random.sample(others, min(len(others), int(MAX_POLL_RATE * POLL_INTERVAL / 2))):
             self.sample_worker(incarnation, now)
@@ -430,20 +440,20 @@ class FailureDetector:
         if is_due:
             self._send_probe(worker, now)
             sent_time = now.monotonic
-        shortest, timeout = self._compute_timeouts(worker, sent_time)
+        least, shared, own = self._compute_timeouts(worker, sent_time)
         if worker.is_deferred:  # it fails only with its group
-            timeout = MAX_TIMEOUT + now.monotonic - sent_time
-        if not worker.is_alive or now.monotonic >= sent_time + timeout:
+            own = MAX_TIMEOUT + now.monotonic - sent_time
+        if not worker.is_alive or now.monotonic >= sent_time + own:
             self._fail_worker(worker, now.monotonic)
             return
         worker.liveness = Liveness.SUSPECT
-        is_overdue = now.monotonic >= sent_time + shortest
+        is_overdue = now.monotonic >= sent_time + least
         if worker.incarnation in self.members:
             self.suspects.add(worker.incarnation)
             if is_overdue:
-                self._overdue[worker.incarnation] = Silence(sent_time, timeout)
-        deadline = now.monotonic + shortest if worker.is_deferred else sent_time + timeout
-        self._schedule_check(worker, deadline if is_overdue else sent_time + shortest)
+                self._overdue[worker.incarnation] = Silence(sent_time, shared, own)
+        deadline = now.monotonic + least if worker.is_deferred else sent_time + own
+        self._schedule_check(worker, deadline if is_overdue else sent_time + least)
 
     def _fail_worker(self, worker: _Worker, now: float) -> None:
         """The probe is repeated in case it was lost, once its reply would show no more than an outage."""
@@ -457,18 +467,18 @@ class FailureDetector:
     def _is_activating(self, time: float) -> bool:
         return 0 <= time - self._epoch_time < ACTIVATION_PERIOD
 
-    def _compute_timeouts(self, worker: _Worker, sent_time: float) -> tuple[float, float]:
-        """Return the least silence with which `worker` can fail together with its group, and alone."""
+    def _compute_timeouts(self, worker: _Worker, sent_time: float) -> tuple[float, float, float]:
+        """Return the least silence with which `worker` can fail with a large domain, with its cluster, and alone."""
         timeouts, is_late = self.timeouts, worker.incarnation in self._late_workers
-        shortest = timeouts.shortest
+        loading_seconds = min(self._loading.get_end_time(worker.incarnation) - sent_time, MAX_LOADING_SECONDS)
+        least, shared = max(timeouts.network, loading_seconds), timeouts.shared
         if is_late and worker.suspicion.is_repeated:
-            shortest = timeouts.late_timeout
+            shared = timeouts.late_timeout
         elif is_late or worker.incarnation not in self.members or self._is_activating(sent_time):
-            shortest = timeouts.ceiling
-        shortest = max(shortest, min(self._loading.get_end_time(worker.incarnation) - sent_time, MAX_LOADING_SECONDS))
-        if self.is_busy(worker.incarnation):  # its removal would only move the overload
-            return shortest, max(shortest, MAX_TIMEOUT)
-        return shortest, max(shortest, timeouts.compute_own_timeout(worker.delays, self._time))
+            shared = timeouts.ceiling
+        is_busy = self.is_busy(worker.incarnation)  # so its removal would only move the overload
+        own = MAX_TIMEOUT if is_busy else timeouts.compute_own_timeout(worker.delays, self._time)
+        return least, max(least, shared), max(least, shared, own)
 
     def _send_probe(self, worker: _Worker, now: Instant) -> None:
         if worker.link is None or worker.identity is None:

@@ -131,7 +131,10 @@ class EvictionPolicy:
         if now.monotonic < self._next_time and not continued:
             return "the effect of the previous evacuation is awaited"
         removed = frozenset().union(*groups.values())
-        is_explained = len(late - removed) <= max(MAX_UNEXPLAINED_SHARE * len(members - removed), 1)
+        max_count = MAX_UNEXPLAINED_SHARE * len(members - removed)  # of late workers that would remain
+        if set(symptoms.values()) == {Symptom.SLOW}:  # little is lost, so it must stand out
+            max_count = min(max_count, len(removed) / 2)
+        is_explained = len(late - removed) <= max(max_count, 1)
         if not (0 < len(groups) <= MAX_GROUP_COUNT and 2 * len(removed) <= len(members) and is_explained):
             return "the lateness is shared by much of the fleet"
         evictions, now_ms = [], int(now.wall * 1000)

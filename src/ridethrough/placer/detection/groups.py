@@ -2,7 +2,7 @@
 
 Machines often stall alone, and rarely together. So the clusters of a silent group add up their evidence: each
 contributes its silence as a share of its own timeout, and the group has failed at a sum of 1. A single cluster
-therefore gets its whole timeout, and a domain of twelve fails at the shortest one. See journal/detection.md.
+therefore gets its whole timeout, and a domain of twelve a twelfth. See journal/detection.md.
 """
 
 from collections import defaultdict
@@ -19,10 +19,11 @@ MAX_UNEXPLAINED_SHARE = 0.25  # of a domain's clusters that are not late, or of 
 
 
 class Silence(NamedTuple):
-    """Of a worker whose probe has been unanswered for the shortest timeout."""
+    """Of a worker whose probe has been unanswered for longer than the network explains."""
 
     start_time: float
-    timeout: float  # its own
+    shared_timeout: float  # outlasts the delays that several machines may have at once
+    own_timeout: float
 
 
 def split_clusters(epoch: Epoch, keys: IntArray) -> list[frozenset[int]]:
@@ -38,26 +39,41 @@ class FailureGroups:
         clusters = split_clusters(epoch, epoch.incarnations)
         self.clusters = {key: members for members in clusters for key in members}  # by any of their members
         self._domains: dict[int, list[frozenset[int]]] = defaultdict(list)
+        self._cluster_domains: dict[frozenset[int], set[int]] = defaultdict(set)
         for members, indices in zip(clusters, epoch.cluster_domains, strict=False):  # empty in an epoch of release 0.1
             for index in indices if members else ():
                 self._domains[index].append(members)
+                self._cluster_domains[members].add(index)
+
+    def share_domain(self, first: Set[int], second: Set[int]) -> bool:
+        """Return whether some member in `first` has a cluster or a domain in common with one in `second`."""
+        clusters = [{self.clusters[key] for key in keys if key in self.clusters} for keys in (first, second)]
+        domains = [{index for members in item for index in self._cluster_domains[members]} for item in clusters]
+        return not (clusters[0].isdisjoint(clusters[1]) and domains[0].isdisjoint(domains[1]))
 
     def select_silent(self, failed: Set[int], overdue: Mapping[int, Silence], ceiling: float, now: float) -> set[int]:
-        """Return those of `overdue` whose whole group has failed. No domain waits for longer than `ceiling`."""
+        """Return those of `overdue` whose whole group has failed. Own timeouts delay no domain beyond `ceiling`."""
 
         def is_silent(members: frozenset[int]) -> bool:
             return all(key in overdue or key in failed for key in members)
 
+        def has_outlasted(members: frozenset[int], share: float) -> bool:
+            silences = filter(None, map(overdue.get, members))
+            return all(now - item.start_time >= share * item.shared_timeout for item in silences)
+
         def compute_score(members: frozenset[int], max_timeout: float) -> float:
-            silences = (overdue.get(key) for key in members)
-            return max((now - item.start_time) / min(item.timeout, max_timeout) if item else 1.0 for item in silences)
+            silences = map(overdue.get, members)
+            return max(
+                (now - item.start_time) / min(item.own_timeout, max_timeout) if item else 1.0 for item in silences
+            )
 
         silent = set(filter(is_silent, {self.clusters[key] for key in overdue}))
-        selected = {members for members in silent if not members.isdisjoint(failed)}
+        selected = {members for members in silent if not members.isdisjoint(failed) and has_outlasted(members, 1)}
         for clusters in self._domains.values() if silent else ():
-            if len(clusters) > 1 and all(members in silent or members <= failed for members in clusters):
-                scores = (compute_score(members, len(clusters) * ceiling) for members in clusters)
-                selected.update(clusters if sum(scores) >= 1 else ())
+            if (count := len(clusters)) > 1 and all(members in silent or members <= failed for members in clusters):
+                score = sum(compute_score(members, count * ceiling) for members in clusters)
+                if score >= 1 and all(has_outlasted(members, 2 / count) for members in clusters):
+                    selected.update(clusters)
         return {key for members in selected for key in members if key in overdue}
 
 

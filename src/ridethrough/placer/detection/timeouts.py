@@ -1,8 +1,9 @@
 """Derives the probe timeouts from measured round trips and the deadlines. Performs no I/O and reads no clock.
 
-A *delay* is the part of a probe's round trip above that worker's shortest. There are two timeouts:
+A *delay* is the part of a probe's round trip above that worker's shortest. There are three timeouts:
 
-- The *shortest* follows the network and the fleet's median delay, which no minority of workers can raise.
+- The *network's* follows the longest round trip.
+- The *shared* one also follows the fleet's median delay, which no minority of workers can raise.
 - A worker's *own* outlasts the stalls that recur in the fleet. While a repair can meet the deadline, it also outlasts
   that worker's earlier stalls, as far as the deadline permits.
 
@@ -54,7 +55,7 @@ class WorkerDelays:
 
 class Timeouts:
     def __init__(self, settings: PlacerSettings) -> None:
-        self.shortest = self.ceiling = settings.max_probe_timeout_s  # `ceiling` bounds `shortest`
+        self.network = self.shared = self.ceiling = settings.max_probe_timeout_s  # `ceiling` bounds the others
         self.delay_limit = LATE_DELAY  # a reply with a longer delay is late
         self.recurring_stall = 0.0
         self._settings = settings
@@ -73,11 +74,11 @@ class Timeouts:
     @property
     def peer_timeout(self) -> float:
         """For a reply from another placer, which shares the workers' machines and network."""
-        return min(max(self.shortest, self.recurring_stall), self.ceiling)
+        return min(max(self.shared, self.recurring_stall), self.ceiling)
 
     @property
     def late_timeout(self) -> float:
-        """The shortest timeout of a late worker. One eviction removes its group; timeouts would take many epochs."""
+        """The shared timeout of a late worker. One eviction removes its group; timeouts would take many epochs."""
         return SAFETY_FACTOR * self.ceiling
 
     def compute_own_timeout(self, delays: WorkerDelays, now: float) -> float:
@@ -86,7 +87,7 @@ class Timeouts:
         else:
             expected = max(SAFETY_FACTOR * delays.peak.get_value(now), OUTLIER_FACTOR * self.recurring_stall)
         optional = min(expected, self.late_timeout, self._deadline_limit)
-        return max(self.shortest, optional, min(SAFETY_FACTOR * self.recurring_stall, MAX_TIMEOUT))
+        return max(self.shared, optional, min(SAFETY_FACTOR * self.recurring_stall, MAX_TIMEOUT))
 
     def set_graphs(self, graphs: Collection[CompiledGraph]) -> None:
         self._schedules = {(graph.window_ms, graph.deadline_ms, graph.depth) for graph in graphs}
@@ -100,8 +101,8 @@ class Timeouts:
         self.delay_limit = max(LATE_DELAY, outlier_delay)
         self.ceiling = max(self._settings.max_probe_timeout_s, min(outlier_delay, MAX_TIMEOUT))
         round_trip = max(item.round_trip for item in self._samples) if len(self._samples) == SAMPLE_COUNT else math.inf
-        timeout = max(self._settings.min_probe_timeout_s, SAFETY_FACTOR * round_trip, outlier_delay)
-        self.shortest = min(timeout, self.ceiling)
+        self.network = min(max(self._settings.min_probe_timeout_s, SAFETY_FACTOR * round_trip), self.ceiling)
+        self.shared = min(max(self.network, outlier_delay), self.ceiling)
 
     def record_stall(self, delay: float, now: float) -> None:
         """Keep the longest delay of each SAMPLE_COUNT-th of the period."""
