@@ -429,7 +429,7 @@ class PlacerCore:
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record
         self._updates.enqueue_epoch(record.epoch, self.election)
-        self.detector.record_graphs(record, now)
+        self.detector.lateness.record_graphs(record, now.monotonic)
         self.reconciler.record_epoch(record.epoch, now)
         self.gateway_detector.record_epoch(record.epoch, now.monotonic)
         placers = record.epoch.placers.merge_configured(self.members.configured)

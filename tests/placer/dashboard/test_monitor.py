@@ -13,7 +13,7 @@ from ridethrough.placer.dashboard.missing import summarize_missing
 from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, select_outputs
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
-from ridethrough.transport.messages import CatalogRequest
+from ridethrough.transport.messages import CatalogRequest, LinkReport
 from ridethrough.transport.node import Instant
 from tests.epochs import apply_change, make_state
 from tests.pipelines import make_inventory, make_pipeline
@@ -134,3 +134,13 @@ def test_coverage_is_unknown_while_the_monitor_keeps_stalling():
     for time in range(4, 20):
         harness.monitor.advance(Instant(time, time))
     assert harness.root.get_coverage(19_000) is None
+
+
+@pytest.mark.parametrize("is_dashboard", [True, False])
+def test_unlike_a_subscriber_a_dashboard_reports_no_late_link(is_dashboard):
+    harness = MonitorHarness()
+    if not is_dashboard:
+        harness.monitor.reports_links = True
+    harness.advance_until(3)  # no worker acknowledges the subscriptions
+    has_reported = any(isinstance(item, LinkReport) for item in harness.network.links["placer:1"].messages)
+    assert has_reported != is_dashboard

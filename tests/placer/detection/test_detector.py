@@ -146,7 +146,8 @@ def test_startup_grace_period_elapses_while_the_store_has_no_quorum(epoch_time, 
 def test_a_large_graph_postpones_the_probe_timeout_for_a_limited_time():
     cluster, record, failed = ObservedCluster(), make_state(inventory=INVENTORY).record, []
     for digest in (b"first", b"second", b"third"):
-        cluster.detector.record_graphs(dataclasses.replace(record, graph_blobs={digest: bytes(10**7)}), cluster.now)
+        record = dataclasses.replace(record, graph_blobs={digest: bytes(10**7)})
+        cluster.detector.lateness.record_graphs(record, cluster.now.monotonic)
         failed.append(cluster.run_workers(2.0, running=()))
     assert failed == [set(), set(), {1, 2, 3, 4}]
 
@@ -179,7 +180,7 @@ def stall_assigned_worker(deadline_ms, durations, window_ms=1000, interval=20.0)
     """Return whether each stall of a worker with operators made it fail."""
     pipeline = make_pipeline(window_ms=window_ms, deadline_ms=deadline_ms)
     cluster, record = ObservedCluster(), make_state(pipeline, INVENTORY).record
-    cluster.detector.record_graphs(record, cluster.now)
+    cluster.detector.lateness.record_graphs(record, cluster.now.monotonic)
     running = tuple(cluster.links.keys() - {record.epoch.incarnations[record.epoch.operator_slots[0]]})
     failures = []
     for duration in durations:

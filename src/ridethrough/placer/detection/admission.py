@@ -60,7 +60,7 @@ class Admission:
         epoch, inventory = state.epoch, state.specification.inventory
         self._retry_times = {key: time for key, time in self._retry_times.items() if key in epoch.evacuations}
         self._recovery_times = {key: time for key, time in self._recovery_times.items() if key in self._payloads}
-        late = frozenset(filter(self._detector.is_stalled, agreed.late)) if state.shed_count else agreed.late
+        late = frozenset(filter(self._detector.lateness.is_stalled, agreed.late)) if state.shed_count else agreed.late
         if not candidates:
             return
         member_counts = np.add.reduceat((epoch.incarnations > 0).astype(np.int64), epoch.slot_offsets[:-1]).tolist()

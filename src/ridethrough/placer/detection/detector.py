@@ -9,20 +9,16 @@ Another relay's accusation discards a cluster's reports until its relays answer 
 import heapq
 import math
 import random
-from dataclasses import dataclass, field
-from enum import Enum, auto
 
-import numpy as np
-
-from ridethrough.model.epoch import Epoch, EpochRecord
+from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.placer.config import PlacerSettings
-from ridethrough.placer.detection.cpu_load import CpuLoads
 from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, FailureGroups, Silence
-from ridethrough.placer.detection.loading import MAX_LOADING_SECONDS, LoadingPeriods
+from ridethrough.placer.detection.lateness import Lateness
 from ridethrough.placer.detection.startup import GracePeriod
-from ridethrough.placer.detection.suspicion import SLOW_SCORE, Suspicion
-from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, SAFETY_FACTOR, Timeouts, WorkerDelays
+from ridethrough.placer.detection.suspicion import SLOW_SCORE
+from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, Timeouts
+from ridethrough.placer.detection.workers import Liveness, OpenProbe, WorkerState
 from ridethrough.transport.messages import (
     ACTIVATION_PERIOD,
     MONITOR_COUNT,
@@ -44,37 +40,6 @@ WITNESS_COUNT = 3
 MISSED_REPORT_FACTOR = 1.6  # of a report's timeout over its interval; an expired report only starts probes
 
 
-class Liveness(Enum):
-    ALIVE = auto()
-    SUSPECT = auto()  # has an unanswered probe and no report
-    FAILED = auto()  # or has not answered yet
-    LEAVING = auto()  # final
-
-
-@dataclass(slots=True)
-class _Worker:
-    incarnation: int
-    identity: Register | None = None
-    link: Link | None = None
-    liveness: Liveness = Liveness.FAILED
-    delays: WorkerDelays = field(default_factory=WorkerDelays)
-    suspicion: Suspicion = field(default_factory=Suspicion)
-    byte_rate: int = 0
-    report_count: int = 0  # of the current reports that name it
-    probe: tuple[int, float] | None = None  # the unanswered probe's sequence number and time
-    is_outage_probe: bool = False  # `probe` was sent after its failure, so the reply measures only the outage
-    has_timed_out: bool = False  # `probe` has caused its failure
-    is_sampled: bool = False  # its next reply counts towards the fleet's median
-    is_stalled: bool = False  # its latest late reply had twice the limit's delay
-    is_accused: bool = False  # so its reports do not count: it may be able to send, but not to receive
-    is_deferred: bool = False  # `probe` is not sent while the cluster's witnesses are silent
-    check_time: float = math.inf
-
-    @property
-    def is_alive(self) -> bool:
-        return self.liveness in (Liveness.ALIVE, Liveness.SUSPECT)
-
-
 class FailureDetector:
     """`now.monotonic` must come from an `ObserverClock`, so that a stall of this process expires no timeout."""
 
@@ -88,16 +53,12 @@ class FailureDetector:
         self._report_time = 0.0  # of the latest report
         self._epoch: Epoch | None = None
         self._grace = GracePeriod()
-        self._cpu_loads = CpuLoads()
-        self._loading = LoadingPeriods()
-        self._workers: dict[int, _Worker] = {}
-        self._workers_by_link: dict[Link, _Worker] = {}
+        self._workers: dict[int, WorkerState] = {}
+        self.lateness = Lateness(self.timeouts, self._workers)
+        self._workers_by_link: dict[Link, WorkerState] = {}
         self._reports: dict[Link, frozenset[int]] = {}
         self._report_deadlines: dict[Link, float] = {}  # oldest first
         self._report_timeout = 0.1
-        self._epoch_time = self._move_time = -math.inf
-        self._examined: set[int] = set()  # the members of the clusters in which a worker is half slow
-        self._late_workers: dict[int, _Worker] = {}
         self._lateness_votes: tuple[frozenset[int], frozenset[int]] = (frozenset(), frozenset())
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
@@ -168,44 +129,20 @@ class FailureDetector:
     def get_byte_rate(self, incarnation: int) -> int:
         return self._workers[incarnation].byte_rate if incarnation in self._workers else 0
 
-    def is_stalled(self, incarnation: int) -> bool:
-        """Whether it keeps answering so late that its results would be late too."""
-        worker = self._late_workers.get(incarnation)
-        return worker is not None and worker.suspicion.is_repeated and worker.is_stalled
-
-    def is_busy(self, incarnation: int) -> bool:
-        """Whether the workers' own CPU use on its host explains any lateness."""
-        identity = self.get_identity(incarnation)
-        return identity is not None and self._cpu_loads.is_busy(identity)
-
-    def list_overdue_workers(self) -> frozenset[int]:
-        """Return the late workers whose probe is unanswered past the ceiling, unless moved operators explain that."""
-        start_time, end_time = self._move_time + ACTIVATION_PERIOD, self._time - self.timeouts.ceiling
-        probes = ((key, item.probe) for key, item in self._late_workers.items())
-        return frozenset(key for key, probe in probes if probe and start_time <= probe[1] <= end_time)
-
     def list_responsive_workers(self) -> list[Register]:
         """Return the connected workers that are neither suspect nor late."""
         workers = (item for item in self._workers_by_link.values() if item.liveness is Liveness.ALIVE)
-        return [item.identity for item in workers if item.identity and item.incarnation not in self._late_workers]
+        return [item.identity for item in workers if item.identity and item.incarnation not in self.lateness.late]
 
     def sample_worker(self, incarnation: int, now: Instant) -> None:
         """Probe a reported worker, to learn its present delay and load."""
         if (worker := self._workers.get(incarnation)) and worker.report_count and worker.probe is None:
             self._send_probe(worker, now)
 
-    def record_graphs(self, record: EpochRecord, now: Instant) -> None:
-        """Call this before `set_epoch`."""
-        self.timeouts.set_graphs(record.graphs.values())
-        self._loading.record_epoch(record, self.members, now.monotonic)
-
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
         self.members = previous if members == previous else members  # caches compare an identical set in constant time
-        if self._epoch is None or self._epoch.placement != epoch.placement:  # otherwise no worker has work to do
-            self._epoch_time = now.monotonic
-        if self._epoch is None or not np.array_equal(self._epoch.operator_slots, epoch.operator_slots):
-            self._move_time = now.monotonic
+        self.lateness.set_epoch(epoch, self.members, now.monotonic)
         self._epoch, self._relay_addresses, self._groups = epoch, {}, None
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
@@ -215,7 +152,7 @@ class FailureDetector:
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
         for incarnation in previous ^ self.members:
             if incarnation not in self._workers:
-                self._workers[incarnation] = _Worker(incarnation, liveness=Liveness.ALIVE)
+                self._workers[incarnation] = WorkerState(incarnation, liveness=Liveness.ALIVE)
                 self._unreported.add(incarnation)
             worker = self._workers[incarnation]
             self._set_alive(worker, worker.is_alive)
@@ -223,7 +160,7 @@ class FailureDetector:
             self._schedule_check(self._workers[incarnation], now.monotonic)
 
     def register_worker(self, link: Link, identity: Register, now: Instant) -> None:
-        worker = self._workers.setdefault(identity.incarnation, _Worker(identity.incarnation))
+        worker = self._workers.setdefault(identity.incarnation, WorkerState(identity.incarnation))
         if worker.link is not None:
             self._workers_by_link.pop(worker.link, None)
         self._workers_by_link[link] = worker
@@ -248,7 +185,7 @@ class FailureDetector:
             self._set_alive(worker, False)
 
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
-        is_activating = self._is_activating(now.monotonic)  # probes would add to the workers' load
+        is_activating = self.lateness.is_activating(now.monotonic)  # probes would add to the workers' load
         extension = min(self._report_timeout, POLL_INTERVAL) if is_activating else 0
         self._report_time, sender = now.monotonic, self._workers_by_link.get(link)
         if sender is None or sender.is_accused:
@@ -265,26 +202,25 @@ class FailureDetector:
 
     def record_probe_reply(self, link: Link, reply: ProbeReply, now: Instant) -> None:
         worker = self._workers_by_link.get(link)
-        if worker is None or worker.probe is None or worker.probe[0] != reply.sequence:
+        if worker is None or worker.probe is None or worker.probe.sequence != reply.sequence:
             return
-        sent_time, worker.probe, worker.byte_rate = worker.probe[1], None, reply.byte_rate
-        worker.is_accused = False
-        if worker.identity is not None:
-            self._cpu_loads.record_reply(worker.identity, reply)
-        if now.monotonic - sent_time < MAX_TIMEOUT and sent_time >= self._loading.get_end_time(worker.incarnation):
-            self._record_round_trip(worker, now.monotonic - sent_time, reply.timer_delay, now.monotonic)
+        sent_time, worker.probe, worker.is_accused = worker.probe.time, None, False
+        poll_interval = self._compute_poll_interval(worker)
+        is_late = self.lateness.record_reply(worker, reply, sent_time, poll_interval, now.monotonic)
+        # The vote for its return must not precede the vote that it is late, and a false failure counts at once.
+        if worker.has_timed_out or (is_late and not worker.is_alive):
+            self._next_lateness_time = now.monotonic
         self._set_cluster_silent(worker, False)
-        if not worker.report_count or worker.incarnation in self._late_workers:
+        if not worker.report_count or worker.incarnation in self.lateness.late:
             self._set_alive(worker, True)
-            self._schedule_check(worker, now.monotonic + self._compute_poll_interval(worker))
+            self._schedule_check(worker, now.monotonic + poll_interval)
 
     def handle_close(self, link: Link, now: Instant) -> None:
         if self._report_deadlines.pop(link, None) is not None:
             self._replace_report(link, frozenset(), now)
         if worker := self._workers_by_link.pop(link, None):
             worker.link, worker.probe, worker.is_deferred = None, None, False
-            if worker.identity is not None:
-                self._cpu_loads.remove_worker(worker.identity)
+            self.lateness.handle_close(worker)
             self._check_worker(worker, now)
 
     def advance(self, now: Instant) -> None:
@@ -307,9 +243,7 @@ class FailureDetector:
             self._sample_round_trip(now)
         if now.monotonic >= self._next_lateness_time:
             self._next_lateness_time = now.monotonic + POLL_INTERVAL
-            self.timeouts.update_estimates(now.monotonic)
-            self._update_lateness_votes(now.monotonic)
-            self._examine_neighbors(now)
+            self._update_lateness(now)
 
     def _get_groups(self) -> FailureGroups:
         assert self._epoch is not None
@@ -328,52 +262,23 @@ class FailureDetector:
                 self._replace_report(worker.link, frozenset(), now)
                 self.sample_worker(worker.incarnation, now)
 
-    def _compute_poll_interval(self, worker: _Worker) -> float:
-        polled_count = max(len(self._unreported) - len(self._failed), len(self._late_workers))
+    def _compute_poll_interval(self, worker: WorkerState) -> float:
+        polled_count = max(len(self._unreported) - len(self._failed), len(self.lateness.late))
         interval = POLL_INTERVAL if worker.incarnation in self.members else 2 * POLL_INTERVAL
-        if worker.report_count and self.is_busy(worker.incarnation):  # no reply could lead to its eviction
+        if worker.report_count and self.lateness.is_busy(worker.incarnation):  # no reply could lead to its eviction
             interval = SLOW_SCORE
         return max(interval, polled_count / MAX_POLL_RATE)
 
-    def _record_round_trip(self, worker: _Worker, round_trip: float, timer_delay: float, now: float) -> None:
-        sample = worker.delays.record_reply(round_trip, timer_delay, now)
-        if worker.is_sampled:
-            worker.is_sampled = False
-            self.timeouts.record_sample(sample)
-        # The stalls of a worker that is known to be late say nothing about the others, unless they made it fail.
-        is_typical = worker.incarnation in self.members and worker.incarnation not in self._late_workers
-        if worker.has_timed_out or (is_typical and not worker.is_outage_probe):
-            self.timeouts.record_stall(sample.delay, now)
-            if worker.has_timed_out:
-                self._next_lateness_time = now
-        # Without this hysteresis, a delay near the limit would flap, and a cluster would leave worker by worker.
-        is_suspected = worker.incarnation in self._late_workers or worker.incarnation in self._examined
-        if sample.delay > (limit := self.timeouts.delay_limit) / (2 if is_suspected else 1):
-            worker.suspicion.record_lateness(sample.delay + self._compute_poll_interval(worker), now)
-            worker.is_stalled = sample.delay > SAFETY_FACTOR * limit
-            self._late_workers[worker.incarnation] = worker
-            if not worker.is_alive:  # the vote for its return must not precede the vote that it is late
-                self._next_lateness_time = now
-
-    def _update_lateness_votes(self, now: float) -> None:
-        workers = self._late_workers = {
-            key: item for key, item in self._late_workers.items() if item.suspicion.get_score(now) and item.link
-        }
-        votes = frozenset(workers), frozenset(key for key, item in workers.items() if item.suspicion.is_slow(now))
+    def _update_lateness(self, now: Instant) -> None:
+        """Also probe the neighbors of late workers, to learn the extent of a fault before its first worker is slow."""
+        votes = self.lateness.update_scores(self._list_neighbors, now.monotonic)
         if votes != self._lateness_votes:
             self._lateness_votes, self._are_votes_stale = votes, True
-
-    def _examine_neighbors(self, now: Instant) -> None:
-        """Learn the extent of a fault before its first worker is slow."""
-        keys = (
-            key for key, item in self._late_workers.items() if item.suspicion.get_score(now.monotonic) > SLOW_SCORE / 2
-        )
-        self._examined = set().union(*{self._list_neighbors(key) for key in keys if not self.is_busy(key)})
-        others = sorted(self._examined.difference(self._late_workers))
+        others = sorted(self.lateness.examined.difference(self.lateness.late))
         for incarnation in self._random.sample(others, min(len(others), int(MAX_POLL_RATE * POLL_INTERVAL / 2))):
             self.sample_worker(incarnation, now)
 
-    def _set_cluster_silent(self, worker: _Worker, is_silent: bool) -> None:
+    def _set_cluster_silent(self, worker: WorkerState, is_silent: bool) -> None:
         if worker.identity is not None and is_silent:
             self._silent_clusters[worker.identity.cluster] = worker.incarnation
         elif worker.identity is not None:
@@ -405,10 +310,10 @@ class FailureDetector:
                 self._unreported.add(worker.incarnation)
                 self._set_cluster_silent(worker, True)
                 if worker.incarnation in deferred:
-                    worker.is_deferred, worker.probe = True, (0, now.monotonic)
+                    worker.is_deferred, worker.probe = True, OpenProbe(0, now.monotonic)
                 self._check_worker(worker, now)
 
-    def _select_deferred(self, link: Link, omitted: list[_Worker]) -> set[int]:
+    def _select_deferred(self, link: Link, omitted: list[WorkerState]) -> set[int]:
         """Return the workers of the lost report on `link` other than its sender and its random witnesses."""
         if self._epoch is None or self._epoch.report_interval == MIN_REPORT_INTERVAL:
             return set()
@@ -416,15 +321,15 @@ class FailureDetector:
         others = [key for key in others if key in self.members and self._workers[key].link not in self._reports]
         return set(self._random.sample(others, max(len(others) + 1 - WITNESS_COUNT, 0)))
 
-    def _are_witnesses_silent(self, worker: _Worker) -> bool:
+    def _are_witnesses_silent(self, worker: WorkerState) -> bool:
         """Whether no member of its cluster answers, and enough of them have a probe on an open link."""
         neighbors = [self._workers[key] for key in self._list_neighbors(worker.incarnation)]
         probed_count = sum(item.probe is not None and not item.is_deferred for item in neighbors)
         return probed_count >= WITNESS_COUNT and all(item.liveness is not Liveness.ALIVE for item in neighbors)
 
-    def _check_worker(self, worker: _Worker, now: Instant) -> None:
+    def _check_worker(self, worker: WorkerState, now: Instant) -> None:
         if worker.report_count:
-            if worker.incarnation in self._late_workers and worker.probe is None:
+            if worker.incarnation in self.lateness.late and worker.probe is None:
                 self._send_probe(worker, now)
             return
         if worker.link is None:
@@ -433,14 +338,14 @@ class FailureDetector:
             else:
                 self._set_alive(worker, False)
             return
-        sent_time = worker.probe[1] if worker.probe else now.monotonic
+        sent_time = worker.probe.time if worker.probe else now.monotonic
         is_due = worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + CONNECT_TIMEOUT)
         if worker.is_deferred and now.monotonic > sent_time:
             is_due = not (worker.is_alive and self._are_witnesses_silent(worker))
         if is_due:
             self._send_probe(worker, now)
             sent_time = now.monotonic
-        least, shared, own = self._compute_timeouts(worker, sent_time)
+        least, shared, own = self.lateness.compute_timeouts(worker, sent_time)
         if worker.is_deferred:  # it fails only with its group
             own = MAX_TIMEOUT + now.monotonic - sent_time
         if not worker.is_alive or now.monotonic >= sent_time + own:
@@ -455,32 +360,16 @@ class FailureDetector:
         deadline = now.monotonic + least if worker.is_deferred else sent_time + own
         self._schedule_check(worker, deadline if is_overdue else sent_time + least)
 
-    def _fail_worker(self, worker: _Worker, now: float) -> None:
+    def _fail_worker(self, worker: WorkerState, now: float) -> None:
         """The probe is repeated in case it was lost, once its reply would show no more than an outage."""
         worker.has_timed_out |= worker.is_alive
         self._set_alive(worker, False)
         retry_time = (
-            now + ACTIVATION_PERIOD if worker.is_deferred or not worker.probe else worker.probe[1] + CONNECT_TIMEOUT
+            now + ACTIVATION_PERIOD if worker.is_deferred or not worker.probe else worker.probe.time + CONNECT_TIMEOUT
         )
         self._schedule_check(worker, max(retry_time, now))
 
-    def _is_activating(self, time: float) -> bool:
-        return 0 <= time - self._epoch_time < ACTIVATION_PERIOD
-
-    def _compute_timeouts(self, worker: _Worker, sent_time: float) -> tuple[float, float, float]:
-        """Return the least silence with which `worker` can fail with a large domain, with its cluster, and alone."""
-        timeouts, is_late = self.timeouts, worker.incarnation in self._late_workers
-        loading_seconds = min(self._loading.get_end_time(worker.incarnation) - sent_time, MAX_LOADING_SECONDS)
-        least, shared = max(timeouts.network, loading_seconds), timeouts.shared
-        if is_late and worker.suspicion.is_repeated:
-            shared = timeouts.late_timeout
-        elif is_late or worker.incarnation not in self.members or self._is_activating(sent_time):
-            shared = timeouts.ceiling
-        is_busy = self.is_busy(worker.incarnation)  # so its removal would only move the overload
-        own = MAX_TIMEOUT if is_busy else timeouts.compute_own_timeout(worker.delays, self._time)
-        return least, max(least, shared), max(least, shared, own)
-
-    def _send_probe(self, worker: _Worker, now: Instant) -> None:
+    def _send_probe(self, worker: WorkerState, now: Instant) -> None:
         if worker.link is None or worker.identity is None:
             return
         cluster, epoch = worker.identity.cluster, self._epoch
@@ -489,15 +378,15 @@ class FailureDetector:
         self._probe_count += 1
         worker.has_timed_out = worker.is_deferred = False
         self._overdue.pop(worker.incarnation, None)
-        worker.probe, worker.is_outage_probe = (self._probe_count, now.monotonic), not worker.is_alive
+        worker.probe, worker.is_outage_probe = OpenProbe(self._probe_count, now.monotonic), not worker.is_alive
         number, addresses = epoch.number if epoch else 0, self._relay_addresses[cluster]
         worker.link.send(Probe(self._probe_count, number, addresses))
 
-    def _schedule_check(self, worker: _Worker, check_time: float) -> None:
+    def _schedule_check(self, worker: WorkerState, check_time: float) -> None:
         worker.check_time = check_time
         heapq.heappush(self._checks, (check_time, worker.incarnation))
 
-    def _set_alive(self, worker: _Worker, is_alive: bool) -> None:
+    def _set_alive(self, worker: WorkerState, is_alive: bool) -> None:
         incarnation = worker.incarnation
         if worker.liveness is not Liveness.LEAVING:
             worker.liveness = Liveness.ALIVE if is_alive else Liveness.FAILED

@@ -16,7 +16,7 @@ from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, Evacuation, Symptom
 from ridethrough.placer.detection.data_paths import LateLinks, PathVerifier
 from ridethrough.placer.detection.detector import FailureDetector
-from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, explain_lateness
+from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, explain_lateness, split_clusters
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.detection.timeouts import HISTORY_HALF_LIFE
 from ridethrough.placer.epochs.state import State
@@ -26,7 +26,8 @@ from ridethrough.transport.messages import Votes
 from ridethrough.transport.node import Instant
 
 MAX_GROUP_COUNT = 4  # lateness that is more scattered is shared, and no eviction would end it
-EVICTION_INTERVAL = 2.0  # in which the effect of an eviction shows; it doubles with each recent one
+EVICTION_INTERVAL = 2.0  # it doubles with each recent eviction
+EFFECT_SECONDS = 1.5  # in which moved operators make their new workers late: an activation and a window
 # The readmission backoff. The factor applies for each recent eviction, because an idle target may be responsive.
 MIN_BACKOFF, MAX_BACKOFF, BACKOFF_FACTOR = 5.0, 480.0, 8.0
 # The assumed share of the value through a group that misses its deadline.
@@ -59,8 +60,8 @@ class EvictionPolicy:
         self._counts: dict[str, DecayingValue] = {}  # of each target's recent evictions
         self._total_count = DecayingValue(2 * HISTORY_HALF_LIFE)
         self._eviction_time = self._next_time = self._refusal_time = -math.inf
-        self._receivers: frozenset[int] = frozenset()  # of the latest eviction's operators
-        self._overloaded: frozenset[int] = frozenset()  # the receivers that have been late ever since
+        self._late: frozenset[int] = frozenset()  # at the last selection
+        self._overloaded: frozenset[int] = frozenset()  # late ever since their cluster received evicted operators
 
     def record_epoch(self, epoch: Epoch, now: float) -> None:
         """Every placer calls this, so that the backoff survives a leader change."""
@@ -73,7 +74,9 @@ class EvictionPolicy:
         self._total_count.add_amount(1, now)
         if previous and len(previous.operator_slots) == len(slots := epoch.operator_slots):
             is_moved = (slots != previous.operator_slots) & (slots != UNASSIGNED)
-            self._receivers = frozenset(epoch.incarnations[slots[is_moved]].tolist())
+            clusters = split_clusters(epoch, epoch.incarnations)
+            receivers = (clusters[index] for index in set(epoch.find_clusters(slots[is_moved]).tolist()))
+            self._overloaded = self._overloaded.union(*(item for item in receivers if item.isdisjoint(self._late)))
 
     def record_refusal(self, now: float) -> None:
         """The selected eviction was not committed, because `is_worthwhile` was False."""
@@ -100,23 +103,26 @@ class EvictionPolicy:
             if self._verifier.check_unreachable(identity, now.monotonic)
         }
         culprits = self.late_links.find_culprits(members, unreachable, now.monotonic)
-        symptoms = {key: Symptom.STALLED if detector.is_stalled(key) else Symptom.SLOW for key in agreed.slow & members}
+        symptoms = {
+            key: Symptom.STALLED if detector.lateness.is_stalled(key) else Symptom.SLOW for key in agreed.slow & members
+        }
         for incarnation, is_confirmed in culprits.items():
             detector.sample_worker(incarnation, now)
             if is_confirmed:
                 symptoms[incarnation] = Symptom.UNREACHABLE if incarnation in unreachable else Symptom.LATE_LINKS
         late = (agreed.late & members).union(culprits)
         self._update_overloaded(late, now.monotonic)
-        if overdue := detector.list_overdue_workers() & late:  # a late domain is not an accident of one machine
+        if (
+            overdue := detector.lateness.list_overdue_workers(now.monotonic) & late
+        ):  # a late domain is not an accident of one machine
             for target, group in explain_lateness(state, overdue, late).items():
                 if len(state.domain_clusters.get(target, ())) > 1:
                     symptoms = dict.fromkeys(group & overdue, Symptom.STALLED) | symptoms
         return self._select_groups(state, symptoms, late, now) if symptoms else None
 
     def _update_overloaded(self, late: frozenset[int], now: float) -> None:
-        if now < self._eviction_time + EVICTION_INTERVAL:
-            self._overloaded |= self._receivers
-        else:
+        self._late = late
+        if now >= self._eviction_time + EFFECT_SECONDS:
             self._overloaded &= late if now < self._eviction_time + HISTORY_HALF_LIFE else frozenset()
 
     def _select_groups(
@@ -127,8 +133,7 @@ class EvictionPolicy:
             return "it would shed more value than it saves"
         members, slow = self._detector.members, frozenset(symptoms)
         groups = explain_lateness(state, slow, late | slow) if 2 * len(slow) <= len(members) else {}
-        continued = {target for target in groups if _is_partly_evicted(state, target)}
-        if now.monotonic < self._next_time and not continued:
+        if now.monotonic < self._next_time and not any(_is_partly_evicted(state, target) for target in groups):
             return "the effect of the previous evacuation is awaited"
         removed = frozenset().union(*groups.values())
         max_count = MAX_UNEXPLAINED_SHARE * len(members - removed)  # of late workers that would remain
@@ -140,8 +145,7 @@ class EvictionPolicy:
         evictions, now_ms = [], int(now.wall * 1000)
         for target, group in groups.items():
             symptom = max((symptoms[key] for key in group & slow), key=list(Symptom).index)
-            has_followed = symptom is not Symptom.UNREACHABLE and target not in continued
-            if self._is_overloaded(group & slow, self._overloaded if has_followed else frozenset()):
+            if self._is_overloaded(group & slow, symptom):
                 removed -= group
                 continue
             count = self._counts[target].get_value(now.monotonic) if target in self._counts else 0.0
@@ -151,5 +155,7 @@ class EvictionPolicy:
             return "its own operators overload the slow group, and would overload the next"
         return MembershipChange(failed=removed, cause=CauseKind.EVACUATION, detected_ms=now_ms, evacuations=evictions)
 
-    def _is_overloaded(self, slow: frozenset[int], receivers: frozenset[int]) -> bool:
-        return 2 * sum(map(self._detector.is_busy, slow)) >= len(slow) or not slow.isdisjoint(receivers)
+    def _is_overloaded(self, slow: frozenset[int], symptom: Symptom) -> bool:
+        """Whether most of `slow` are busy, or late because of evicted operators. Those cut no link."""
+        overloaded = frozenset() if symptom is Symptom.UNREACHABLE else self._overloaded
+        return 2 * sum(key in overloaded or self._detector.lateness.is_busy(key) for key in slow) >= len(slow)

@@ -16,23 +16,21 @@ from ridethrough.transport.node import Instant
 
 FAILURE_QUIET_PERIOD = 0.012  # failures become one epoch although their links close several milliseconds apart
 MAX_FAILURE_DELAY = 0.3  # while a silent cluster is undecided: an epoch for part of a domain has no prepared repair
-FINAL_QUIET_PERIOD = 0.03  # after that delay, for at most as long again
-MAX_WALL_FAILURE_DELAY = 2.0  # bounds both, because the observer clock of a stalling placer barely advances
+MAX_WALL_FAILURE_DELAY = 2.0  # bounds that wait, because the observer clock of a stalling placer barely advances
 # Thousands of failures take longer to arrive. An epoch for the first of them would delay the epoch for the rest.
 LARGE_FLEET_SIZE = 1200
 GROUP_DELAY_PER_WORKER = 25e-6  # beyond that size
 GROUP_QUIET_SHARE = 0.15  # of that delay
 # Every worker decodes every epoch. Unpaced, the epochs of a few false detections overload further workers.
 EPOCH_INTERVAL_PER_WORKER = 80e-6
-EPOCH_BURST_SIZE = 3
+EPOCH_BURST_SIZE = 3  # a failure, its return and a rebalance
 GROUP_FAILURE_SHARE = 0.01  # of the members; such a failure is not paced
 MASS_FAILURE_DELAY = 3.0  # when most of the fleet looks dead, the observers are the likelier fault
-JOIN_QUIET_PERIOD = 0.2
-MAX_JOIN_DELAY = 1.0
+JOIN_QUIET_PERIOD = 0.2  # workers that start together join in one epoch
+MAX_JOIN_DELAY = 1.0  # while further workers keep arriving
 JOIN_DELAY_PER_WORKER = 0.002  # in addition; about the time of its handshakes with five placers
-BASE_READMISSION_BACKOFF = 0.5
-MAX_READMISSION_BACKOFF = 30.0
-BRIEF_OUTAGE = 1.0  # a process that answers again within this time was probably never down, and may end a shedding
+# It doubles with each recent failure, which bounds the epochs of a flapping worker.
+BASE_READMISSION_BACKOFF, MAX_READMISSION_BACKOFF = 0.5, 30.0
 
 _Machine = tuple[str, int]  # cluster name and index
 
@@ -147,7 +145,7 @@ class MembershipPolicy:
         group_delay = max(member_count - LARGE_FLEET_SIZE, 0) * GROUP_DELAY_PER_WORKER if is_group else 0.0
         is_quiet = now - last.monotonic >= FAILURE_QUIET_PERIOD + GROUP_QUIET_SHARE * group_delay
         overdue = age - MAX_FAILURE_DELAY - group_delay
-        has_timed_out = overdue >= (0 if now - last.monotonic >= FINAL_QUIET_PERIOD else MAX_FAILURE_DELAY)
+        has_timed_out = overdue >= (0 if now - last.monotonic >= 2 * FAILURE_QUIET_PERIOD else MAX_FAILURE_DELAY)
         has_timed_out |= self._wall_time - first.wall >= MAX_WALL_FAILURE_DELAY + group_delay
         if not (has_timed_out or (is_settled and (is_quiet or is_prepared))):
             return "further failures are being detected"
@@ -196,6 +194,6 @@ class MembershipPolicy:
         if history is None:
             return JOIN_QUIET_PERIOD
         outage, score = now - history.count.time, history.count.get_value(now)
-        if is_urgent and identity.incarnation == history.incarnation and outage < BRIEF_OUTAGE and score <= 2:
-            return 0.0
+        if is_urgent and identity.incarnation == history.incarnation and outage < MAX_JOIN_DELAY and score <= 2:
+            return 0.0  # it was probably never down, and may end the shedding
         return min(BASE_READMISSION_BACKOFF * math.pow(2, max(score - 1, 0)), MAX_READMISSION_BACKOFF)

@@ -42,15 +42,14 @@ class Sample(NamedTuple):
 
 @dataclass(slots=True)
 class WorkerDelays:
-    latest: float = 0.0
     peak: DecayingValue = field(default_factory=lambda: DecayingValue(HISTORY_HALF_LIFE))
     _min_round_trip: float = math.inf
 
     def record_reply(self, round_trip: float, timer_delay: float, now: float) -> Sample:
         self._min_round_trip = min(self._min_round_trip, round_trip)
-        self.latest = max(round_trip - self._min_round_trip, timer_delay)
-        self.peak.record_peak(self.latest, now)
-        return Sample(self._min_round_trip, self.latest, timer_delay)
+        delay = max(round_trip - self._min_round_trip, timer_delay)
+        self.peak.record_peak(delay, now)
+        return Sample(self._min_round_trip, delay, timer_delay)
 
 
 class Timeouts:
