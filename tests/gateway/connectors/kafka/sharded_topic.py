@@ -62,7 +62,8 @@ class Gateway:
 
     def read_brokers(self, now_ms, is_stalled):
         logs, tracker, now_ns = self.topic.logs, self.tracker, (START_MS + now_ms) * MS
-        if not len(tracker.groups.lowest) or self.topic.generator.random() < 0.2:
+        has_unknown = any(len(report.groups) > len(tracker.groups.lowest) for _, report in self.inbox)
+        if not len(tracker.groups.lowest) or now_ms % 1000 == 500 or has_unknown or tracker.needs_partition_count():
             tracker.extend_partitions(len(logs), now_ns)
         for partition, request_ms in self.requests.items():
             tracker.progress.record_end_offset(partition, len(logs[partition]), (START_MS + request_ms) * MS, now_ns)
@@ -153,8 +154,7 @@ class ShardedTopic:
             if (partition := self.route(source, now_ms)) is not None:
                 by_partition[partition].append(source)
                 self.sent[source, now_ms // WINDOW_MS].add(now_ms)
-            later_partition = self.route(source, now_ms + WINDOW_MS) or 0  # it is created before a sender knows it
-            self.logs += [[] for _ in range(max(later_partition, partition or 0) + 1 - len(self.logs))]
+        self.logs += [[] for _ in range(max(by_partition, default=0) + 1 - len(self.logs))]
         for partition, sources in by_partition.items():
             self.logs[partition].append(Message(now_ms, sources))
 

@@ -90,7 +90,6 @@ async def test_a_topic_is_spread_and_loses_no_window_to_crashes_a_split_source_a
         await cluster.inject_fault("crash", crashed := "gateway:0")
         await wait_until(has_replaced_owner)
         await traffic.add_partition(kafka)
-        await traffic.wait_for_windows(3)  # until the gateways have refreshed their metadata
         traffic.routes |= {"a": [0, 1], "d": [3]}
         await traffic.wait_for_windows(2)
         await cluster.inject_fault("crash", "gateway:1")

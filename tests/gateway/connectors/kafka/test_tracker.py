@@ -117,6 +117,15 @@ def test_a_watermark_seals_no_source_that_has_moved_to_another_shard():
     assert not topic.list_truncated() and not topic.list_uncovered()
 
 
+@pytest.mark.parametrize("partition_count", [1, 4])
+def test_a_rate_reveals_a_reading_in_a_partition_that_has_just_been_added(partition_count):
+    def route(_, time_ms):
+        return partition_count if time_ms == 2700 else 0
+
+    topic = ShardedTopic(random.Random(1), route, 4, partitions=partition_count, sources=1, declared_count=RATE_COUNT)
+    assert not topic.list_truncated() and not topic.list_uncovered()
+
+
 def test_a_keyed_topic_is_divided_again_after_partitions_are_added():
     def route(source, time_ms):
         return source % (3 if time_ms < 3500 else 4)
@@ -133,7 +142,7 @@ def test_splitting_the_groups_forgets_no_reading_of_an_open_window():
         partitions = [
             int(time_ms >= 16_500),
             time_ms // INTERVAL_MS % 2 if time_ms < 3000 else 0,
-            3 * (time_ms >= 2500),
+            3 * (time_ms >= 1500),
         ]
         return partitions[source]
 

@@ -9,6 +9,8 @@ its arrival:
   unless it belongs to another shard and no owner of that shard reports.
 - For a window with fewer readings than usual for its declared rate, and for a watermark from another group, all.
 
+"All" includes the partitions that have been added until then, so the brokers are asked for those too.
+
 A source is bound once its first sealing row has been released. A row is also released once the windows that it could
 seal are past their deadline. journal/kafka-binding.md has the reasons and the limits.
 """
@@ -19,14 +21,13 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.gateway.connectors.kafka.groups import UNSEEN, PartitionGroups, bind_sources
-from ridethrough.gateway.connectors.kafka.progress import PartitionProgress
+from ridethrough.gateway.connectors.kafka.progress import NEVER, PartitionProgress
 from ridethrough.gateway.formats.readings import Readings, concatenate_readings
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 FORWARDED = -1  # in place of the partition of a watermark that another gateway has read
-_NEVER = 2**62
 _MAX_STALL_S = 3.0
 _LEAD_MARGIN_NS = 10**9  # the producer reads the clock later
 # The usual count falls quickly and rises slowly, so it stays near the lowest count of a source with jitter.
@@ -119,6 +120,10 @@ class SourceBinding:
         holding = {batch.partition for batch in self._batches}
         return set(range(len(self._groups.lowest))) - (holding if len(holding) == 1 else set()) if holding else set()
 
+    def find_newest_arrival(self) -> int:
+        """Return that of the held rows, or 0."""
+        return self._batches[-1].arrival_ns if self._batches else 0
+
     def list_seen_sources(self, start: int) -> tuple[IndexArray, IndexArray]:
         """Return the sources that were seen after the first `start`, and a partition of each."""
         sources = self._seen_sources[start : self.seen_count]
@@ -206,9 +211,9 @@ class SourceBinding:
         """
         timing, proven_times, groups = self.timing, self._progress.proven_times, self._tables.groups
         if batch.partition not in proofs:
-            others = np.where(np.arange(len(groups)) == batch.partition, _NEVER, proven_times)
+            others = np.where(np.arange(len(groups)) == batch.partition, NEVER, proven_times)
             members = others[groups == self._groups.get_group(batch.partition)]
-            all_ns = int(others.min())
+            all_ns = min(int(others.min()), self._progress.listed_time)
             proofs[batch.partition] = int(members.min()) if len(members) else all_ns, all_ns, len(members) == 1
         group_ns, all_ns, is_alone = proofs[batch.partition]
         responsive_ns = all_ns
@@ -217,13 +222,15 @@ class SourceBinding:
             is_responsive = self._progress.advance_times >= stall_start_ns
             is_responsive |= ~self._groups.is_local & (self._progress.report_times < stall_start_ns)
             is_responsive[batch.partition] = False
-            responsive_ns = int(proven_times.min(initial=_NEVER, where=is_responsive))
+            responsive_ns = int(proven_times.min(initial=NEVER, where=is_responsive))
+            if self._progress.listed_time >= stall_start_ns:
+                responsive_ns = min(responsive_ns, self._progress.listed_time)
 
         def compute_limit(proven_ns: int) -> int:
             if proven_ns < batch.arrival_ns:
                 return 0
-            if batch.is_watermark or proven_ns == _NEVER:
-                return _NEVER
+            if batch.is_watermark or proven_ns == NEVER:
+                return NEVER
             # A reading that is ahead of the clock may be wrong, and then says nothing about what has been sent.
             return (proven_ns + now.fleet_ns - now.monotonic_ns - timing.lateness_ns) // timing.window_ns
 

@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 PROTOCOL = "kafka"
 REQUEST_TIMEOUT_S = 2.0
 METADATA_INTERVAL_S = 1.0
+MAX_FETCH_BYTES = 8 * MEBIBYTE  # of a partition; each response ends with a partial batch, which is fetched again
 
 
 def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: GatewayMetrics) -> dict[str, Any]:
@@ -56,7 +57,7 @@ def create_consumer(properties: dict[str, Any], checks_crcs: bool = True) -> Con
         "group.id": "ridethrough-gateway",  # the library needs one, although the group is never joined
         "fetch.wait.max.ms": 20,
         "fetch.queue.backoff.ms": 10,  # the default pause of 1 s after a burst would exceed a deadline
-        "max.partition.fetch.bytes": 8 * MEBIBYTE,  # each response ends with a partial batch, which is fetched again
+        "max.partition.fetch.bytes": MAX_FETCH_BYTES,
         "fetch.error.backoff.ms": 50,
     }
     # A silent offset reset would hide a gap. A broker does not verify the checksum of a batch that it serves.

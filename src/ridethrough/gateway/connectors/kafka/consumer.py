@@ -14,13 +14,14 @@ from typing import Any
 import msgspec
 from confluent_kafka import KafkaError, Message, TopicPartition
 
-from ridethrough.gateway.connectors.kafka.clients import create_consumer
+from ridethrough.gateway.connectors.kafka.clients import MAX_FETCH_BYTES, create_consumer
 from ridethrough.gateway.connectors.kafka.feeds import FeedSet
 from ridethrough.gateway.connectors.kafka.health import WHOLE_TOPIC, PartitionHealth, PartitionStatistics
 
 _STATISTICS_INTERVAL_MS = 1000
 _MAX_POLL_MESSAGES = 10_000
-_MAX_POLL_BYTES = 8 * 2**20
+_FETCH_BYTES_PER_MS = 8192  # of the deadline
+_MIN_FETCH_BYTES = 2**20
 _STALL_TIMEOUT_S = 10.0
 _MIN_BROKER_RESTART_S = 1.0
 _END_OFFSET = 2**63
@@ -78,7 +79,11 @@ class PartitionConsumer:
         self._statistics: list[str] = []
         reporting = {"statistics.interval.ms": _STATISTICS_INTERVAL_MS, "stats_cb": self._statistics.append}
         self._connection_errors: list[KafkaError] = []  # during the current poll
-        self._properties = properties | reporting | {"error_cb": self._connection_errors.append}
+        # All partitions share one queue, so a replay delays the others by the time that it takes to read the queue.
+        fetch_bytes = _FETCH_BYTES_PER_MS * feeds.get_tightest_schedule().deadline_ms
+        self._fetch_bytes = fetch_bytes = min(max(fetch_bytes, _MIN_FETCH_BYTES), MAX_FETCH_BYTES)
+        sizes = {"max.partition.fetch.bytes": fetch_bytes, "queued.max.messages.kbytes": 2 * fetch_bytes // 1024}
+        self._properties = sizes | properties | reporting | {"error_cb": self._connection_errors.append}
         self._client = create_consumer(self._properties)
         self._poll_time = time.monotonic()
         self._positions: dict[int, tuple[Cursor, int]] = {}  # to assign, each with the end of the gap before it
@@ -133,7 +138,7 @@ class PartitionConsumer:
         if len(messages) == self.poll_count > 1:  # the client's queue may be full, which pauses its fetches
             self._stall_starts.clear()
         if byte_count := sum(map(len, messages)):
-            self.poll_count = min(_MAX_POLL_BYTES * len(messages) // byte_count + 1, _MAX_POLL_MESSAGES)
+            self.poll_count = min(self._fetch_bytes * len(messages) // byte_count + 1, _MAX_POLL_MESSAGES)
         while self._statistics:
             self._read_statistics(self._statistics.pop(0))
         previous_time, self._poll_time = self._poll_time, time.monotonic()

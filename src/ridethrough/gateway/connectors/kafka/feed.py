@@ -28,7 +28,7 @@ from ridethrough.model.window_schedule import WindowSchedule
 logger = logging.getLogger(__name__)
 
 # An expired reading shows that its source was observed before the open windows. The decoders skip none of this many
-# readings after a partition is gained, which bounds the cost at high rates.
+# readings after a partition is gained, or a share of them for a deadline below 1 s. That bounds the cost at high rates.
 _UNFILTERED_READING_COUNT = 2_000_000
 _REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
 _SAMPLE_BYTES = 100
@@ -174,7 +174,7 @@ class PipelineFeed:
                 self._drop_message(message, error)
             return
         schema = self.pipeline.get_request_schema(watermark_ns)
-        if self._reading_count < _UNFILTERED_READING_COUNT:
+        if self._reading_count < _UNFILTERED_READING_COUNT * min(self.schedule.deadline_ms / 1000, 1):
             schema = replace(schema, expiry_ms=0)
         if not (decoded := await self._decoder.decode_bodies(bodies, schema)):
             return

@@ -67,8 +67,9 @@ class PositionFinder:
             while True:
                 self._consumer.needs_positions.clear()
                 try:
+                    request_ns = time.monotonic_ns()
                     self.leaders = await self._run_call(self._list_partitions)
-                    self._feeds.tracker.extend_partitions(max(self.leaders, default=-1) + 1, time.monotonic_ns())
+                    self._feeds.tracker.extend_partitions(max(self.leaders, default=-1) + 1, request_ns)
                     leaders = {key: broker for key, broker in self.leaders.items() if self._is_local(key)}
                     self._health.record_metadata({index for index in leaders if leaders[index] < 0})
                     queries = {broker: task for broker, task in queries.items() if not task.done()}

@@ -19,7 +19,7 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.window_schedule import MAX_SHORT_WAIT, WindowSchedule
 
-NO_POSITION = -1
+NO_POSITION, NEVER = -1, 2**62
 _MARGIN_SHARE = 1 / 18  # of the schedule's release delay
 # A sender's retries back off from 100 ms to 1 s by default, so it resumes within about as long as the outage took.
 _MIN_RETRY_DELAY_NS, _MAX_RETRY_DELAY_NS = 200 * 10**6, 10**9
@@ -45,6 +45,7 @@ class PartitionProgress:
         self.proven_times: IntArray = np.zeros(0, np.int64)  # every message that was sent before it has been read
         self.advance_times: IntArray = np.zeros(0, np.int64)  # when the position or the proven time last rose
         self.report_times: IntArray = np.zeros(0, np.int64)  # when a position was last recorded
+        self.listed_time = NEVER  # no partition that is unknown had a message before it
         self._queries: list[_Queries] = []
         self._margin_ns = self._deadline_ns = 0
 
@@ -60,6 +61,10 @@ class PartitionProgress:
             self.advance_times = np.pad(self.advance_times, (0, added_count))
             self.report_times = np.pad(self.report_times, (0, added_count))
             self._queries += [_Queries() for _ in range(added_count)]
+
+    def record_listing(self, sent_ns: int) -> None:
+        """A request for the topic's partitions has been answered."""
+        self.listed_time = sent_ns - self._margin_ns
 
     def restart_partitions(self, is_changed: BoolArray, now_ns: int) -> None:
         """The marked partitions have another reader from now on, so nothing of them is proven."""

@@ -213,6 +213,8 @@ class _Session:
         """Call this once the bindings have the readings of every polled message."""
         progress = self.tracker.progress
         self._probe.update_requests(self._finder.leaders, self.tracker.list_awaited_partitions())
+        if self.tracker.needs_partition_count():
+            self._consumer.needs_positions.set()  # which also lists the partitions
         positions = self._consumer.read_positions(self._replaying.union(progress.list_unreached_partitions()))
         for partition, offset in positions.items():
             progress.record_position(partition, offset, time.monotonic_ns())
@@ -224,7 +226,7 @@ class _Session:
         tracker, consumer, now = self.tracker, self._consumer, Instant(time.monotonic_ns(), self.feeds.read_time_ns())
         while self.reports:
             if len((report := self.reports.popleft()).groups) > len(tracker.groups.lowest):
-                consumer.needs_positions.set()  # which also refreshes the metadata
+                consumer.needs_positions.set()
             tracker.handle_report(report, now)
         changed = tracker.update_selection(now.monotonic_ns)
         for partition in changed:

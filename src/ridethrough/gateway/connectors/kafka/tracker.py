@@ -105,6 +105,8 @@ class TopicTracker:
         pipeline.own_indices = listed[catalog_indices[listed].argsort()].astype(np.int32)
 
     def extend_partitions(self, partition_count: int, now_ns: int) -> None:
+        """`now_ns` is when the brokers were asked for `partition_count`."""
+        self.progress.record_listing(now_ns)
         if partition_count > len(self.groups.lowest):
             self._split_times = [now_ns + delay_ns for delay_ns in SPLIT_DELAYS_NS] if len(self.groups.lowest) else []
             self.groups.extend_partitions(partition_count, False)
@@ -144,6 +146,10 @@ class TopicTracker:
             for pipeline in self._pipelines.values():
                 pipeline.binding.restart_partitions(is_changed)
         return changed
+
+    def needs_partition_count(self) -> bool:
+        """Whether a held row may wait for the next call of `extend_partitions`."""
+        return any(item.binding.find_newest_arrival() > self.progress.listed_time for item in self._pipelines.values())
 
     def list_awaited_partitions(self) -> set[int]:
         return set().union(*(pipeline.binding.list_awaited_partitions() for pipeline in self._pipelines.values()))
