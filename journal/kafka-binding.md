@@ -22,8 +22,7 @@ lists which partitions a row waits for.
 | State for each source and metric | For each source | One metric's sender would release the rows of another's that lags |
 | Groups never split | A timeout | A sticky partitioner can return to a partition after any time. After a topic gains partitions, its groups merge until the gateways restart |
 
-A group is what a placer could later assign to one gateway. The binding needs from the other gateways only `proven_times`,
-`advance_times` and the sources that they have seen.
+[kafka-shards.md](kafka-shards.md) divides the groups among gateways.
 
 ## What a fetch proves
 
@@ -59,7 +58,7 @@ outcomes. An observed rate was not used for those: an irregular source would los
 the seal, and are counted as `late`. Refusing to cover a short window while a partition of its group is idle would close this for sources
 with a rate, but would uncover a slow source behind a sticky partitioner without any fault. `min_completeness` leaves that choice to the user.
 
-A partition that was added less than a second ago is not yet known, and is like a stalled one outside the group.
+A partition that had been added less than a second earlier used to be a third case. A wait for all partitions now includes a new listing of them.
 
 ## Cost
 
