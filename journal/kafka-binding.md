@@ -58,7 +58,7 @@ outcomes. An observed rate was not used for those: an irregular source would los
 the seal, and are counted as `late`. Refusing to cover a short window while a partition of its group is idle would close this for sources
 with a rate, but would uncover a slow source behind a sticky partitioner without any fault. `min_completeness` leaves that choice to the user.
 
-A partition that had been added less than a second earlier used to be a third case. A wait for all partitions now includes a new listing of them.
+A partition that had been added less than a second earlier used to be a third case. It remains only for a source without a rate: a short window now also waits for a new listing of the partitions.
 
 ## Cost
 

@@ -32,13 +32,13 @@ The first version of the tests missed three of eight removed rules: that a water
 the partitions that stay, and that a replica's offset proves nothing about a local partition. Two directed tests and the fault `stall` now fail without them.
 
 **Found by making the simulation add partitions without notice.** A sender can use a new partition at once, and the gateway listed the
-partitions once a second. A short window then waited for all *known* partitions, and was covered without a reading. "All" now includes a listing
-that was requested after the row arrived.
+partitions once a second. A short window then waited for all *known* partitions, and was covered without a reading. It now also waits for a
+listing that was requested after the row arrived.
 
 ## Limits
 
 - A bound source without a `rate` can be sealed before the news of its first reading in another shard arrives. While the two shards'
-  owners cannot hear each other at all, that lasts: the first keeps covering it from its own partition. A `rate` excludes both.
+  owners cannot hear each other even through a worker, that lasts: the first keeps covering it from its own partition. A `rate` excludes both.
 - Until the last split, 330 s after partitions were added, one pair of gateways may read the whole topic. Keys that move later, or for
   another reason, leave the groups merged until partitions are added again or all owners restart together.
 - Each owner sends its table of sources to each other owner, so the start of `n` gateways moves `n²` tables.

@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import Role, ServerConfig, split_address
-from ridethrough.model.connectors import MessageFormat, PmuStream, check_mapping_format
+from ridethrough.model.connectors import MessageFormat, PmuStream, RegistryUrl, check_message_format
 from ridethrough.model.field_mapping import FieldMapping
 from ridethrough.model.fields import PositiveFloat, Probability
 
@@ -43,9 +43,10 @@ class KafkaInput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_d
     pipeline: str
     format: MessageFormat = "json"
     mapping: FieldMapping | None = None
+    schema_registry: RegistryUrl | None = None
 
     def __post_init__(self) -> None:
-        check_mapping_format(self.mapping, self.format)
+        check_message_format(self.format, self.mapping, self.schema_registry)
 
 
 class KafkaOutput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -57,6 +58,7 @@ class KafkaOutput(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
 class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
     brokers: tuple[str, ...] = ()  # of `inputs` and `outputs`
     properties: dict[str, str | int | float | bool] = {}  # for librdkafka, also of placed connectors; may be secret
+    registry_properties: dict[str, str | int | float | bool] = {}  # for a schema registry's client; may be secret
     inputs: tuple[KafkaInput, ...] = ()
     outputs: tuple[KafkaOutput, ...] = ()
 

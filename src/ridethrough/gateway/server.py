@@ -13,9 +13,9 @@ from ridethrough.client.connection import Client, connect
 from ridethrough.gateway.config import MEBIBYTE, GatewayConfig
 from ridethrough.gateway.connectors.host import ConnectorHost
 from ridethrough.gateway.connectors.http.handlers import IngestHandlers
+from ridethrough.gateway.connectors.topics import require_format
 from ridethrough.gateway.early_readings import read_identity
 from ridethrough.gateway.http_errors import HttpError, convert_routing_errors
-from ridethrough.gateway.ingest import load_decoder
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S, InputRegistry
 from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.membership import Membership
@@ -222,6 +222,6 @@ def run_gateway(config: GatewayConfig) -> None:
     name = config.name or "gateway"
     with fork_sidecars({f"{name}-outputs": partial(create_output_application, config)}, {}) as [sidecar]:
         for entry in config.kafka.inputs if config.kafka else ():
-            load_decoder(entry.format)  # reports a missing extra at the start
+            require_format(entry.format)  # reports a missing extra at the start
         load_kernels()
         run_process(name, serve_gateway)

@@ -15,7 +15,8 @@ MAX_REPLICA_COUNT = 4
 MAX_TOPIC_SHARD_COUNT = 256
 
 Quantity = Literal["frequency", "rocof", "magnitude", "angle", "analog"]
-MessageFormat = Literal["json", "arrow"]
+MessageFormat = Literal["json", "arrow", "avro", "protobuf"]
+RegistryUrl = Annotated[str, Meta(pattern=r"^https?://[^@,\s]+$", max_length=1000)]  # without credentials
 Names = Annotated[tuple[str, ...], Meta(min_length=1)]
 ReplicaCount = Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)]
 Rate = Annotated[float, Meta(ge=0, le=MAX_RATE)]
@@ -75,6 +76,7 @@ class KafkaConnector(
     topic: Annotated[str, Meta(min_length=1, max_length=249)]
     format: MessageFormat = "json"
     mapping: FieldMapping | None = None
+    schema_registry: RegistryUrl | None = None
     pipelines: Names
     shards: Annotated[int, Meta(ge=1, le=MAX_TOPIC_SHARD_COUNT)] = 24
     replicas: ReplicaCount = 2
@@ -84,7 +86,7 @@ class KafkaConnector(
     def __post_init__(self) -> None:
         for broker in self.brokers:
             split_address(broker)
-        check_mapping_format(self.mapping, self.format)
+        check_message_format(self.format, self.mapping, self.schema_registry)
 
 
 class HttpConnector(
@@ -117,6 +119,8 @@ def get_kind(connector: Connector) -> str:
     return str(connector.__struct_config__.tag)
 
 
-def check_mapping_format(mapping: FieldMapping | None, message_format: MessageFormat) -> None:
-    if mapping is not None and message_format != "json":
-        raise ValueError(f"a mapping needs the format 'json', not {message_format!r}")
+def check_message_format(message_format: MessageFormat, mapping: FieldMapping | None, registry: str | None) -> None:
+    if mapping is not None and message_format == "arrow":
+        raise ValueError(f"a mapping needs the format 'json', 'avro' or 'protobuf', not {message_format!r}")
+    if (registry is not None) != (message_format in ("avro", "protobuf")):
+        raise ValueError(f"the format {message_format!r} {'takes no' if registry else 'needs a'} schema_registry")

@@ -6,14 +6,14 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from ridethrough.gateway.config import GatewayConfig, KafkaConfig
 from ridethrough.gateway.ingest import PipelineInput, load_decoder, require_extra
 from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.retry import RetriedService
-from ridethrough.model.connectors import KafkaConnector
+from ridethrough.model.connectors import KafkaConnector, MessageFormat
 from ridethrough.model.epoch.connectors import ConnectorShard, ShardReport
 from ridethrough.transport.node import Link
 
@@ -32,21 +32,11 @@ def list_pinned_topics(config: KafkaConfig | None) -> dict[TopicKey, TopicAssign
     connectors: list[KafkaConnector] = []
     for entry in config.inputs if config else ():
         assert config is not None
-        fields = entry.topic, entry.format, entry.mapping
-        index = next(
-            (i for i, item in enumerate(connectors) if (item.topic, item.format, item.mapping) == fields), None
-        )
+        fields = {key: value for key, value in asdict(entry).items() if key != "pipeline"}
+        index = next((index for index, item in enumerate(connectors) if replace(item, **fields) == item), None)
         if index is None:
-            connectors.append(
-                KafkaConnector(
-                    name=str(len(connectors)),
-                    brokers=config.brokers,
-                    topic=entry.topic,
-                    format=entry.format,
-                    mapping=entry.mapping,
-                    pipelines=(entry.pipeline,),
-                )
-            )
+            name = str(len(connectors))
+            connectors.append(KafkaConnector(name=name, brokers=config.brokers, pipelines=(entry.pipeline,), **fields))
         else:
             connectors[index] = replace(connectors[index], pipelines=(*connectors[index].pipelines, entry.pipeline))
     return {(False, connector.name): (connector, None) for connector in connectors}
@@ -152,7 +142,14 @@ class TopicReaders:
         kafka = replace(self._config.kafka or KafkaConfig(), brokers=topic.connector.brokers)
         properties = build_properties(kafka, self._config.allow_plaintext, self._metrics)
         peers = Peers(self._membership.owner, self._find_link, self._membership.report_handlers)
-        reader = TopicReader(topic.connector, properties, self._metrics, None if topic.shards is None else peers)
+        converter = None
+        if url := topic.connector.schema_registry:
+            from ridethrough.gateway.connectors.kafka.registry import RegistryConverter, create_registry_client
+
+            client = create_registry_client(url, kafka, self._config.allow_plaintext)
+            converter = RegistryConverter(topic.connector.format, client).convert_message
+        peers_if_placed = None if topic.shards is None else peers
+        reader = TopicReader(topic.connector, properties, self._metrics, peers_if_placed, converter)
         reader.set_shards(topic.shards)
         return reader
 
@@ -161,4 +158,12 @@ def _import_reader(connector: KafkaConnector) -> None:
     """The extras take long enough to import that the event loop would miss its heartbeats."""
     require_extra("confluent_kafka", "kafka")
     require_extra("ridethrough.gateway.connectors.kafka.reader", "kafka")
-    load_decoder(connector.format)
+    require_format(connector.format)
+
+
+def require_format(message_format: MessageFormat) -> None:
+    """Raise InvalidInputError if its extra is not installed."""
+    if message_format == "json" or message_format == "arrow":
+        load_decoder(message_format)
+    else:
+        require_extra("ridethrough.gateway.connectors.kafka.registry", "registry")

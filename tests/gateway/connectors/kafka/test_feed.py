@@ -8,7 +8,6 @@ from ridethrough.client.producer.api import Producer
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.connectors.kafka.feed import PipelineFeed
 from ridethrough.gateway.connectors.kafka.messages import sort_messages
-from ridethrough.gateway.connectors.kafka.progress import NEVER
 from ridethrough.gateway.connectors.kafka.tracker import TopicTracker
 from ridethrough.gateway.early_readings import EarlyReadingRecord
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
@@ -37,7 +36,7 @@ def feed(plane, tmp_path):
     pipeline = PipelineInput("grid", Producer(plane.producers[0], client, client), context, START_NS + 500_000_000)
     settings = KafkaConnector(name="readings", brokers=(), topic="readings", pipelines=("grid",))
     feed = PipelineFeed(settings, pipeline, tracker := TopicTracker(), context.metrics)
-    tracker.extend_partitions(1, NEVER)
+    tracker.extend_partitions(1, 0)
     tracker.update_selection(0)
     return feed
 

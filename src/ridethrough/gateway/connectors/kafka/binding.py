@@ -8,8 +8,7 @@ its arrival:
 - For a source that is not bound yet, all. If its group is one partition, a stalled one is skipped after a timeout,
   unless it belongs to another shard and no owner of that shard reports.
 - For a window with fewer readings than usual for its declared rate, and for a watermark from another group, all.
-
-"All" includes the partitions that have been added until then, so the brokers are asked for those too.
+  That includes the partitions that have just been added, so the brokers are asked for those too.
 
 A source is bound once its first sealing row has been released. A row is also released once the windows that it could
 seal are past their deadline. journal/kafka-binding.md has the reasons and the limits.
@@ -213,7 +212,7 @@ class SourceBinding:
         if batch.partition not in proofs:
             others = np.where(np.arange(len(groups)) == batch.partition, NEVER, proven_times)
             members = others[groups == self._groups.get_group(batch.partition)]
-            all_ns = min(int(others.min()), self._progress.listed_time)
+            all_ns = int(others.min())
             proofs[batch.partition] = int(members.min()) if len(members) else all_ns, all_ns, len(members) == 1
         group_ns, all_ns, is_alone = proofs[batch.partition]
         responsive_ns = all_ns
@@ -223,8 +222,6 @@ class SourceBinding:
             is_responsive |= ~self._groups.is_local & (self._progress.report_times < stall_start_ns)
             is_responsive[batch.partition] = False
             responsive_ns = int(proven_times.min(initial=NEVER, where=is_responsive))
-            if self._progress.listed_time >= stall_start_ns:
-                responsive_ns = min(responsive_ns, self._progress.listed_time)
 
         def compute_limit(proven_ns: int) -> int:
             if proven_ns < batch.arrival_ns:
@@ -234,6 +231,7 @@ class SourceBinding:
             # A reading that is ahead of the clock may be wrong, and then says nothing about what has been sent.
             return (proven_ns + now.fleet_ns - now.monotonic_ns - timing.lateness_ns) // timing.window_ns
 
+        all_ns = min(all_ns, self._progress.listed_time)
         return [compute_limit(proven_ns) for proven_ns in (group_ns, responsive_ns, all_ns)]
 
 

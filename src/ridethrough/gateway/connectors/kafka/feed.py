@@ -17,7 +17,7 @@ from ridethrough.gateway.formats.readings import Readings, concatenate_readings
 from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput
 from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.streams import NO_STREAM, InputStream
+from ridethrough.gateway.streams import NO_STREAM, InputCosts, InputStream
 from ridethrough.model.arrays import IndexArray
 from ridethrough.model.connectors import KafkaConnector
 from ridethrough.model.documents.messages import quote_value
@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 _UNFILTERED_READING_COUNT = 2_000_000
 _REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
 _SAMPLE_BYTES = 100
+_CONVERTED_COSTS = InputCosts(10_000, 1000, 1100)  # of Avro and Protobuf
 
 
 class DecodedMessages(NamedTuple):
@@ -75,6 +76,8 @@ class PipelineFeed:
     async def decode_messages(self, messages: SortedMessages) -> DecodedMessages:
         """Call `add_messages` with the result, before any other message is decoded."""
         result = DecodedMessages([], [], {})
+        for entry in messages.invalid:
+            self._drop_message(*entry)
         for body, message in messages.watermarks:
             try:
                 result.watermarks.append((message.partition() or 0, *self.pipeline.decode_watermark(body)[:2]))
@@ -82,7 +85,7 @@ class PipelineFeed:
                 self._drop_message(message, error)
         for (partition, header), bodies in messages.readings.items():
             await self._decode_bodies(partition, header, bodies, result)
-        message_count = len(messages.watermarks) + sum(map(len, messages.readings.values()))
+        message_count = len(messages.watermarks) + len(messages.invalid) + sum(map(len, messages.readings.values()))
         self._message_health.record_use(message_count - self._dropped_counts.total(), time.monotonic())
         return result
 
@@ -183,7 +186,8 @@ class PipelineFeed:
             result.watermarks.extend((partition, watermark_ns, readings.sources) for readings in decoded)
         result.latest[partition] = bodies[-1][1], decoded[-1]
         self._reading_count += (reading_count := sum(len(readings.sources) for readings in decoded))
-        self.get_stream(partition).record_messages(len(bodies), reading_count, FORMAT_COSTS[self._settings.format])
+        costs = FORMAT_COSTS.get(self._settings.format, _CONVERTED_COSTS)
+        self.get_stream(partition).record_messages(len(bodies), reading_count, costs)
 
     def _submit_batches(self, batches: list[Batch]) -> None:
         if parts := [(self.get_stream(batch.partition), batch.rows) for batch in batches if not batch.is_watermark]:

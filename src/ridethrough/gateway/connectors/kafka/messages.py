@@ -1,7 +1,8 @@
 """Sorts polled messages by partition and kind, and decodes their bodies for one pipeline."""
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import suppress
 from operator import methodcaller
 from typing import Any, NamedTuple
@@ -15,17 +16,22 @@ from ridethrough.gateway.formats.readings import Readings, Schema
 from ridethrough.gateway.ingest import load_decoder
 from ridethrough.model.connectors import KafkaConnector
 from ridethrough.model.errors import InvalidInputError
+from ridethrough.model.field_mapping import FieldMapping
 
 _MAX_BATCH_BYTES = 2 * MEBIBYTE
 _OPENING_BRACE = ord("{")
+_SCHEMA_HEADER = "__value_schema_id"  # has a schema registry's framing, if the body does not
+_CONVERSION_STEP_BYTES = 2**14  # a few milliseconds
 
 Body = tuple[bytes, Message]
+Converter = Callable[[bytes, bytes | None], Awaitable[bytes]]  # from a body and its `_SCHEMA_HEADER` to JSON
 _call_headers = methodcaller("headers")
 
 
 class SortedMessages(NamedTuple):
     readings: dict[tuple[int, str | bytes | None], list[Body]]  # by partition and `watermark_ns` header
     watermarks: list[Body]
+    invalid: list[tuple[Message, InvalidInputError]]
 
 
 def split_messages(messages: list[Message]) -> Iterator[list[Message]]:
@@ -40,7 +46,7 @@ def split_messages(messages: list[Message]) -> Iterator[list[Message]]:
 
 def sort_messages(messages: Iterable[Message]) -> SortedMessages:
     """Omit the messages without a body."""
-    readings, watermarks = result = SortedMessages(defaultdict(list), [])
+    readings, watermarks, _ = result = SortedMessages(defaultdict(list), [], [])
     for message in messages:
         if body := message.value():
             if (headers := _read_headers(message)).get("type") == b"watermark":
@@ -48,6 +54,22 @@ def sort_messages(messages: Iterable[Message]) -> SortedMessages:
             else:
                 readings[message.partition() or 0, headers.get("watermark_ns")].append((body, message))
     return result
+
+
+async def convert_messages(messages: SortedMessages, convert_message: Converter) -> None:
+    """Replace the bodies of readings with JSON, once for all pipelines."""
+    byte_count = 0
+    for key, bodies in list(messages.readings.items()):
+        del messages.readings[key]
+        for body, message in bodies:
+            try:
+                record = await convert_message(body, _read_headers(message).get(_SCHEMA_HEADER))
+                messages.readings[key].append((record, message))
+            except InvalidInputError as error:
+                messages.invalid.append((message, error))
+            if (byte_count := byte_count + len(body)) > _CONVERSION_STEP_BYTES:
+                byte_count = 0
+                await asyncio.sleep(0)
 
 
 def _read_headers(message: Message) -> dict[str, Any]:
@@ -86,9 +108,10 @@ def _group_json_bodies(bodies: list[Body]) -> Iterator[list[Body]]:
 
 class MessageDecoder:
     def __init__(self, settings: KafkaConnector, drop_message: Callable[[Message, InvalidInputError], None]) -> None:
-        self._is_json = settings.format == "json"
-        self._decode = load_decoder(settings.format)
-        self._mapped_decoder = MappedDecoder(settings.mapping) if settings.mapping is not None else None
+        self._is_json = settings.format != "arrow"  # or has been converted to it
+        self._decode = load_decoder("json" if self._is_json else "arrow")
+        mapping = settings.mapping or (FieldMapping() if settings.schema_registry else None)
+        self._mapped_decoder = MappedDecoder(mapping) if mapping is not None else None
         self._drop_message = drop_message
 
     async def decode_bodies(self, bodies: list[Body], schema: Schema) -> list[Readings]:

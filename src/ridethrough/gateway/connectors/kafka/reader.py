@@ -16,7 +16,7 @@ from ridethrough.gateway.connectors.kafka.consumer import PartitionConsumer
 from ridethrough.gateway.connectors.kafka.feed import DecodedMessages, PipelineFeed
 from ridethrough.gateway.connectors.kafka.feeds import FeedSet
 from ridethrough.gateway.connectors.kafka.health import WHOLE_TOPIC, PartitionHealth
-from ridethrough.gateway.connectors.kafka.messages import sort_messages, split_messages
+from ridethrough.gateway.connectors.kafka.messages import Converter, convert_messages, sort_messages, split_messages
 from ridethrough.gateway.connectors.kafka.positions import PositionFinder
 from ridethrough.gateway.connectors.kafka.probes import HighWatermarkProbe
 from ridethrough.gateway.connectors.kafka.progress import NO_POSITION
@@ -48,8 +48,15 @@ class TopicReader:
     """It reads the whole topic, until `set_shards` is called. The setters may be called at any time."""
 
     def __init__(
-        self, settings: KafkaConnector, properties: dict[str, Any], metrics: GatewayMetrics, peers: Peers | None = None
+        self,
+        settings: KafkaConnector,
+        properties: dict[str, Any],
+        metrics: GatewayMetrics,
+        peers: Peers | None = None,
+        converter: Converter | None = None,
     ) -> None:
+        """A pinned connector needs no `peers`, and one without a schema registry no `converter`."""
+        self._converter = converter
         self._settings, self._properties, self._metrics = settings, properties, metrics
         self._peers = peers or Peers(0, lambda _: None, {})
         self._pipelines: Sequence[PipelineInput] = ()
@@ -88,7 +95,13 @@ class TopicReader:
         tracker = TopicTracker(connector := compute_digest(ENCODER.encode(log_settings)))
         feeds = FeedSet(self._settings, self._pipelines, tracker, self._metrics)
         self._session = session = _Session(
-            self._settings.topic, self._properties, self._metrics, feeds, self._peers, self._reading_counts
+            self._settings.topic,
+            self._properties,
+            self._metrics,
+            feeds,
+            self._peers,
+            self._reading_counts,
+            self._converter,
         )
         self.set_shards(self._shards)
         handlers = self._peers.report_handlers
@@ -112,7 +125,9 @@ class _Session:
         feeds: FeedSet,
         peers: Peers,
         reading_counts: Counter[int],
+        converter: Converter | None,
     ) -> None:
+        self._converter = converter
         self.feeds, self.tracker = feeds, feeds.tracker
         self.reports: deque[PartitionReport] = deque(maxlen=_MAX_QUEUED_REPORTS)
         self._topic, self._peers, self._reading_counts = topic, peers, reading_counts
@@ -183,6 +198,8 @@ class _Session:
 
     async def _submit_messages(self, messages: list[Message]) -> None:
         bodies = sort_messages(filter(self._consumer.accept_message, messages))
+        if self._converter is not None:
+            await convert_messages(bodies, self._converter)
         decoded = {feed: await feed.decode_messages(bodies) for feed in self.feeds}
         decoded = {feed: decoded[feed] for feed in self.feeds if feed in decoded}  # one may have closed meanwhile
         for feed, result in decoded.items():
