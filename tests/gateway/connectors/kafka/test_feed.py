@@ -57,6 +57,15 @@ async def test_a_watermark_applies_to_a_source_whose_rows_have_expired(plane, fe
     assert plane.wait_for_result(1).coverage == 1
 
 
+async def test_the_age_of_replayed_readings_is_no_backlog(plane, feed):
+    feed.update_streams({0})
+    plane.run_until(2)
+    await submit_message(feed, 1000, "ab", 1000)
+    feed.pipeline.overload.record_batch.assert_not_called()
+    await submit_message(feed, 1600, "ab", 1000)
+    feed.pipeline.overload.record_batch.assert_called_once()
+
+
 async def test_readings_that_the_producer_fails_to_take_are_a_gap(plane, feed):
     await submit_message(feed, 1000, "ab", 1000)
     with pytest.MonkeyPatch.context() as patch:

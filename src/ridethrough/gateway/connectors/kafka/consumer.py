@@ -20,8 +20,9 @@ from ridethrough.gateway.connectors.kafka.health import WHOLE_TOPIC, PartitionHe
 
 _STATISTICS_INTERVAL_MS = 1000
 _MAX_POLL_MESSAGES = 10_000
-_FETCH_BYTES_PER_MS = 8192  # of the deadline
+_FETCH_BYTES_PER_MS = 4096  # of the deadline
 _MIN_FETCH_BYTES = 2**20
+_QUEUED_FETCH_COUNT = 4  # the library also limits a response to the queue's size
 _STALL_TIMEOUT_S = 10.0
 _MIN_BROKER_RESTART_S = 1.0
 _END_OFFSET = 2**63
@@ -82,7 +83,10 @@ class PartitionConsumer:
         # All partitions share one queue, so a replay delays the others by the time that it takes to read the queue.
         fetch_bytes = _FETCH_BYTES_PER_MS * feeds.get_tightest_schedule().deadline_ms
         self._fetch_bytes = fetch_bytes = min(max(fetch_bytes, _MIN_FETCH_BYTES), MAX_FETCH_BYTES)
-        sizes = {"max.partition.fetch.bytes": fetch_bytes, "queued.max.messages.kbytes": 2 * fetch_bytes // 1024}
+        sizes = {
+            "max.partition.fetch.bytes": fetch_bytes,
+            "queued.max.messages.kbytes": _QUEUED_FETCH_COUNT * fetch_bytes // 1024,
+        }
         self._properties = sizes | properties | reporting | {"error_cb": self._connection_errors.append}
         self._client = create_consumer(self._properties)
         self._poll_time = time.monotonic()
@@ -131,6 +135,8 @@ class PartitionConsumer:
         for partition in list(filter(self._feeds.is_shed, self.assigned)):
             self.release_partition(partition)
             self.skip_offsets[partition] = _END_OFFSET
+        if not all(map(self._feeds.is_shed, self.skip_offsets)):
+            self.needs_positions.set()
         # A bound method in a traceback would keep the client allocated after it is closed.
         messages = await asyncio.get_running_loop().run_in_executor(
             self._executor, lambda: self._client.consume(self.poll_count, timeout_s)

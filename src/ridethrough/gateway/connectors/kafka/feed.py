@@ -3,6 +3,7 @@
 import logging
 import time
 from collections import Counter
+from collections.abc import Collection
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -32,6 +33,7 @@ logger = logging.getLogger(__name__)
 _UNFILTERED_READING_COUNT = 2_000_000
 _REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
 _SAMPLE_BYTES = 100
+_REPLAY_DURATION_NS = 10**9  # a replay's lag that outlasts it counts as an overload
 _CONVERTED_COSTS = InputCosts(10_000, 1000, 1100)  # of Avro and Protobuf
 
 
@@ -150,8 +152,8 @@ class PipelineFeed:
         members = (groups.lowest == groups.get_group(partition)).nonzero()[0].tolist()
         streams.is_interrupted |= np.isin(streams.source_streams, [self.open_stream(index).index for index in members])
 
-    def update_streams(self, is_restarted: bool) -> None:
-        """Call this after the groups or the local partitions have changed."""
+    def update_streams(self, replayed: Collection[int]) -> None:
+        """Call this after the groups or the local partitions have changed. `replayed` are read again from now on."""
         source_streams, remote_streams = self.pipeline.streams.source_streams, []
         for partition, is_local in enumerate(self._tracker.groups.is_local.tolist()):
             if not is_local:
@@ -159,7 +161,9 @@ class PipelineFeed:
             elif (own := self.open_stream(partition)).complete_since_ns > self.get_stream(partition).complete_since_ns:
                 self.record_gap(partition, own.complete_since_ns)
         source_streams[np.isin(source_streams, remote_streams)] = NO_STREAM
-        self._reading_count *= not is_restarted
+        for partition in replayed:
+            self._reading_count = 0
+            self.get_stream(partition).replay_end_ns = self.pipeline.read_time_ns() + _REPLAY_DURATION_NS
 
     def compute_seek_time_ms(self) -> int:
         """Return a message time that also precedes each source's last reading before the open windows."""

@@ -253,7 +253,7 @@ class _Session:
         previous_groups, self._groups = self._groups, tracker.groups.lowest.tobytes()
         for feed in self.feeds:
             if changed or self._groups != previous_groups:
-                feed.update_streams(not self._replaying.isdisjoint(changed))
+                feed.update_streams(self._replaying.intersection(changed))
             feed.release_rows()
 
     def _send_reports(self) -> None:
