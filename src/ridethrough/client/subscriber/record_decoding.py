@@ -3,11 +3,13 @@
 import math
 import struct
 from functools import cached_property
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from pyroaring import BitMap
 
 from ridethrough.model.arrays import IntArray, expand_ranges
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import convert_bitmap, convert_sources
 from ridethrough.model.data.summary import Annotation, Moments, Summary
 from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
@@ -19,6 +21,7 @@ from ridethrough.transport.messages import Partial, RecordFrame, Stage
 from ridethrough.transport.node import ProtocolError
 
 _EMPTY_MOMENTS = (0.0, 0.0, math.inf, -math.inf, 0.0, 0.0, 0.0, 0.0)
+_complete_scopes: WeakKeyDictionary[CompiledGraph, dict[int, BitMap]] = WeakKeyDictionary()
 
 
 def _convert_indices(indices: IntArray) -> BitMap:
@@ -54,7 +57,8 @@ class RecordDecoder:
         self.ownership = record.epoch.find_ownership(deployment.name)  # an ownership epoch may replace it
         self._header = struct.Struct(f"<{wire.RECORD_HEADER_WIDTH}q{wire.MOMENT_WIDTH * len(self._graph.metrics)}d")
         self._moment_widths = [wire.Y_SUM + is_angle for is_angle in self._graph.is_angle.tolist()]
-        self._scopes: dict[int, BitMap] = {}  # by operator
+        # By operator. Unless operators are shed, they do not depend on the epoch, and a failover need not repeat them.
+        self._scopes = {} if (self._slots == UNASSIGNED).any() else _complete_scopes.setdefault(self._graph, {})
 
     def read_operator(self, data: bytes) -> int:
         """Return the first record's operator, which is negative if `data` is too short to name one."""

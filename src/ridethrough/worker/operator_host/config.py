@@ -1,5 +1,6 @@
 """What an epoch says about the operator replicas of one worker."""
 
+import functools
 import math
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
@@ -115,8 +116,8 @@ def compute_absent_share(epoch: Epoch) -> float:
 
 def list_configs(record: EpochRecord, slot: int, round_trip: float) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
     epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
+    get_absent_share = functools.cache(lambda: compute_absent_share(epoch))
     staged_graphs = {item.name: record.graphs[item.graph_digest] for item in epoch.staged_deployments}
-    absent_share = compute_absent_share(epoch)
     for deployment in epoch.deployments:
         graph, staged_graph = record.graphs[deployment.graph_digest], staged_graphs.get(deployment.name)
         staged_specs = {spec.name: spec for spec in staged_graph.specs.values()} if staged_graph else {}
@@ -144,7 +145,7 @@ def list_configs(record: EpochRecord, slot: int, round_trip: float) -> Iterator[
                 previous_replicas=previous_replicas,
                 was_in_previous_term=(epoch.incarnations.item(slot), replica.start) in previous_replicas,
                 receives_offers=slot == _find_offer_slot(epoch, operator),
-                absent_share=absent_share,
+                absent_share=get_absent_share(),
                 is_repair=epoch.placement.cause_kind is CauseKind.FAILURE,
                 sender_incarnation=sender_incarnation,
                 followers=followers,
