@@ -11,6 +11,7 @@ from ridethrough.client.producer.source_state import SourceState
 from ridethrough.model.epoch import CauseKind
 from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, REDUNDANT_HTTP, SHARDED_HTTP, InputKey, InputKind
 from ridethrough.placer.api import requests
+from ridethrough.placer.ownership import coordinator
 from ridethrough.placer.ownership.registry import DEAD_OWNER_TIMEOUT
 from tests.simulation.claimants import PIPELINE, run_cluster
 
@@ -370,3 +371,19 @@ def test_a_shard_s_start_time_binds_only_forwarded_readings(cluster, input, late
     producer.core.claims.fences.defer_fence(np.array(ALL), np.full(6, cluster.convert_time(2)))
     assert producer.send([0], 1.0, input=input).late == late_count
     assert producer.send([0], 2.0, input=input).accepted == 1
+
+
+@pytest.mark.parametrize(("interval_per_source", "max_epoch_count"), [(1e-6, 6), (1.0, 3)])
+def test_eight_producers_that_start_together_need_few_epochs(
+    cluster, monkeypatch, interval_per_source, max_epoch_count
+):
+    """The greater interval stands for a pipeline with a million sources."""
+    monkeypatch.setattr(coordinator, "BATCH_INTERVAL_PER_SOURCE", interval_per_source)
+    producers = [cluster.open_producer(is_redundant=True) for _ in range(8)]
+    for source in ALL:
+        for producer in producers:
+            assert producer.send([source]).accepted == 1
+            cluster.run_for(0.015)
+    cluster.run_for(1.5)
+    assert all(cluster.list_owned_sources(producer) == ALL for producer in producers)
+    assert cluster.count_ownership_epochs() <= max_epoch_count

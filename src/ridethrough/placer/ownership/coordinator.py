@@ -28,6 +28,8 @@ from ridethrough.transport.node import Instant, Link, ProtocolError
 logger = logging.getLogger(__name__)
 
 BATCH_INTERVAL = 0.25  # seconds between the epochs of a stream of claims for which no sender waits
+# Each such epoch costs every client time in proportion to the pipeline's sources. An owner's claims time out after 2 s.
+BATCH_INTERVAL_PER_SOURCE, MAX_BATCH_INTERVAL = 1e-6, 1.0
 
 
 class ClaimCoordinator:
@@ -158,8 +160,13 @@ class ClaimCoordinator:
                 updated[name] = ownership
         if updated:
             self._commit_time, self._committing = now.monotonic, list(rounds.values())
+            graphs = (
+                state.record.graphs[item.graph_digest] for item in state.epoch.deployments if item.name in updated
+            )
+            interval = sum(graph.source_count for graph in graphs) * BATCH_INTERVAL_PER_SOURCE
             burst_start = now.monotonic - (EPOCH_BURST_SIZE - 1) * BATCH_INTERVAL
-            self._batch_time = min(max(self._batch_time, burst_start), now.monotonic) + BATCH_INTERVAL
+            self._batch_time = min(max(self._batch_time, burst_start), now.monotonic)
+            self._batch_time += min(max(interval, BATCH_INTERVAL), MAX_BATCH_INTERVAL)
             self._tasks.start_task("commit", partial(self._commit_epoch, state, updated, releases), now)
 
     def _decide_pipeline(
