@@ -1,25 +1,76 @@
 # The array data plane
 
-The cores of a new hot path exist, with tests and a benchmark. **No running path imports them.** The last section lists
-the steps that switch them on.
+A worker's frame cost 330 µs of Python, and the fast workload gave no result at full size. So the hot path was rewritten, first as cores
+that nothing imported, and then switched on in one step. The per-object path is deleted.
 
 | Part | Modules |
 |---|---|
 | Waits | `model/window_schedule.py` |
 | Formats | `operators/table_format.py`, `transport/messages/table_frames.py`, `model/fused_graph.py` |
-| Producer | `client/producer/tables/` |
-| Worker | `worker/dataflow/tables/` |
+| Producer | `client/producer/` |
+| Worker | `worker/dataflow/tables/`; `worker/dataflow/hosted.py` for the other operator kinds |
 | Subscriber, and the hand-off to other operator kinds | `client/subscriber/record_decoding.py` |
-| Acknowledgements | `transport/delivery/cumulative.py` |
+| Acknowledgements | `transport/delivery/` |
 
 The property tests compare random DAGs, placements, failures and orders of arrival with a naive computation. They also
 passed for 2,350 and 460 further seeds, with Numba's bounds checks on. Of five mutations of the cores, two survived at first:
 the owner check within a frame, and an absent group with several members. The tests now catch all five.
 
-## Measurements
+## The worker in the product
 
-`python -m benchmarks.main_job.array_data_plane` runs the fast workload's aggregates on 60 workers and 4 producers, and
-checks every result. All processes shared **3 cores** of a 32-core VM at a load average of 20 to 70. So latency is mostly
+**Wake-ups.** A hook around the driver charged each wake-up's CPU time to the messages that caused it. For 60 workers and aggregates only,
+on 4 cores of a busy machine, the workers took 1.08 cores and the prototype 0.21. `perf` put 62% in the interpreter, 22% in the kernel and
+under 3% in numpy and the Numba kernels. Even a wake-up that does nothing took 150 µs, because its caches are cold.
+
+| Cause | Wake-ups per second | Share |
+|---|---|---|
+| Relay reports, their acknowledgements, and heartbeat timers | 2,100 | 31% |
+| Data frames, half of them with a request for an acknowledgement | 2,100 | 58% |
+| Acknowledgements | 590 | 9% |
+
+So the tables are not the cost. A frame that completes nothing now runs no emission, expiry waits for the maintenance tick, and a worker
+without other kinds never enters their host. That landed together with a leaner driver, so it has no figure of its own.
+
+**Flush waves.** The first version flushed a changed group after a delay that doubled from 21 ms. Each level's flushes were changes for the next,
+so they multiplied. On one machine all inputs arrive together, and nothing showed. On 70 VMs, whose producers' clocks differed by 28 ms and of
+which a few were 100 ms late, the root cluster's workers received 25 to 62 frames per window and sent 9 to 29. That cluster saturated, and
+coverage was 45% without a fault. Flush times are now fixed offsets from the window's end that grow toward the outputs, so one level's flush
+arrives before the next level's. In a test with six levels and inputs spread over 165 ms, no edge has more than 3 records.
+The price: with a slack under 400 ms, a subscriber with `min_coverage` below 1 gets a result that lacks an *owned* source only
+after half of the slack. A source without an owner counts as reported from the start, and delays no such result.
+
+**Classifiers.** The root's worker also had all five, and took 12 ms in one wake-up before the root's record left. Most of it was compression
+of their inputs for the standbys, with the previous message as a dictionary. Flushes no longer repeat source means often, so that was replaced:
+
+| 13,900 source means, 222 KB | Bytes, noise; small integers | Compress, µs | Expand, µs |
+|---|---|---|---|
+| Zstandard 3 with a dictionary | 131,751; 70,528 | 1,909 | 200 |
+| Zstandard 1 | 128,776; 63,923 | 441 | 162 |
+| **Zstandard 1 by byte column** | 88,420; 37,782 | 177 | 91 |
+
+The other operators also yield one iteration of the event loop to the tables' records, and encode about 20,000 sources per iteration.
+
+**Users' operators.** In memory, with a standby and a trivial method, a leaf of 15 sources takes about 0.55 ms per window in all. Over half is the replica
+and its runner, and a quarter the decoding of its input, which happens three times. Locating raw readings by row index gained nothing measurable.
+
+**Activation** takes 0.9 ms for one of 1,200 workers and 2.5 ms for one of 60, with warm caches. It was 1.0 and 3.2 before the compiler iterated over groups
+instead of operators. A third is `fuse_operators`, which every worker runs on the whole graph. A local version would be a second implementation that must
+agree with the first, for a gain of 0.3 ms; it is not built. Fewer, fuller workers are not built either: a worker may exceed its declared share by only one operator.
+
+**Long deadlines.** A state was first counted at its largest size. The root's is 640 KB, so by calculation an hour of 1 s windows passed the limit, and the eviction
+of the *latest* windows would have lost every new one. A state now counts by what has been written, and the windows furthest from the present go first.
+`compute_replay_delay` paces the recomputation of old windows, because a consumer receives the sum of its inputs' rates.
+
+**Draining.** A draining table runs whole, which costs microseconds. Only the other operators are limited by capacity. Each epoch holds its own copy of the
+source means, which the old path shared.
+
+**The simulator** with `--fast` found only that a producer keeps reporting to an undeployed pipeline. The switch changed every seed's events, and so found
+[W140](bugs/W140-restore-reinstates-owners.md).
+
+## The cores before the switch
+
+These benchmarks are deleted; commit 88dc907 has them. `benchmarks.main_job.array_data_plane` ran the fast workload's aggregates on 60 workers and 4 producers, and
+checked every result. All processes shared **3 cores** of a 32-core VM at a load average of 20 to 70. So latency is mostly
 the wait for a core, and CPU times vary by about 20% between runs. The socket runs use `TcpNetwork` with its handshake,
 but have no placers, heartbeats or alternate routes. The old path's runs have all three.
 
@@ -107,21 +158,8 @@ user-defined leaves. Shuffled input remains slow: it takes a binary search and a
 
 ### The classifier
 
-`python -m benchmarks.main_job.array_data_plane.classifier_costs`, for 13,900 sources, in µs per window. At a load average
-of 38 the total is about three times the 1.8 ms that was measured earlier, so read it as shares.
-
-| Step | Committed at once | Committed 2 windows later, as at 100/250 ms |
-|---|---|---|
-| Unite the inputs, compute their key, encode them | 348 | 318 |
-| Decode, once to evaluate and once to commit | 1,210 | 1,091 |
-| Evaluate | 1,421 | 2,792 |
-| Commit | 1,926 | 1,760 |
-
-The time is in the classifier, not in the hand-off. With a deadline above the window it builds `ScoredWindow` three times
-for each window: to score it, to learn it on the lookahead branch, and to learn it again at the commit. In a profile those
-take about 45% of the classifier's time, and looking up each source's row (`_find_rows`, 4 times per window) about 24%. The
-inputs' sources rarely change, so the order can be cached, and a commit can adopt a branch that is not stale. Both are built:
-see [classifier.md](classifier.md#one-score-for-each-window).
+For 13,900 sources, the hand-off took 348 µs and decoding 1,210, against 3,350 in the classifier, which scored each window up to three times.
+[classifier.md](classifier.md) has the change. Decoding now sorts only inputs that are out of order.
 
 ## Decisions
 
@@ -144,16 +182,13 @@ about 305 frames at 60 workers, and 2,300 at 1,200.
 `cut_off` if it has an owner, and `silent` otherwise. An unowned source is never final, because its claim may be in flight.
 So a source that has never sent still delays a result with `min_coverage=1` until the release.
 
-**Cumulative acknowledgements need no field.** A link is ordered, so the existing request confirms all earlier frames. The
-price is that a cut link can go unnoticed for `acknowledgement_interval`, 225 ms in the fast workload.
-
 **A worker clamps the moments that it emits.** Otherwise one sender's huge values would overflow in an honest worker, whose
 receiver would then refuse a frame that carries other pipelines too.
 
 **Overload.** A due frame is dropped before its kernel, and a producer emits no due window. Workers know no source values,
 so they rank by epoch and deadline; a producer sends its most valuable frame first. The first saturated run left the
-subscriber 16 s behind, probably from decoding superseded incomplete records. With `LatestFrames`, and flush delays that keep
-doubling after the release, the slowest 1% took 238 ms. Coverage under saturation stays poor, because nothing sheds frames.
+subscriber 16 s behind, probably from decoding superseded incomplete records, which `LatestFrames` now skips. A late worker reads its backlog in one
+iteration, at about 12 µs a frame, and emits once. Ranking a worker's outputs by value is not built; its other operators yield to its tables.
 
 ## What `WindowSchedule` replaces
 
@@ -164,62 +199,14 @@ The slack is the time until the release, less `hop_count + 1` one-way trips. The
 | `release_delay` | 900 | 225 | 90 | `CompiledGraph.get_release_time`, with the same value |
 | `get_report_time` | 420 | 83 | 15 | `SILENCE_SHARE`, the leaves' half deadline, `MAX_SILENCE_DELAY_SHARE`, the producer's `MAINTENANCE_INTERVAL` for expiry |
 | `short_wait` | 100 | 41 | 8 | `DEFAULT_ALLOWED_LATENESS_MS`, `HEARTBEAT_INTERVAL`, `Epoch.report_interval`'s minimum, `FORWARDING_DELAY_SHARE`, `FAILURE_NOTICE_SHARE`, `KEEPALIVE_INTERVAL` |
-| `compute_flush_delay`, at first | 50 | 21 | 4 | `MAX_EMIT_INTERVAL`, `DEADLINE_SHARE_FOR_WAITING`, `ACTIVATION_SHARE_FOR_WAITING`, `DRAINING_DELAY_SHARE` |
+| `list_flush_offsets`: a leaf's first; an output's last | 70; 848 | 102; 207 | 27; 79 | `MAX_EMIT_INTERVAL`, `DEADLINE_SHARE_FOR_WAITING`, `ACTIVATION_SHARE_FOR_WAITING`, `DRAINING_DELAY_SHARE` |
 | `batching_delay` | 10 | 4 | 1 | `SEAL_INTERVAL`, `FUTURE_CHECK_INTERVAL`, `CLAIM_INTERVAL`, the router's `RETRY_INTERVAL` |
-| `acknowledgement_interval` | 500 | 225 | 90 | A request after each transmission |
-| `acknowledgement_timeout` | 120 | 61 | 40 | `INITIAL_ROUND_TRIP`, `MIN_DETOUR_ROUND_TRIP`, `REPAIR_SHARE`, `LATE_DELIVERY_DELAY`, the probe timeout |
 | `drain_period` | 2,000 | 350 | 120 | `ACTIVATION_PERIOD`, and the subscription's expiry of publishers |
 
-All are in ms. Only the flush delay and the acknowledgement interval have run on sockets, and none with a network delay.
+All are in ms. The replicas' keepalive, takeover, forwarding delay and failure notice are shares of `short_wait` and of the slack.
 
-## Steps to switch it on
+## Later features
 
-**Transport**
-
-1. Export `RowFrame` and `RecordFrame`. Permit `RowFrame` wherever `Batch` is, with the same check of `owner`. Permit
-   `RecordFrame` wherever `Partials` is, and add it to `SELF_IDENTIFYING_MESSAGES`. Raise `PROTOCOL_VERSION`.
-2. Give each peer of `Endpoint` a `SendLog`, and start an alternate route at its `timeout_time`. An envelope is not ordered
-   with the direct link, so a change of route calls `restart_link`. Pass the longest `round_trip` to `set_round_trip`.
-3. Compress a `RecordFrame`'s source means and large `RowFrame`s on remote links, or measure that it is needless. Split a
-   `RecordFrame` above `MAX_FRAME_BYTES`.
-
-**Worker**
-
-4. In `Dataflow`, pass epochs to `activate_epochs` (with `slot=None` after `check_capacity` refuses), frames to `accept_rows`
-   and `accept_records`, `LeafFenceRequest` to `describe_fences`, and new subscriptions to `resend_output`. Send what
-   `collect_emission` returns; an `OutputDestination` means each subscriber of that output.
-   Carry over that a `redundant` sender's only recorded owner ends no wait (`SourceOwners._get_replicas`).
-5. Keep `Computation` only for operators that are not tabular, and feed it each `HostInput`. Its inputs are never fused.
-   Delete its leaves, `readings.py`, `rows.py`, `fusion.py`, `owners.py`, `aggregate.summarize_leaves` and `Batch`.
-6. Load the kernels with `load_from_cache` before a worker registers, and in the testbed's fork server. Compile a cold cache
-   in a child process, as the placer does.
-7. Not carried over: `limit_draining` (a draining table runs whole), `WindowPacer` for the replay of long deadlines, and the
-   worker's metrics. Add them, or measure that the kernels make them needless.
-
-**Producer**
-
-8. In `ProducerCore`, replace `WindowSealer` with `StreamReducer`, and `Router` and `OutputGate` with `TableRouter`. Call
-   `seal_by_event_time` after `batching_delay` while `has_queued_sources`, and `report_unsealed` at each report time.
-   A fence is `apply_fence` with `discard_rows`; a lost source is `restart_observation` with `discard_rows`.
-9. Build `SendReport` and the counters from the outcomes. Map a removed source's UNKNOWN to REMOVED with its gap, pass
-   NOT_OWNER readings as source −1, and keep the hint about timestamp units.
-10. Port what the reducer lacks, with the tests in `tests/client/producer`:
-    - `RefusalTable`: a window with refused `future` readings is incomplete, and so is one with only invalid values.
-    - The jump rule of `kernels.py`. The reducer's simpler one needs a declared rate.
-    - Updates that change metrics or completeness: `reorder_metrics`, `inherit_readings`, `update_flags`.
-    - `record_observation` and `seal_until` for a shard's second owner, and the hold until a `LeafFenceReply`.
-    - Forgetting timestamps after `REORDER_LIMIT_NS`. Without it, a long window of irregular readings reaches the limit.
-    - `DeliveryCheck` for `flush`, from `SendLog.is_confirmed` after an urgent request.
-11. Load the kernels when a producer opens. Delete `sealer.py`, `reading_log.py`, `kernels.py`, `router.py`, `retention.py`,
-    `gate.py` and `transport/batches.py`.
-
-**Subscriber and model**
-
-12. Collect `RecordFrame`s in `LatestFrames`, decode them in `advance` with one `RecordDecoder` per placement, and pass the
-    partials to `Subscription.accept_partial`. Check each frame's sender before `add_frame`. Pass the latest `Ownership`.
-13. Lower the minimum of `Milliseconds` to 20, replace the constants above, and move `CompiledGraph`'s time methods to the
-    schedule. Give the simulator CPU costs and short deadlines. Document the missing reasons as derived above.
-
-**Later features.** Two epochs of one commit already run from the same rows, and a shared leaf gets them once. Each still
+Two epochs of one commit already run from the same rows, and a shared leaf gets them once. Each still
 computes and sends its own records; sharing needs a record that names both placements. A held source needs a row flag and an
 entry kind, and both have free values. A mergeable analytic needs a further section of a record, beside the source means.

@@ -138,6 +138,7 @@ async def test_prometheus_alerts_on_an_outage_and_answers_every_grafana_query(tm
             "grid",
         }
         await wait_for_series("ridethrough_worker_operators == 4 and ridethrough_worker_load == 40")
+        await wait_for_series("ridethrough_worker_due_frames_total + ridethrough_worker_evicted_windows_total")
         await wait_for_series("count(sum by (instance) (ridethrough_cluster_capacity) == 80) == 3")
         for query in list_grafana_queries():
             await wait_for_series(query)

@@ -132,6 +132,8 @@ def test_restored_placers_answer_no_status_with_the_backups_epoch():
         head = cluster.monitor.head
         assert head.placement.number == number + 1 and None in answered and min(answered - {None}) > number
         assert set(map(fetch_status_epoch, cores)) == {head.number}
+        [restored] = (epoch for epoch in cluster.monitor.epochs.values() if epoch.number == number + 1)
+        assert not restored.find_ownership(workload.MAIN_PIPELINE).groups  # the backup's owners may be outdated
 
     run_script(restore_backup)
 

@@ -22,7 +22,7 @@ class WorkerCore:
         self.count_bytes: Callable[[], int] = int  # sent and received so far; set by the driver
         self.operators = OperatorHost(identity.incarnation, network, launcher)
         self._dataflow = Dataflow(identity.incarnation, network, self.operators)
-        self.endpoint = self._dataflow.endpoint
+        self.endpoint, self.tables = self._dataflow.endpoint, self._dataflow.tables
         self.control = ControlPlane(identity, placer_addresses, network, self._activate_epoch, lambda: self.is_idle)
         self.feed = self.control.feed
         # A wake-up has cold CPU caches, so each call costs microseconds. It skips the components that are not due.

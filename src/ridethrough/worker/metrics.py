@@ -9,11 +9,18 @@ from prometheus_client import Metric
 
 from ridethrough.model.config import Role
 from ridethrough.model.epoch import EpochRecord
-from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.http import require_role, serve_http
 from ridethrough.transport.keychain import Keychain
-from ridethrough.transport.metrics import ProcessMetrics, create_gauge, create_metrics_response, encode_metrics
+from ridethrough.transport.metrics import (
+    ProcessMetrics,
+    create_family,
+    create_gauge,
+    create_metrics_response,
+    encode_metrics,
+)
+from ridethrough.worker.core import WorkerCore
 from ridethrough.worker.dataflow.assignment import compute_capacity_share
+from ridethrough.worker.dataflow.tables.core import TableDataflow
 
 LOOP_SAMPLE_INTERVAL = 0.25
 
@@ -34,14 +41,22 @@ def collect_worker_metrics(record: EpochRecord | None, incarnation: int) -> list
     ]
 
 
+def collect_overload_metrics(tables: TableDataflow) -> list[Metric]:
+    counters = {
+        "worker_due_frames_total": ("Frames dropped because their window was not open", tables.due_frame_count),
+        "worker_evicted_windows_total": ("Windows dropped above the memory limit", tables.evicted_window_count),
+    }
+    return [create_family(name, description, (), {(): value}) for name, (description, value) in counters.items()]
+
+
 @contextlib.asynccontextmanager
-async def serve_metrics(keychain: Keychain, address: str, feed: EpochFeed) -> AsyncIterator[int]:
+async def serve_metrics(keychain: Keychain, address: str, core: WorkerCore) -> AsyncIterator[int]:
     """Serve `/metrics` on `address` to readers, and yield the port."""
     config, incarnation, process_metrics = keychain.get_config(), keychain.incarnation, ProcessMetrics()
 
     async def get_metrics(request: web.Request) -> web.Response:
-        families = [*collect_worker_metrics(feed.record, incarnation), *process_metrics.collect_families()]
-        return create_metrics_response(encode_metrics(families))
+        families = [*collect_worker_metrics(core.feed.record, incarnation), *collect_overload_metrics(core.tables)]
+        return create_metrics_response(encode_metrics([*families, *process_metrics.collect_families()]))
 
     application = web.Application()
     application.router.add_get("/metrics", require_role(config, Role.READER, get_metrics))

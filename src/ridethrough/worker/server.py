@@ -59,7 +59,7 @@ def run_worker(config: WorkerConfig) -> None:
         logger.info("started", extra={"address": identity.address, "incarnation": identity.incarnation})
         async with contextlib.AsyncExitStack() as stack:
             if config.metrics_listen is not None:
-                server = serve_metrics(network.keychain, config.metrics_listen, core.feed)
+                server = serve_metrics(network.keychain, config.metrics_listen, core)
                 logger.info("serving metrics", extra={"port": await stack.enter_async_context(server)})
             await wait_for_shutdown(shutdown, network.failure)
         deadline = time.monotonic() + MAX_HANDOVER_TIMEOUT

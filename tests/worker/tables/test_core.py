@@ -255,6 +255,7 @@ def replace_word(data, index, value):
         lambda frame: {"entries": np.array([wire.SILENT << 56 | 5 << 32]).tobytes()},
         lambda frame: {"entries": np.array([wire.COVERED << 56 | 1 << 32]).tobytes()},
         lambda frame: {"raw": bytes(16)},
+        lambda frame: {"rows": replace_word(frame.rows, 7, 1 | wire.ROW_HAS_RAW), "raw": np.full(2, np.nan).tobytes()},
     ],
 )
 def test_a_malformed_row_frame_is_refused_whole(change):

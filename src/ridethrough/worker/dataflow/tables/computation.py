@@ -131,6 +131,8 @@ class Computation:
     def merge_rows(self, part: PipelinePart, owner_masks: IntArray, frame: RowFrame, frame_number: int) -> int:
         """Like `merge_records`, return the highest CHANGE that the frame has caused."""
         table = self.runner.table
+        if frame.raw and not np.isfinite(_read_words(frame.raw).view(np.float64)).all():
+            raise ProtocolError(f"the rows of window {frame.window} have a raw reading that is not finite")
         change = kernels.merge_rows(
             table.nodes,
             table.edges,
