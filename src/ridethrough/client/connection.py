@@ -41,6 +41,7 @@ class Client:
         self._probe: ReachabilityProbe | None = None
         self._placer_addresses = [placer.address for placer in config.placers]
         self._placers, self._placers_epoch = PlacerSet(), 0  # the latest that any follower has learned
+        self._records: WeakValueDictionary[bytes, EpochRecord] = WeakValueDictionary()  # by digest
         self._drivers: WeakSet[ClientDriver] = WeakSet()
         self._subscribers: WeakValueDictionary[str, Subscriber] = WeakValueDictionary()  # by pipeline
 
@@ -163,7 +164,7 @@ class Client:
         driver = ClientDriver(network, node, follower)
         self._drivers.add(driver)
         follower.adopt_placers(self._placers)
-        follower.on_epoch = self._record_placers
+        follower.on_epoch, follower.feed.shared_records = self._record_placers, self._records
         return driver
 
     def _record_placers(self, epoch: Epoch) -> None:

@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import MutableMapping
 
 from msgspec.structs import replace
 
@@ -34,6 +35,8 @@ class EpochFeed:
         self._defers_updates = defers_updates
         self.record: EpochRecord | None = None
         self.number = 0
+        # By digest. The feeds of one client share it, so that it decodes each epoch once. They must have no watchers.
+        self.shared_records: MutableMapping[bytes, EpochRecord] | None = None
         self._delta: EpochUpdate | None = None
         self._delta_base_number = 0
         self._signature = b""
@@ -49,6 +52,9 @@ class EpochFeed:
             if current is not None and update.epoch == self.number and update.digest != current.digest:
                 logger.error("refused a second epoch with the same number", extra={"epoch": update.epoch})
             return None
+        if self.shared_records is not None and (shared := self.shared_records.get(update.digest)) is not None:
+            self.record, self.number = shared, shared.epoch.number
+            return shared
         base = b""
         if update.base_digest:
             if current is None or current.digest != update.base_digest:
@@ -65,6 +71,8 @@ class EpochFeed:
             link.send(Watch(0))
             return None
         self._adopt_record(record, update)
+        if self.shared_records is not None:
+            self.shared_records[record.digest] = record
         return record
 
     def publish_record(self, record: EpochRecord) -> bool:

@@ -56,6 +56,7 @@ def _derive_incarnation(public_key: bytes) -> int:
 
 
 @lru_cache(maxsize=256)  # an epoch arrives from several relays, and a certificate with every proof
+@lru_cache(maxsize=16)  # a client gets each epoch from several relays for each of its pipelines
 def _is_signed(public_key: bytes, signature: bytes, statement: tuple[object, ...]) -> bool:
     try:
         Ed25519PublicKey.from_public_bytes(public_key).verify(signature, ENCODER.encode(statement))
