@@ -51,3 +51,12 @@ def test_a_watcher_that_skipped_an_epoch_receives_no_graph_again(records):
     assert EpochFeed().receive_update(link, update) is None
     downstream.handle_watch(link, link.messages.pop())
     assert EpochFeed().receive_update(link, link.messages.pop()).data == latest.data
+
+
+def test_feeds_that_share_their_records_decode_an_epoch_once_and_still_apply_deltas(records):
+    first, second, link = EpochFeed(), EpochFeed(), RecordingLink()
+    first.shared_records = second.shared_records = {}
+    snapshot = encode_update(records[0], None)
+    assert first.receive_update(link, snapshot) is second.receive_update(link, snapshot) is not None
+    assert second.receive_update(link, encode_update(records[1], records[0])).data == records[1].data
+    assert second.receive_update(link, snapshot) is None and not link.messages

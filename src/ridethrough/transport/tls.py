@@ -1,5 +1,6 @@
 """TLS contexts, and the rule that plaintext stays on loopback."""
 
+import contextlib
 import ipaddress
 import ssl
 from datetime import datetime
@@ -78,3 +79,16 @@ def create_server_context(config: ClientConfig, host: str) -> ssl.SSLContext | N
     except OSError as error:
         raise InvalidInputError(f"tls.certificate_file {config.tls.certificate_file}: {error}") from None
     return context
+
+
+def initialize_libraries(config: ClientConfig) -> None:
+    """Load what TLS needs on first use, about 8 MB, so that the processes that the caller forks share it."""
+    if config.tls is not None and config.tls.certificate_file is not None:
+        read_certificate_expiry(config.tls.ca_file, config.tls.certificate_file)
+        buffers = ssl.MemoryBIO(), ssl.MemoryBIO()
+        client_context, server_context = create_client_context(config), create_server_context(config, "localhost")
+        assert client_context is not None and server_context is not None
+        client = client_context.wrap_bio(*buffers, server_hostname="localhost")
+        for session in (client, server_context.wrap_bio(buffers[1], buffers[0], server_side=True), client):
+            with contextlib.suppress(ssl.SSLError):  # the certificate need not name this host
+                session.do_handshake()

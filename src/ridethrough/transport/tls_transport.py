@@ -1,6 +1,6 @@
 """Joins an `ssl.SSLObject` to a plain transport, for the links of the frame protocol.
 
-The event loop's own TLS transport allocates 256 KiB for each connection and again for each read, and ends every read
+The event loop's own TLS transport reserves 256 KiB for each connection and again for each read, and ends every read
 with an exception. A worker has dozens of links that carry one small record at a time. See journal/delivery.md.
 """
 

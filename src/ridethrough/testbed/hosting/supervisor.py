@@ -26,6 +26,7 @@ from ridethrough.testbed.hosting.nodes import NodeRunner
 from ridethrough.testbed.hosting.processes import ProcessTable
 from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
 from ridethrough.transport.keychain import Keychain
+from ridethrough.transport.tls import initialize_libraries
 from ridethrough.worker.dataflow.tables.kernel_loading import load_kernels
 
 _REAP_INTERVAL = 0.2
@@ -53,6 +54,7 @@ class Supervisor:
     def start_nodes(self) -> None:
         # The first signature initializes 1.3 MB of OpenSSL's tables, which the children then share.
         Keychain(self._runner.config.worker_template).sign_payload("", b"")
+        initialize_libraries(self._runner.config.worker_template)
         load_kernels()
         gc.collect()
         gc.freeze()  # A collection in a child would otherwise copy every page that holds an object header.
