@@ -184,12 +184,13 @@ class PipelineInput:
     def _update_schema(self) -> None:
         schema, view, names = self._schema, self.producer.view, self.producer.source_names
         was_required = self.required_metrics
-        schema.update_names(names, view.graph.metrics, set(names).difference(view.catalog.source_names))
+        catalog_indices = self.producer.catalog_indices
+        schema.update_names(names, view.graph.metrics, {names[index] for index in np.flatnonzero(catalog_indices < 0)})
         schema.angle_metrics = view.graph.angle_metrics
         if len(schema.is_shed):
             schema.is_shed = np.pad(schema.is_shed, (0, len(names) - len(schema.is_shed)))
         self.streams.extend_sources(len(names))
-        sources = resolve_names(schema.sources, view.catalog.source_names)[0]
+        sources = np.argsort(catalog_indices, kind="stable")[-len(view.catalog.source_names) :]
         metrics = resolve_names(schema.metrics, view.graph.metrics)[0]
         self.source_values = np.zeros(len(names))
         self.source_values[sources] = view.catalog.source_values / view.catalog.source_values.sum()

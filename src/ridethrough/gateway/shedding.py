@@ -15,6 +15,7 @@ logger = logging.getLogger(__name__)
 
 _HALF_LIFE_S = 1.0  # of the reading counts, which therefore hold the readings of about 1.5 s
 _ALL_STREAMS = 2**31
+_RANKING_LIFETIME_S_PER_SOURCE = 1e-5  # so that ranking takes under 3% of the time, although new sources appear
 _SOURCE_WINDOW_COST = 3  # sealing and sending one, in readings
 
 
@@ -29,7 +30,9 @@ class Shedder:
         self._ranking: SourceRanking | None = None
         self._ranked_columns: tuple[NDArray[Any], ...] = ()
         self._stream_count = _ALL_STREAMS
-        self._count_age_s = self._catch_up_s = 0.0
+        self._ranked_rows = NO_INDICES
+        self._ranked_layout: list[tuple[PipelineInput, int]] = []  # with the versions of their schemas
+        self._count_age_s = self._catch_up_s = self._ranking_lifetime_s = 0.0
         self._rates: dict[PipelineInput, IntArray] = {}  # frozen during an overload: noise would reorder the sources
 
     def apply_budget(
@@ -40,6 +43,7 @@ class Shedder:
         `capacity` decides how many streams are read, so that a passing backlog sheds only sources.
         """
         self._catch_up_s -= elapsed_s
+        self._ranking_lifetime_s -= elapsed_s
         self._rates = {item: self._update_rates(item) for item in pipelines if min(budget, self._budget) < 1}
         if budget != self._budget and pipelines:
             self._select_sources(pipelines, budget, capacity or budget)
@@ -65,28 +69,35 @@ class Shedder:
         return np.where(rates, rates, counts)
 
     def _select_sources(self, pipelines: Sequence[PipelineInput], budget: float, capacity: float) -> None:
-        groups, fixed_costs = zip(*(pipeline.streams.group_sources() for pipeline in pipelines), strict=True)
-        stream_offsets = compute_offsets(np.array(list(map(len, fixed_costs))))
-        source_counts, streams = np.array(list(map(len, groups))), np.concatenate(groups)
-        rows = (streams >= 0).nonzero()[0]
-        is_shed, self.admitted_share = np.zeros(len(streams), np.bool_), 1.0
-        if budget < 1 and len(rows):
-            columns: tuple[NDArray[Any], NDArray[Any], NDArray[Any]] = (
-                np.concatenate([pipeline.source_values for pipeline in pipelines])[rows],
-                np.concatenate([self._rates[pipeline] + _compute_source_cost(pipeline) for pipeline in pipelines])[
-                    rows
-                ],
-                (streams + stream_offsets[:-1].repeat(source_counts))[rows],
-            )
-            if self._ranking is None or not all(map(np.array_equal, columns, self._ranked_columns)):
-                self._ranking, self._ranked_columns = SourceRanking(*columns, np.concatenate(fixed_costs)), columns
+        source_counts = np.array([len(pipeline.source_values) for pipeline in pipelines])
+        is_shed, self.admitted_share = np.zeros(source_counts.sum(), np.bool_), 1.0
+        layout = [(pipeline, pipeline.get_schema().version) for pipeline in pipelines]
+        if budget < 1 and (layout != self._ranked_layout or self._ranking_lifetime_s <= 0):
+            self._ranked_layout, self._ranking_lifetime_s = layout, len(is_shed) * _RANKING_LIFETIME_S_PER_SOURCE
+            self._rank_sources(pipelines, source_counts)
+        if budget < 1 and self._ranking is not None:
             stream_count = self._ranking.select_stream_count(capacity, self._stream_count)
             if stream_count > self._stream_count or self._catch_up_s <= 0:
                 self._stream_count = stream_count
             is_admitted, self.admitted_share = self._ranking.select_sources(budget, self._stream_count)
-            is_shed[rows] = ~is_admitted
+            is_shed[self._ranked_rows] = ~is_admitted
         else:
-            self._stream_count = _ALL_STREAMS
+            self._stream_count, self._ranking, self._ranked_layout = _ALL_STREAMS, None, []
         for pipeline, part in zip(pipelines, np.split(is_shed, source_counts.cumsum()[:-1]), strict=True):
-            if pipeline.set_shed_sources(part):  # the backlog lowers the throughput for a while
-                self._catch_up_s = CATCH_UP_S
+            # A source that another gateway has taken over since the ranking has no stream here.
+            if pipeline.set_shed_sources(part & (pipeline.streams.source_streams >= 0)):
+                self._catch_up_s = CATCH_UP_S  # the stream's backlog lowers the throughput for a while
+
+    def _rank_sources(self, pipelines: Sequence[PipelineInput], source_counts: IntArray) -> None:
+        groups, fixed_costs = zip(*(pipeline.streams.group_sources() for pipeline in pipelines), strict=True)
+        stream_offsets = compute_offsets(np.array(list(map(len, fixed_costs))))
+        streams = np.concatenate(groups)
+        rows = self._ranked_rows = (streams >= 0).nonzero()[0]
+        columns: tuple[NDArray[Any], NDArray[Any], NDArray[Any]] = (
+            np.concatenate([pipeline.source_values for pipeline in pipelines])[rows],
+            np.concatenate([self._rates[pipeline] + _compute_source_cost(pipeline) for pipeline in pipelines])[rows],
+            (streams + stream_offsets[:-1].repeat(source_counts))[rows],
+        )
+        if self._ranking is None or not all(map(np.array_equal, columns, self._ranked_columns)):
+            self._ranking = SourceRanking(*columns, np.concatenate(fixed_costs)) if len(rows) else None
+            self._ranked_columns = columns

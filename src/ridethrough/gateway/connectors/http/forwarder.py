@@ -67,13 +67,18 @@ class PipelineForwarder:
 
     def update_map(self, now: Instant) -> None:
         """Follow the producer's view. Every entry point calls this first."""
-        is_current = self._producer.view is self.map.view and self._replaced_owners == self.map.unreachable
-        if not is_current or self._producer.core.format_version != self._format_version:
-            if self._producer.core.format_version != self._format_version:
-                self._format_version = self._producer.core.format_version
-                self.primary.restart_sessions()
-            previous, self.map = self.map, self._producer.create_map(self._replaced_owners)
-            self._adopt_map(previous, now)
+        producer, shard_map = self._producer, self.map
+        if producer.core.format_version != self._format_version:
+            self._format_version = producer.core.format_version
+            self.primary.restart_sessions()
+        elif self._replaced_owners == shard_map.unreachable:
+            if producer.view is shard_map.view:
+                return
+            if shard_map.adopt_view(producer.view, producer.input):
+                self.backup.synced_epochs[shard_map.is_primary] = shard_map.epoch_number
+                return
+        self.map = producer.create_map(self._replaced_owners)
+        self._adopt_map(shard_map, now)
 
     def may_accept(self, now: float) -> bool:
         """Whether the lease holds for the shards of `map`, which may be of an earlier epoch than the lease."""

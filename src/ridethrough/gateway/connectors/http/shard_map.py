@@ -33,6 +33,13 @@ def list_shards(ownership: Ownership, input: InputKey) -> tuple[Shard, ...]:
     return tuple(Shard(group.sources, group.owners, 0, join_epochs=(0,)) for group in groups)
 
 
+def _describe_routing(view: PipelineView, input: InputKey) -> object:
+    """Return everything in `view` that the arrays of a `ShardMap` depend on."""
+    epoch, ownership = view.record.epoch, view.record.epoch.find_ownership(view.deployment.name)
+    owned = [group.sources for group in ownership.groups if group.owners]
+    return view.graph.schema_digest, list_shards(ownership, input), owned, [item.incarnation for item in epoch.gateways]
+
+
 class ShardMap:
     """Arrays are by the producer's own source index. A label array has a last entry for the index -1."""
 
@@ -77,6 +84,12 @@ class ShardMap:
         self.is_forwarded = (catalog_indices >= 0) & is_member  # no other input owns the source
         for group in ownership.groups if is_member else ():
             self.is_forwarded[self.convert_to_own(group.sources)] = not group.owners
+
+    def adopt_view(self, view: PipelineView, input: InputKey) -> bool:
+        """Return False if `view` needs another map. Most epochs do not, and a map takes 0.2 s for a million sources."""
+        if is_equal := _describe_routing(view, input) == _describe_routing(self.view, input):
+            self.view, self.epoch_number = view, view.record.epoch.number
+        return is_equal
 
     def convert_to_own(self, sources: BitMap) -> IntArray:
         if sources and sources.max() >= len(self._own_indices):
