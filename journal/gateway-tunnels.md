@@ -26,6 +26,8 @@ A gateway's file may list only its clients' tokens, so the placers' grants decid
 
 - **A refusal can be false.** A forward timed out after the owner had applied it. The gateway then tried to claim the source, and answered
   `not_owner`, although the reading counted (ownership seed 30). A repeated part that is refused now makes the answer 504.
+- **The order of the hubs matters.** In a partition between two domains, two of the three hubs are on one side. Trying them in turn took 0.72 s, and the
+  senders then needed 1.2 s to catch up (seed 59). The hub that shares no domain with either gateway now comes first.
 - A wait for a claim woke the producer at every attempt, which never let virtual time advance.
 
 Afterwards, ownership seeds 0 to 69 passed with two such gateways. Seeds 59, 261 and 301 pass too, but other changes move a seed's random draws, so

@@ -1,9 +1,12 @@
 """Two tunnel tables, with this test as their hub."""
 
+from itertools import permutations
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
-from ridethrough.gateway.connectors.http.tunnels import TunnelTable
+from ridethrough.gateway.connectors.http.tunnels import TunnelTable, order_hubs
 from ridethrough.model.config import Role
 from ridethrough.transport.messages import Envelope, ForwardReply
 from ridethrough.transport.node import Instant
@@ -35,7 +38,7 @@ class End:
 
 
 def send_messages(opener, count, receiver=2):
-    tunnel = opener.table.open_tunnel(receiver, 0, NOW)
+    tunnel = opener.table.open_tunnel(receiver, ["hub:1"], NOW)
     for sequence in range(count):
         tunnel.send(ForwardReply(sequence, "grid"))
     return tunnel, opener.take_envelopes()
@@ -59,11 +62,20 @@ def test_a_lost_or_repeated_segment_closes_both_ends(order, expected):
     assert (acceptor.received, opener.closed, len(acceptor.closed)) == (expected, [tunnel], bool(expected))
 
 
+@pytest.mark.parametrize("owners", permutations((1, 2, 3), 2))
+def test_the_first_hub_is_outside_the_domains_of_both_gateways(owners):
+    gateways = [SimpleNamespace(cluster=f"c{index}", incarnation=index + 1) for index in range(3)]
+    names = tuple(f"c{index}" for index in range(6))
+    epoch = SimpleNamespace(gateways=gateways, cluster_names=names, cluster_domains=((0,), (1,), (2,)) * 2)
+    [other] = {1, 2, 3}.difference(owners)
+    assert order_hubs(epoch, {"hub1": 3, "hub2": 4, "hub3": 5}, owners)[0] == f"hub{other}"
+
+
 def test_the_loss_of_the_hub_closes_its_tunnels():
     opener = End(1)
     tunnel, _ = send_messages(opener, 1)
     opener.table.handle_close(opener.hub_link, NOW)
-    assert (opener.closed, opener.table.open_tunnel(2, 1, NOW)) == ([tunnel], None)
+    assert (opener.closed, opener.table.open_tunnel(2, ["hub:1"], NOW)) == ([tunnel], None)
 
 
 @pytest.mark.parametrize("cause", ["reader", "worker", "other_receiver", "changed_payload"])

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ridethrough.gateway.connectors.http.tunnels import HUB_COUNT, TunnelTable, select_hubs
+from ridethrough.gateway.connectors.http.tunnels import HUB_COUNT, TunnelTable, order_hubs, select_hubs
 from ridethrough.gateway.membership import LEASE, Membership
 from ridethrough.model.config import Role
 from ridethrough.model.epoch import EpochRecord
@@ -32,7 +32,7 @@ class _Peer:
     direct_probe_time: float = math.inf
     tunnel_probe_time: float = math.inf
     tunnel: Link | None = None
-    attempt_count: int = 0  # of tunnels that got no answer
+    attempt_count: int = 0  # of tunnels that got no answer, since the direct link last did
     is_tunneled: bool = False
     vote_count: int = 0  # consecutive answers on the route that is not in use
 
@@ -49,6 +49,7 @@ class PeerLinks:
         self._record: EpochRecord | None = None
         self._was_member = False
         self._peers: dict[int, _Peer] = {}  # by incarnation
+        self._hubs: dict[str, int] = {}
         self._probing_links: dict[Link, None] = {}
         self._probe_interval = MAX_SHORT_WAIT
         self._next_probe_time = self._next_report_time = self._isolation_time = self._time = -math.inf
@@ -77,7 +78,7 @@ class PeerLinks:
             if is_tunnel := link is peer.tunnel:
                 peer.tunnel_probe_time = math.inf
             else:
-                peer.direct_probe_time = math.inf
+                peer.direct_probe_time, peer.attempt_count = math.inf, 0
             peer.probe_time = math.inf
             self.unreachable.discard(owner)
             self._select_route(owner, peer, is_tunnel)
@@ -146,8 +147,10 @@ class PeerLinks:
         if peer.tunnel_probe_time + TUNNEL_TIMEOUT * (1 + peer.is_tunneled) < now.monotonic:
             peer.attempt_count += 1
             self._close_tunnel(owner, peer)
-        if is_silent and peer.tunnel is None:
-            peer.tunnel = self.tunnels.open_tunnel(owner, peer.attempt_count, now)
+        if is_silent and peer.tunnel is None and self._record is not None:
+            hubs = order_hubs(self._record.epoch, self._hubs, (self._membership.owner, owner))
+            start = peer.attempt_count % max(len(hubs), 1)
+            peer.tunnel = self.tunnels.open_tunnel(owner, hubs[start:] + hubs[:start], now)
         if peer.tunnel is not None:
             peer.tunnel_probe_time = min(peer.tunnel_probe_time, now.monotonic)
             peer.tunnel.send(GatewayProbe())
@@ -185,7 +188,8 @@ class PeerLinks:
             for owner in [owner for owner in self._peers if owner not in owners]:
                 self._remove_peer(owner)
         is_alone = self._membership.is_enabled and not self._peers
-        self.tunnels.set_hubs([] if is_alone else select_hubs(record.epoch), now)
+        self._hubs = {} if is_alone else select_hubs(record.epoch)
+        self.tunnels.set_hubs(list(self._hubs), now)
 
     def _adopt_members(self, record: EpochRecord, now: float) -> None:
         """While no gateway is up, the shards keep owners that the placers take to be down."""

@@ -36,20 +36,32 @@ class _Segment(msgspec.Struct, frozen=True, array_like=True):
 _DECODER = make_decoder(_Segment)
 
 
-def select_hubs(epoch: Epoch) -> list[str]:
-    """Return the addresses of live workers, in clusters that share as few failure domains as possible."""
+def select_hubs(epoch: Epoch) -> dict[str, int]:
+    """Return the addresses and cluster indices of live workers that share as few failure domains as possible."""
     domains = epoch.cluster_domains or ((),) * len(epoch.cluster_names)
     candidates = []
     for cluster in range(len(epoch.cluster_names)):
         slots = epoch.get_cluster_slots(cluster)
         if len(live := epoch.incarnations[slots].nonzero()[0]):
-            candidates.append((set(domains[cluster]), slots.start + int(live[-1])))
-    hubs, used_domains = list[str](), set[int]()
+            candidates.append((set(domains[cluster]), slots.start + int(live[-1]), cluster))
+    hubs, used_domains = dict[str, int](), set[int]()
     while candidates and len(hubs) < HUB_COUNT:
         candidates.remove(best := min(candidates, key=lambda item: len(item[0] & used_domains)))
         used_domains |= best[0]
-        hubs.append(epoch.get_address(best[1]))
+        hubs[epoch.get_address(best[1])] = best[2]
     return hubs
+
+
+def order_hubs(epoch: Epoch, hubs: dict[str, int], owners: tuple[int, int]) -> list[str]:
+    """A hub in a domain of either gateway is probably on one side of the partition between them, so it comes last."""
+    names = {item.cluster for item in epoch.gateways if (item.incarnation or item.last_incarnation) in owners}
+    clusters = {epoch.cluster_names.index(name) for name in names.intersection(epoch.cluster_names)}
+    domains = epoch.cluster_domains or ((),) * len(epoch.cluster_names)
+    used = {domain for cluster in clusters for domain in domains[cluster]}
+    addresses = list(hubs)
+    start = owners[-1] % max(len(addresses), 1)  # spreads the load
+    rotated = addresses[start:] + addresses[:start]
+    return sorted(rotated, key=lambda key: (hubs[key] in clusters) + len(used.intersection(domains[hubs[key]])))
 
 
 @dataclass(eq=False)
@@ -100,12 +112,12 @@ class TunnelTable:
             self._hubs = hubs
             self._pool.set_addresses(hubs, now.monotonic)
 
-    def open_tunnel(self, peer: int, attempt_index: int, now: Instant) -> Tunnel | None:
-        """Each attempt takes another hub. The caller has closed its previous tunnel to `peer`."""
-        if not (links := list(filter(None, map(self._pool.get_link, self._hubs)))):
+    def open_tunnel(self, peer: int, hubs: list[str], now: Instant) -> Tunnel | None:
+        """Take the first of `hubs` that has a link. The caller has closed its previous tunnel to `peer`."""
+        if (link := next(filter(None, map(self._pool.get_link, hubs)), None)) is None:
             return None
         number = int(now.wall * 1000) << 16 | next(self._numbers) % 2**16  # also differs from a predecessor's
-        tunnel = Tunnel(self._signer, links[(peer + attempt_index) % len(links)], peer, number, is_opener=True)
+        tunnel = Tunnel(self._signer, link, peer, number, is_opener=True)
         self._tunnels[peer, True] = tunnel
         return tunnel
 
