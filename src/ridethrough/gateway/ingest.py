@@ -352,8 +352,7 @@ class PipelineInput:
     def record_arrival(self, stream: InputStream, timestamps: IntArray, is_copy: bool = False) -> None:
         """The lag of a copy of an earlier request delays no window, so it is no reason to shed."""
         stream.newest_ns = max(stream.newest_ns, newest_ns := self._find_newest_time(timestamps))
-        # Nor is the backlog of a readmitted or replayed stream.
-        if newest_ns > max(stream.complete_since_ns, stream.replay_end_ns) and not is_copy:
+        if newest_ns > stream.complete_since_ns and not is_copy:  # nor is the backlog of a readmitted stream
             self.record_lag(stream, len(timestamps), newest_ns)
 
     def record_outcomes(self, readings: Readings, outcomes: OutcomeArray, report: IngestReport) -> None:

@@ -31,10 +31,9 @@ class InputStream:
     fixed_cost: float = 0.0  # the share of a reading's cost that remains if its source is shed but its stream is read
     poll_duration_s: float = 0.0  # for which a reading may wait, although each read returns the newest one
     is_shed: bool = False  # the adapter should not read or decode it
-    catch_up_end_ns: int = 0  # after a readmission: until when its lag says nothing about the capacity
+    catch_up_end_ns: int = 0  # after a readmission or a replay: until when its lag says nothing about the capacity
     total_cost: float = 0.0
     newest_ns: int = 0  # among the timestamps that were decoded
-    replay_end_ns: int = 0  # earlier readings are replayed or wait behind a replay, so their age is no backlog
     shed_until_ns: int = 0  # a source's shed readings in this stream can precede this time
 
     def record_messages(self, message_count: int, reading_count: int, costs: InputCosts) -> None:

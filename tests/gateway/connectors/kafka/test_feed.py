@@ -59,10 +59,10 @@ async def test_a_watermark_applies_to_a_source_whose_rows_have_expired(plane, fe
 
 async def test_the_age_of_replayed_readings_is_no_backlog(plane, feed):
     feed.update_streams({0})
-    plane.run_until(2)
+    plane.run_until(3)
     await submit_message(feed, 1000, "ab", 1000)
     feed.pipeline.overload.record_batch.assert_not_called()
-    await submit_message(feed, 1600, "ab", 1000)
+    await submit_message(feed, 2900, "ab", 1000)
     feed.pipeline.overload.record_batch.assert_called_once()
 
 

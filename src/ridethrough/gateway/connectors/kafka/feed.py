@@ -18,6 +18,7 @@ from ridethrough.gateway.formats.readings import Readings, concatenate_readings
 from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput
 from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.overload import CATCH_UP_S
 from ridethrough.gateway.streams import NO_STREAM, InputCosts, InputStream
 from ridethrough.model.arrays import IndexArray
 from ridethrough.model.connectors import KafkaConnector
@@ -33,7 +34,6 @@ logger = logging.getLogger(__name__)
 _UNFILTERED_READING_COUNT = 2_000_000
 _REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
 _SAMPLE_BYTES = 100
-_REPLAY_DURATION_NS = 10**9  # a replay's lag that outlasts it counts as an overload
 _CONVERTED_COSTS = InputCosts(10_000, 1000, 1100)  # of Avro and Protobuf
 
 
@@ -163,7 +163,7 @@ class PipelineFeed:
         source_streams[np.isin(source_streams, remote_streams)] = NO_STREAM
         for partition in replayed:
             self._reading_count = 0
-            self.get_stream(partition).replay_end_ns = self.pipeline.read_time_ns() + _REPLAY_DURATION_NS
+            self.get_stream(partition).catch_up_end_ns = self.pipeline.read_time_ns() + int(CATCH_UP_S * 1e9)
 
     def compute_seek_time_ms(self) -> int:
         """Return a message time that also precedes each source's last reading before the open windows."""
