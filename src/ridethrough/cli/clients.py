@@ -15,7 +15,7 @@ from ridethrough.cli.options import (
     JsonOption,
     PipelineArgument,
 )
-from ridethrough.cli.views.formatting import print_json
+from ridethrough.cli.views.formatting import format_timestamp, print_json
 from ridethrough.model.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -210,6 +210,23 @@ def stream_results(
 
     with contextlib.suppress(KeyboardInterrupt):
         asyncio.run(print_results())
+
+
+@app.command("alarms", rich_help_panel=CLUSTER_PANEL)
+def show_alarms(name: str, as_json: JsonOption = False, config: ConfigOption = None) -> None:
+    """Show whether each of a pipeline's alarms is active, clear or unknown, and since when."""
+    alarms = call_admin(config, lambda admin: admin.get_alarms(name))
+    if as_json:
+        print_json(alarms)
+    elif not alarms:
+        print(f"Pipeline {name} has no alarms.")
+    else:
+        from ridethrough.cli.views.terminal import console, create_table
+
+        rows = [
+            (key, item.state, format_timestamp(item.since_ms) if item.since_ms else "") for key, item in alarms.items()
+        ]
+        console.print(create_table("Alarm", "State", "Since", rows=rows))
 
 
 @app.command("backup", rich_help_panel=CLUSTER_PANEL)

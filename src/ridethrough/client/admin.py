@@ -17,6 +17,7 @@ import msgspec
 
 from ridethrough.model.config import ClientConfig, load_config
 from ridethrough.model.connectors import ConnectorDocument
+from ridethrough.model.data.alarms import AlarmStatus
 from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError, VersionConflictError
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import Pipeline
@@ -116,6 +117,12 @@ class AdminClient:
                     if other.window_start_ms is not None:
                         return other
         return explanation
+
+    async def get_alarms(self, pipeline: str) -> dict[str, AlarmStatus]:
+        """Return the state of each of the pipeline's alarms. It needs no placer majority."""
+        return await self._request_json(
+            dict[str, AlarmStatus], "GET", "/v1/alarms?" + urlencode({"pipeline": pipeline})
+        )
 
     async def get_pipeline(self, name: str, allow_stale: bool = False) -> Pipeline:
         """With `allow_stale`, it needs no placer majority, and may miss an acknowledged change."""

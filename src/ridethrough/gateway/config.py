@@ -1,6 +1,7 @@
 """A gateway's configuration file."""
 
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta
@@ -74,6 +75,23 @@ class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
         return f"KafkaConfig(brokers={self.brokers!r}, properties=<redacted>)"
 
 
+class WebhookConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    """A receiver of the alarms' changes. Both fields may be secret."""
+
+    url: str
+    headers: dict[Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]+\Z")], Annotated[str, Meta(pattern=r"^[ -~]*\Z")]] = {}
+
+    def __post_init__(self) -> None:
+        url = urlsplit(self.url)
+        if url.scheme not in ("http", "https") or not url.hostname or url.port == 0 or not self.url.isprintable():
+            raise ValueError("url must be of the form https://HOST/PATH or http://HOST/PATH")
+        if url.username is not None and "authorization" in map(str.lower, self.headers):
+            raise ValueError("url has a user name and headers has Authorization; remove one")
+
+    def __repr__(self) -> str:
+        return "WebhookConfig(<redacted>)"
+
+
 class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     """`listen` is the HTTP address. `token` needs the gateway role, or else the producer and reader roles."""
 
@@ -89,6 +107,7 @@ class GatewayConfig(ServerConfig, frozen=True, kw_only=True):
     archive: ArchiveConfig | None = None
     pmus: tuple[PmuConfig, ...] = ()
     kafka: KafkaConfig | None = None
+    webhooks: tuple[WebhookConfig, ...] = ()
 
     def __post_init__(self) -> None:
         if self.joins_cluster and self.get_advertised_host() in ("0.0.0.0", "::"):

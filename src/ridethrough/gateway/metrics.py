@@ -32,8 +32,13 @@ class GatewayMetrics:
         self.sink_results = Counter(
             "sink_results", "Results written to a sink, or lost", ["sink", "outcome"], **options
         )
-        for sink in ("archive", "kafka"):  # Prometheus sees an increase only in a series that exists before it
+        for sink in (
+            "archive",
+            "kafka",
+            "webhook",
+        ):  # Prometheus sees an increase only in a series that exists before it
             self.sink_results.labels(sink, "lost")
+        self.webhook_pending = Gauge("webhook_pending", "Alarm changes not yet delivered", ["webhook"], **options)
         self.archive_bytes = Gauge("archive_bytes", "Size of the archive", **options)
 
     def take_error_counts(self) -> dict[str, float]:

@@ -32,8 +32,10 @@ from ridethrough.gateway.sinks.http.proxy import (
     STOP_PATH,
 )
 from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH, STREAM_PATH, ResultHandlers
+from ridethrough.gateway.sinks.webhook import AlarmNotifier
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import RidethroughError
+from ridethrough.model.pipeline import ALARM_OUTPUT
 from ridethrough.transport.http import Handler
 
 logger = logging.getLogger(__name__)
@@ -85,6 +87,7 @@ class _OutputServer:
         self._sinks: list[ResultSink] = [archive, *sinks] if archive else sinks
         subscribe = partial(client.subscribe, min_coverage=config.min_coverage)
         self._hub = ResultHub(subscribe, sinks, self._metrics, archive)
+        self._notifier = AlarmNotifier(config, client, self._metrics)
         self._followers: dict[str, asyncio.Task[None]] = {}  # by pipeline
         self._epoch_number = 0
         self._epoch_changed = asyncio.Event()
@@ -99,12 +102,13 @@ class _OutputServer:
         """End the subscriptions, and write the queued results. Raise RidethroughError if any remains."""
         self._watcher.cancel()
         self._hub.close_subscriptions()
+        closing = asyncio.create_task(self._notifier.close())
         for sink, stop, writer in zip(self._sinks, self._stops, self._writers, strict=True):
             stop.set()
             sink.request_stop()
             if sink is self._archive:  # it passes its results to the other sinks, in its current and its last attempt
                 await asyncio.wait([writer], timeout=2.5 * MAX_COMMIT_DELAY_S)
-        await asyncio.wait([self._watcher, *self._writers], timeout=_FLUSH_TIMEOUT_S)
+        await asyncio.wait([self._watcher, closing, *self._writers], timeout=_FLUSH_TIMEOUT_S)
         if losses := [f"{sink.pending_count} for sink {sink.name}" for sink in self._sinks if sink.pending_count]:
             raise RidethroughError(f"stopped and lost results that could not be written: {', '.join(losses)}")
         return web.Response()
@@ -126,7 +130,9 @@ class _OutputServer:
             }
             if self._archive is not None:
                 self._archive.update_timings(self._hub.timings)
-            self._hub.update_outputs({(name, output) for name, graph in graphs.items() for output in graph.outputs})
+            outputs = {(name, output) for name, graph in graphs.items() for output in graph.outputs}
+            self._hub.update_outputs({key for key in outputs if key[1] != ALARM_OUTPUT})
+            self._notifier.update_pipelines({name for name, output in outputs if output == ALARM_OUTPUT})
             previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
             if absent_names and absent_names != previous_names:
                 logger.warning("configured pipelines or outputs are not deployed", extra={"names": absent_names[:20]})

@@ -43,7 +43,7 @@ ANALYTIC_KINDS = {"estimate": AnalyticKind(fixed_us=2500, source_us=0.1, source_
 
 
 def remove_generated(pipeline: Pipeline) -> Pipeline:
-    """Return `pipeline` without what `expand_analytics` has added."""
+    """Return `pipeline` without what `expand_analytics` and `expand_alarms` have added."""
     names = {operator.name for operator in pipeline.operators if operator.kind.startswith(ANALYTIC_KIND_PREFIX)}
     if not names:
         return pipeline
@@ -126,7 +126,7 @@ def _expand_analytic(tree: OperatorTree, analytic: Analytic) -> Iterator[Operato
     for name, inputs in zip(names, partitions, strict=True):
         upstream = tree.list_sources(*inputs)
         sources = tree.select_sources(upstream, shared["metric"])
-        parameters = shared | {"source_runs": _encode_runs(sources)}
+        parameters = shared | {"source_runs": encode_runs(sources)}
         if analytic.divide_by is not None:
             parameters["divisors"] = [(pipeline.sources[item].attributes or {})[analytic.divide_by] for item in sources]
         demand = _compute_demand(tree, analytic, len(inputs), len(sources), len(upstream) * width)
@@ -136,7 +136,7 @@ def _expand_analytic(tree: OperatorTree, analytic: Analytic) -> Iterator[Operato
         yield Operator(analytic.name, kind, demand, inputs=tuple(names), allowed=allowed, parameters=shared)
 
 
-def _encode_runs(sources: list[int]) -> list[int]:
+def encode_runs(sources: list[int]) -> list[int]:
     """Return the first index and the length of each run of consecutive `sources`."""
     indices = np.array(sources, np.int64)
     firsts = find_run_starts(indices - np.arange(len(indices)))
@@ -147,17 +147,23 @@ def _encode_runs(sources: list[int]) -> list[int]:
 def _compute_demand(
     tree: OperatorTree, analytic: Analytic, input_count: int, source_count: int, value_count: int
 ) -> Resources:
-    """Return the measured cost in each resource that the declared operators use."""
     if analytic.demand is not None:
         return analytic.demand
-    kind, pipeline = ANALYTIC_KINDS[analytic.kind], tree.pipeline
+    kind = ANALYTIC_KINDS[analytic.kind]
     cost_us = HOSTING_US + INPUT_US * input_count + VALUE_US * value_count + kind.fixed_us
-    cores = (cost_us + kind.source_us * source_count) / (1000 * pipeline.window_ms)
+    memory_mib = PROCESS_MIB + kind.source_bytes * source_count / 2**20
+    return convert_cost(tree, cost_us + kind.source_us * source_count, memory_mib)
+
+
+def convert_cost(tree: OperatorTree, cost_us: float, memory_mib: float) -> Resources:
+    """Return the demand of `cost_us` for each window, in each resource that the declared operators use."""
+    pipeline = tree.pipeline
+    cores = cost_us / (1000 * pipeline.window_ms)
     amounts = {
         # A unit of unknown size allows no conversion. The largest declared demand is one that fits.
         UNITS: math.ceil(cores * pipeline.units_per_core) if pipeline.units_per_core else tree.max_units,
         CPU: math.ceil(cores * SCALE) / SCALE,
-        MEMORY: math.ceil(PROCESS_MIB + kind.source_bytes * source_count / 2**20),
+        MEMORY: math.ceil(memory_mib),
     }
     demand = {name: amount for name, amount in amounts.items() if name in tree.resources}
     return int(demand[UNITS]) if set(demand) == {UNITS} else demand

@@ -1,11 +1,11 @@
 """The pipeline file schema."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 from msgspec import Meta
 
-from ridethrough.model.fields import Name, NonNegativeFloat, PositiveFloat, Probability, ResourceUnits
+from ridethrough.model.fields import MAX_MAGNITUDE, Name, NonNegativeFloat, PositiveFloat, Probability, ResourceUnits
 from ridethrough.model.resources import Resources, get_units
 
 AGGREGATE_KIND = "aggregate"
@@ -13,12 +13,15 @@ ANOMALY_KIND = "anomaly"
 OPERATOR_ENTRY_POINT_GROUP = "ridethrough.operators"
 # The kinds of the operators that `analytics` expand into. The prefix keeps them apart from users' kinds.
 ANALYTIC_KIND_PREFIX, MERGE_KIND_SUFFIX = "analytics:", ":merge"
+# The operator that `alarms` expand into, which is also an output. No declared name has a colon.
+ALARM_KIND, ALARM_OUTPUT = ANALYTIC_KIND_PREFIX + "alarms", "alarms:state"
 
 MAX_SOURCE_COUNT = 4_000_000
 MAX_OPERATOR_COUNT = 1_000_000
 MAX_METRIC_COUNT = 64
 MAX_ATTRIBUTE_COUNT = 64  # of one source
 MAX_ANALYTIC_COUNT = 1000
+MAX_ALARM_COUNT = 1000
 MAX_DIVISOR = 1e15
 MAX_RATE = 1e9
 MAX_WINDOW_READINGS = 2_000_000_000  # of one source and metric; a batch counts them in 32 bits
@@ -27,11 +30,14 @@ MAX_BUFFERED_READINGS = 200_000_000  # in one producer
 REORDER_LIMIT_NS = 10 * 10**9  # a producer keeps a series' readings for this long, to recognize a repeat
 
 Milliseconds = Annotated[int, Meta(ge=20, le=86_400_000)]
+Limit = Annotated[float, Meta(ge=-MAX_MAGNITUDE, le=MAX_MAGNITUDE)]
+StatisticName = Literal["count", "sum", "min", "max", "mean", "stddev", "total"]
 
 
 def reads_source_means(kind: str) -> bool:
     """Whether an operator of `kind` receives the mean of each upstream source."""
-    return kind == ANOMALY_KIND or (kind.startswith(ANALYTIC_KIND_PREFIX) and not kind.endswith(MERGE_KIND_SUFFIX))
+    is_scan = kind.startswith(ANALYTIC_KIND_PREFIX) and not kind.endswith(MERGE_KIND_SUFFIX) and kind != ALARM_KIND
+    return is_scan or kind == ANOMALY_KIND
 
 
 class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
@@ -86,6 +92,19 @@ class Analytic(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     demand: Resources | None = None  # of each of its operators; None for the measured one
 
 
+class Alarm(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    """A condition on a statistic of an output: it is under `below` or over `above` for `for_ms`."""
+
+    name: Name
+    output: str
+    metric: str | None = None  # None if the pipeline has only one
+    statistic: Annotated[str, Meta(extra_json_schema={"enum": list(get_args(StatisticName))})]
+    below: Limit | None = None
+    above: Limit | None = None
+    for_ms: Annotated[int, Meta(ge=0, le=30 * 86_400_000)] = 0
+    min_coverage: Probability = 0.5
+
+
 class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """A directed acyclic graph of operators over tumbling event-time windows."""
 
@@ -103,3 +122,4 @@ class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     operators: Annotated[tuple[Operator, ...], Meta(min_length=1, max_length=MAX_OPERATOR_COUNT)]
     outputs: Annotated[tuple[Output, ...], Meta(min_length=1)]
     analytics: Annotated[tuple[Analytic, ...], Meta(max_length=MAX_ANALYTIC_COUNT)] | msgspec.UnsetType = msgspec.UNSET
+    alarms: Annotated[tuple[Alarm, ...], Meta(max_length=MAX_ALARM_COUNT)] | msgspec.UnsetType = msgspec.UNSET

@@ -70,6 +70,15 @@ def convert_bitmap(bitmap: AbstractBitMap) -> IntArray:
     return np.asarray(bitmap.to_array(), dtype=np.int64)
 
 
+def compute_coverage(sources: FrozenBitMap, covered: AbstractBitMap, values: FloatArray, total_value: float) -> float:
+    """Return the share of `total_value`, which is that of `sources`, that is covered. `values` is by source index."""
+    if sources <= covered:
+        return 1.0
+    missing_value = values[convert_bitmap(sources - covered)].sum()
+    # One division rounds once: 93 / 100 equals a min_coverage of 0.93, while 1 - 7 / 100 is below it.
+    return max(float((total_value - missing_value) / total_value), 0.0)
+
+
 @dataclass(frozen=True, eq=False)
 class PipelineView:
     """One deployed pipeline as a client sees it in one epoch."""
@@ -96,11 +105,7 @@ class OutputScope:
         return {name: index for index, name in enumerate(self.catalog.source_names)}
 
     def compute_coverage(self, covered: AbstractBitMap) -> float:
-        if self.sources <= covered:
-            return 1.0
-        missing_value = self.catalog.source_values[convert_bitmap(self.sources - covered)].sum()
-        # One division rounds once: 93 / 100 equals a min_coverage of 0.93, while 1 - 7 / 100 is below it.
-        return max(float((self.total_value - missing_value) / self.total_value), 0.0)
+        return compute_coverage(self.sources, covered, self.catalog.source_values, self.total_value)
 
 
 @dataclass(frozen=True, eq=False)

@@ -4,6 +4,7 @@ import json
 from collections import Counter
 from pathlib import Path
 
+from ridethrough.model.alarms import expand_alarms
 from ridethrough.model.analytics import expand_analytics
 from ridethrough.model.connectors import ConnectorDocument
 from ridethrough.model.documents.connector_rules import validate_connectors
@@ -21,7 +22,7 @@ MAX_DOCUMENT_BYTES = 256 * 2**20
 
 
 def load_pipeline(path: Path | str) -> Pipeline:
-    """Read and validate a YAML or JSON pipeline file, and add the operators and outputs of its `analytics`."""
+    """Read and validate a YAML or JSON pipeline file, and expand its `analytics` and `alarms`."""
     return _prepare_pipeline(load_document(path, Pipeline), path)
 
 
@@ -104,7 +105,7 @@ def read_file(path: Path | str) -> bytes:
 def _prepare_pipeline(pipeline: Pipeline, origin: Path | str) -> Pipeline:
     with prefix_errors(origin):
         validate_pipeline_structure(pipeline)
-    return expand_analytics(pipeline)
+    return expand_alarms(expand_analytics(pipeline))
 
 
 def _check_size(byte_count: int) -> None:

@@ -10,6 +10,7 @@ import msgspec
 from pyroaring import BitMap
 
 from ridethrough.model.analytics import remove_generated
+from ridethrough.model.documents.alarm_rules import check_alarms
 from ridethrough.model.documents.analytics_rules import check_analytics
 from ridethrough.model.documents.conversion import convert_document
 from ridethrough.model.documents.messages import format_entry, prefix_errors, quote_value, suggest_name
@@ -75,6 +76,8 @@ def validate_pipeline_structure(pipeline: Pipeline) -> None:
     _check_output_paths(pipeline, [operator_indices[output.operator] for output in pipeline.outputs], inputs, order)
     index_names("analytics", [analytic.name for analytic in pipeline.analytics or ()])
     check_analytics(pipeline)
+    index_names("alarms", [alarm.name for alarm in pipeline.alarms or ()])
+    check_alarms(pipeline)
 
 
 def validate_inventory(inventory: Inventory) -> None:

@@ -12,6 +12,7 @@ from ridethrough.placer.api.overview import Overview, PipelineOverview
 from ridethrough.placer.api.resources import create_demand_family
 from ridethrough.placer.api.status import build_health
 from ridethrough.placer.core import PlacerCore
+from ridethrough.placer.dashboard.alarms import AlarmRow
 from ridethrough.placer.dashboard.tracker import OutputTracker
 from ridethrough.store.etcd.api import MemberStatus
 from ridethrough.transport.metrics import create_family, create_gauge
@@ -126,8 +127,26 @@ def collect_output_metrics(trackers: Mapping[tuple[str, str], OutputTracker], no
         "anomalies", "Anomalies in the latest window", lambda item: len(item.result.anomalies) if item.result else None
     )
     yield create_family(
+        "result_value",
+        "A statistic of the latest window's result, over its covered sources",
+        ["pipeline", "output", "metric", "statistic"],
+        {
+            (*key, metric, statistic): getattr(statistics, statistic)
+            for key, item in trackers.items()
+            if item.result and item.get_coverage(now_ms) is not None
+            for metric, statistics in item.result.metrics.items()
+            for statistic in statistics.__struct_fields__
+        },
+    )
+    yield create_family(
         "windows_total",
         "Windows by outcome",
         ["pipeline", "output", "outcome"],
         {(*key, outcome): count for key, item in trackers.items() for outcome, count in item.window_counts.items()},
     )
+
+
+def collect_alarm_metrics(rows: list[AlarmRow]) -> Iterator[Metric]:
+    for state in ("active", "unknown"):
+        values: dict[tuple[str, ...], float] = {(row.pipeline, row.definition.name): row.state == state for row in rows}
+        yield create_family(f"alarm_{state}", f"1 if the alarm is {state}", ["pipeline", "alarm"], values)

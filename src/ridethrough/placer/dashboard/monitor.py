@@ -13,14 +13,17 @@ from aiohttp import web
 
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
+from ridethrough.model.data.alarms import AlarmStatus
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import InvalidInputError, RidethroughError
-from ridethrough.placer.api.metrics import collect_output_metrics
+from ridethrough.model.pipeline import ALARM_OUTPUT
+from ridethrough.placer.api.metrics import collect_alarm_metrics, collect_output_metrics
 from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.dashboard.alarms import AlarmRow, list_alarm_rows, merge_alarm_rows
 from ridethrough.placer.dashboard.explanation import explain_source
 from ridethrough.placer.dashboard.missing import MissingSummary, summarize_missing
-from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, PipelineMonitor, select_outputs
+from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, AlarmTracker, PipelineMonitor, select_outputs
 from ridethrough.placer.dashboard.peers import OutputCoverage, PeerClient, PeerRequest
 from ridethrough.placer.dashboard.search import SourcePage, SourceQuery, export_sources, search_sources
 from ridethrough.placer.dashboard.tracker import RETAINED_ALERT_COUNT, Alert, OutputTracker, WindowSample
@@ -63,6 +66,7 @@ class CoverageReport(msgspec.Struct, frozen=True):
     outputs: list[OutputCoverage]  # every monitored output
     epochs: list[ObservedEpoch]
     alerts: list[Alert]  # of the queried pipeline, latest first
+    alarms: list[AlarmRow]  # of every pipeline
     samples: list[WindowSample]  # of the queried output, after `since_ms`
     missing: MissingSummary | None  # of its latest window; None without a result
 
@@ -82,6 +86,7 @@ class Monitor:
         self._shutdown = shutdown
         self._placer_address = config.get_own_address()
         self._trackers: dict[str, dict[str, OutputTracker]] = {}  # by pipeline and output
+        self._alarms: dict[str, AlarmTracker] = {}  # by pipeline, if it has any
         self._epoch_network = TcpNetwork(config)
         self._networks: dict[str, TcpNetwork] = {}  # by pipeline
         self._followers: dict[str, EpochFollower] = {}  # by pipeline
@@ -105,10 +110,21 @@ class Monitor:
             ],
             epochs=list(self._epochs),
             alerts=list(itertools.islice(alerts, RETAINED_ALERT_COUNT)),
+            alarms=self._list_alarms(),
             samples=selected.list_samples(query.since_ms) if selected else [],
             missing=_get_missing_summary(selected.result) if selected and selected.result else None,
         )
         return create_json_response(report)
+
+    async def get_alarms(self, request: web.Request) -> web.Response:
+        """If this placer has no current report, because it has restarted or is cut off, it asks the others."""
+        query = await _read_query(request, PeerRequest)
+        self._find_tracker(pipeline := query.query["pipeline"], "")
+        rows = [row for row in self._list_alarms() if row.pipeline == pipeline]
+        if any(row.state == "unknown" for row in rows):
+            views = await self.peers.collect_views(PeerRequest(query.urls, {}))
+            rows = merge_alarm_rows(rows, (row for view in views.values() for row in view.alarms))
+        return create_json_response({row.definition.name: AlarmStatus(row.state, row.since_ms) for row in rows})
 
     async def get_peer_views(self, request: web.Request) -> web.Response:
         return create_json_response(await self.peers.collect_views(await _read_query(request, PeerRequest)))
@@ -135,7 +151,13 @@ class Monitor:
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         families = collect_output_metrics(self._flatten_trackers(), self._read_time_ms())
-        return create_metrics_response(encode_metrics(families))
+        return create_metrics_response(encode_metrics([*families, *collect_alarm_metrics(self._list_alarms())]))
+
+    def _list_alarms(self) -> list[AlarmRow]:
+        record, now_ms = self._record, self._read_time_ms()
+        graphs = {item.name: record.graphs[item.graph_digest] for item in record.epoch.deployments} if record else {}
+        reports = {pipeline: tracker.decode_report() for pipeline, tracker in self._alarms.items()}
+        return [row for name, report in reports.items() for row in list_alarm_rows(name, graphs[name], report, now_ms)]
 
     def _read_time_ms(self) -> float:
         """Return fleet time, which the trackers are fed with."""
@@ -180,22 +202,26 @@ class Monitor:
 
     def _update_subscriptions(self, record: EpochRecord) -> None:
         previous, self._trackers, self._record = self._trackers, {}, record
-        monitored = select_outputs(record)
+        previous_alarms, self._alarms, monitored = self._alarms, {}, select_outputs(record)
         for deployment in record.epoch.deployments:
             graph, trackers = record.graphs[deployment.graph_digest], self._trackers.setdefault(deployment.name, {})
+            if ALARM_OUTPUT in graph.outputs:
+                self._alarms[deployment.name] = previous_alarms.get(deployment.name) or AlarmTracker()
             for output, sample_count in monitored[deployment.name].items():
                 tracker = previous.get(deployment.name, {}).get(output)
                 if tracker is None or tracker.window_ms != graph.window_ms:
                     tracker = OutputTracker(graph.window_ms, graph.deadline_ms, self._read_time_ms(), sample_count)
                 tracker.deadline_ms, trackers[output] = graph.deadline_ms, tracker
         for pipeline, trackers in previous.items():
-            if trackers != self._trackers.get(pipeline):
+            if trackers != self._trackers.get(pipeline) or (pipeline in previous_alarms) != (pipeline in self._alarms):
                 self._networks.pop(pipeline).stop()
                 del self._followers[pipeline]
         for pipeline in self._trackers.keys() - self._networks.keys():
             network = self._networks[pipeline] = TcpNetwork(self._config)
             network.failure.add_done_callback(self._handle_failure)
-            monitor = PipelineMonitor(self._placer_address, pipeline, self._trackers[pipeline], network)
+            monitor = PipelineMonitor(
+                self._placer_address, pipeline, self._trackers[pipeline], network, self._alarms.get(pipeline)
+            )
             network.start(ClientDriver(network, monitor, monitor.follower))
             self._followers[pipeline] = monitor.follower
 
@@ -208,6 +234,7 @@ class Monitor:
 def create_monitor_application(config: PlacerConfig, shutdown: asyncio.Event) -> web.Application:
     monitor, application = Monitor(config, shutdown), web.Application()
     application.router.add_post("/coverage", monitor.get_coverage)
+    application.router.add_post("/alarms", monitor.get_alarms)
     application.router.add_post("/peers", monitor.get_peer_views)
     application.router.add_post("/explain", monitor.get_explanation)
     application.router.add_post("/sources", monitor.get_sources)

@@ -4,7 +4,10 @@ import itertools
 from collections.abc import Mapping
 
 from ridethrough.client.subscriber.core import SubscriberCore
+from ridethrough.model.data.alarms import AlarmReport, decode_report
+from ridethrough.model.data.result import Result
 from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.pipeline import ALARM_OUTPUT
 from ridethrough.placer.dashboard.tracker import RETAINED_WINDOW_COUNT, OutputTracker
 from ridethrough.transport.node import Instant, Network
 
@@ -21,27 +24,44 @@ def select_outputs(record: EpochRecord) -> dict[str, dict[str, int]]:
     can report anomalies, which are all but the aggregates.
     """
     graphs = {item.name: record.graphs[item.graph_digest] for item in record.epoch.deployments}
-    rows = itertools.zip_longest(*([(name, output) for output in item.outputs] for name, item in graphs.items()))
+    outputs = {name: [output for output in graph.outputs if output != ALARM_OUTPUT] for name, graph in graphs.items()}
+    rows = itertools.zip_longest(*([(name, output) for output in items] for name, items in outputs.items()))
     ranked = filter(None, itertools.chain.from_iterable(rows))
     main = set(itertools.islice(ranked, max(MAIN_OUTPUT_COUNT, len(graphs))))
     return {
         name: {
             output: RETAINED_WINDOW_COUNT if (name, output) in main else CLASSIFIER_WINDOW_COUNT
-            for output, operator in graph.outputs.items()
-            if (name, output) in main or operator in graph.specs
+            for output in outputs[name]
+            if (name, output) in main or graph.outputs[output] in graph.specs
         }
         for name, graph in graphs.items()
     }
+
+
+class AlarmTracker:
+    """Keeps the latest result of a pipeline's alarm operator, which only a query decodes."""
+
+    def __init__(self) -> None:
+        self.result: Result | None = None
+
+    def decode_report(self) -> AlarmReport | None:
+        return decode_report(self.result.payload) if self.result else None
 
 
 class PipelineMonitor(SubscriberCore):
     reports_links = False  # the placers' dashboards would be witnesses enough to evict a worker
 
     def __init__(
-        self, placer_address: str, pipeline: str, trackers: Mapping[str, OutputTracker], network: Network
+        self,
+        placer_address: str,
+        pipeline: str,
+        trackers: Mapping[str, OutputTracker],
+        network: Network,
+        alarms: AlarmTracker | None = None,
     ) -> None:
         super().__init__([placer_address], pipeline, network)
         self._trackers = {self.add_subscription(output): tracker for output, tracker in trackers.items()}
+        self._alarms = {self.add_subscription(ALARM_OUTPUT): alarms} if alarms else {}
         self._last_wall_time: float | None = None
 
     def advance(self, now: Instant) -> float:
@@ -56,4 +76,7 @@ class PipelineMonitor(SubscriberCore):
             while subscription.results:
                 tracker.record_result(subscription.results.popleft())
             tracker.record_overdue_windows(now.wall * 1000)
+        for subscription, alarms in self._alarms.items():
+            while subscription.results:
+                alarms.result = subscription.results.popleft()
         return next_time

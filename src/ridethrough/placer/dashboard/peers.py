@@ -9,7 +9,8 @@ import aiohttp
 import msgspec
 
 from ridethrough.model.config import ClientConfig
-from ridethrough.placer.dashboard.tracker import WindowSample
+from ridethrough.placer.dashboard.alarms import AlarmRow
+from ridethrough.placer.dashboard.tracker import Alert, WindowSample
 from ridethrough.process.http_resolver import HttpResolver
 from ridethrough.transport.tls import create_client_context
 
@@ -33,6 +34,8 @@ class PeerView(msgspec.Struct, frozen=True):
 
     outputs: list[OutputCoverage]
     samples: list[WindowSample]
+    alerts: list[Alert]
+    alarms: list[AlarmRow]
 
 
 class PeerClient:

@@ -90,7 +90,8 @@ class MonitoringApi:
             ("/metrics", self._get_metrics),
             ("/v1/overview", self._get_overview),
             ("/v1/coverage", self._get_coverage),
-            ("/v1/peers", self._get_peer_views),
+            ("/v1/peers", partial(self._query_with_peers, "/peers")),
+            ("/v1/alarms", self._get_alarms),
             ("/v1/reasons", self._get_reasons),
             ("/v1/explain", partial(self._query_pipeline, "/explain", "application/json", MONITOR_TIMEOUT)),
             ("/v1/sources", partial(self._query_pipeline, "/sources", "application/json", MONITOR_TIMEOUT)),
@@ -120,9 +121,13 @@ class MonitoringApi:
     async def _get_reasons(self, request: web.Request) -> web.Response:
         return create_json_response(REASON_DESCRIPTIONS)
 
-    async def _get_peer_views(self, request: web.Request) -> web.Response:
+    async def _get_alarms(self, request: web.Request) -> web.Response:
+        get_pipeline_version(self._core.controller.get_state().specification, request.query.get("pipeline", ""))
+        return await self._query_with_peers("/alarms", request)
+
+    async def _query_with_peers(self, path: str, request: web.Request) -> web.Response:
         urls = {index: url for index, url in list_placer_urls(self._core).items() if index in self._core.election.peers}
-        body = await self._monitor.send_request("/peers", msgspec.json.encode(PeerRequest(urls, dict(request.query))))
+        body = await self._monitor.send_request(path, msgspec.json.encode(PeerRequest(urls, dict(request.query))))
         return web.Response(body=body, content_type="application/json")
 
     async def _query_pipeline(self, path: str, content_type: str, timeout: float, request: web.Request) -> web.Response:

@@ -1,0 +1,183 @@
+"""Posts each change of an alarm to the gateway's webhooks. Each webhook has its own queue and connection."""
+
+import asyncio
+import logging
+import ssl
+from collections import deque
+from collections.abc import Collection
+from functools import partial
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+from msgspec.structs import replace
+
+from ridethrough.client.connection import Client
+from ridethrough.gateway.config import GatewayConfig, WebhookConfig
+from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.retry import run_with_retries
+from ridethrough.model.data.alarms import AlarmChange, AlarmReport, decode_report
+from ridethrough.model.pipeline import ALARM_OUTPUT
+from ridethrough.process.http_resolver import HttpResolver
+
+logger = logging.getLogger(__name__)
+
+REQUEST_TIMEOUT_S = 10.0
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.25, 5.0
+MAX_QUEUED_CHANGES = 100_000
+EXPIRY_CHECK_INTERVAL_S = 0.5
+FLUSH_TIMEOUT_S = 2.0  # a restarted gateway sends the recent changes again
+
+
+class Notification(msgspec.Struct, frozen=True, gc=False):
+    id: str  # equal for every delivery of a change, by any gateway
+    pipeline: str
+    alarm: str
+    state: str
+    window_end_ms: int | None
+    since_ms: int | None
+
+
+class ChangeSelector:
+    """Selects the changes of one pipeline's reports that have not been sent. Performs no I/O and reads no clock."""
+
+    def __init__(self, pipeline: str) -> None:
+        self._pipeline = pipeline
+        self._report: AlarmReport | None = None
+        self._states: dict[str, str] = {}  # by alarm, as last sent
+        self._ends_ms: dict[str, int] = {}  # by alarm, of the latest change that a report had
+
+    def add_report(self, report: AlarmReport) -> list[Notification]:
+        if (previous := self._report) and previous.end_ms < report.end_ms:
+            # The previous report may know of a usable window that the operator has not committed yet.
+            known = {change.alarm: end for change, end in zip(previous.current, previous.gap_ends_ms, strict=True)}
+            gaps = zip(report.current, report.gap_ends_ms, strict=True)
+            report = replace(report, gap_ends_ms=[max(end, known.get(change.alarm, 0)) for change, end in gaps])
+        self._report, notifications = report, []
+        for change in (*report.changes, *report.current):
+            if (end_ms := change.window_end_ms or 0) > self._ends_ms.get(change.alarm, 0):
+                self._ends_ms[change.alarm] = end_ms
+                notifications += self._select_change(change)
+        for change in report.current:  # differs if this gateway alone missed results, or if the state has restarted
+            if self._states.get(change.alarm, "unknown") != change.state:
+                self._ends_ms[change.alarm] = change.window_end_ms or 0
+                notifications += self._select_change(replace(change, window_end_ms=report.end_ms))
+        return notifications
+
+    def expire_report(self, now_ms: float) -> list[Notification]:
+        if self._report is None or now_ms < self._report.expiry_ms:
+            return []
+        report, self._report = self._report.apply_expiry(now_ms), None
+        return [item for change in report.current if change.window_end_ms for item in self._select_change(change)]
+
+    def _select_change(self, change: AlarmChange) -> list[Notification]:
+        if self._states.get(change.alarm) == change.state:
+            return []
+        self._states[change.alarm] = change.state
+        key = f"{self._pipeline}/{change.alarm}/{change.window_end_ms}/{change.state}"
+        return [Notification(key, self._pipeline, change.alarm, change.state, change.window_end_ms, change.since_ms)]
+
+
+class Webhook:
+    """Delivers in order, and repeats a request until its response has a status from 200 to 299."""
+
+    def __init__(self, index: int, config: WebhookConfig, context: ssl.SSLContext, metrics: GatewayMetrics) -> None:
+        self.is_idle = asyncio.Event()
+        self.is_idle.set()
+        self._config, self._context, self._metrics = config, context, metrics
+        self._fields = {"webhook": index, "host": urlsplit(config.url).hostname}  # the rest of a URL may be secret
+        self._queue: deque[Notification] = deque(maxlen=MAX_QUEUED_CHANGES)
+        self._has_changes = asyncio.Event()
+        metrics.webhook_pending.labels(index).set_function(lambda: len(self._queue))
+
+    def enqueue_notification(self, notification: Notification) -> None:
+        if len(self._queue) == self._queue.maxlen:
+            self._metrics.sink_results.labels("webhook", "lost").inc()
+        self._queue.append(notification)
+        self._has_changes.set()
+        self.is_idle.clear()
+
+    async def send_notifications(self) -> None:
+        connector = aiohttp.TCPConnector(ssl=self._context, resolver=HttpResolver())
+        timeout, delay = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S), MIN_RETRY_DELAY_S
+        async with aiohttp.ClientSession(connector=connector, headers=self._config.headers, timeout=timeout) as session:
+            while await self._has_changes.wait():
+                if error := await self._post_notification(session, notification := self._queue[0]):
+                    self._metrics.errors.labels("webhook").inc()
+                    logger.warning("a webhook failed; retrying", extra=self._fields | {"error": error})
+                    await asyncio.sleep(delay)
+                    delay = min(2 * delay, MAX_RETRY_DELAY_S)
+                    continue
+                delay = MIN_RETRY_DELAY_S
+                self._metrics.sink_results.labels("webhook", "written").inc()
+                if self._queue[0] is notification:  # unless an overflow has removed it
+                    self._queue.popleft()
+                if not self._queue:
+                    self._has_changes.clear()
+                    self.is_idle.set()
+
+    async def _post_notification(self, session: aiohttp.ClientSession, notification: Notification) -> str:
+        """Return the cause of a failure, without the URL, or an empty string."""
+        headers = {"Content-Type": "application/json", "Idempotency-Key": notification.id}
+        body = msgspec.json.encode(notification)
+        try:
+            async with session.post(self._config.url, data=body, headers=headers, allow_redirects=False) as response:
+                return "" if 200 <= response.status < 300 else f"status {response.status}"
+        except aiohttp.ClientConnectorError as error:
+            return str(error)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            return type(error).__name__
+
+
+class AlarmNotifier:
+    """Subscribes to the alarms of every pipeline, if the gateway has a webhook."""
+
+    def __init__(self, config: GatewayConfig, client: Client, metrics: GatewayMetrics) -> None:
+        self._client, self._metrics = client, metrics
+        self._webhooks: list[Webhook] = []
+        if config.webhooks:
+            context = ssl.create_default_context()
+            if config.tls is not None:
+                context.load_verify_locations(config.tls.ca_file)
+            self._webhooks = [Webhook(index, item, context, metrics) for index, item in enumerate(config.webhooks)]
+        self._senders = [
+            asyncio.create_task(run_with_retries("webhook", item.send_notifications, metrics))
+            for item in self._webhooks
+        ]
+        self._followers: dict[str, asyncio.Task[None]] = {}  # by pipeline
+
+    def update_pipelines(self, names: Collection[str]) -> None:
+        """`names` are the deployed pipelines that have alarms."""
+        for name in self._followers.keys() - names:
+            self._followers.pop(name).cancel()
+        for name in names - self._followers.keys() if self._webhooks else ():
+            self._followers[name] = asyncio.create_task(self._follow_pipeline(name))
+
+    async def close(self) -> None:
+        self.update_pipelines(())
+        if flushes := [asyncio.create_task(webhook.is_idle.wait()) for webhook in self._webhooks]:
+            await asyncio.wait(flushes, timeout=FLUSH_TIMEOUT_S)
+        for task in (*flushes, *self._senders):
+            task.cancel()
+        await asyncio.gather(*self._senders, return_exceptions=True)
+
+    async def _follow_pipeline(self, name: str) -> None:
+        selector = ChangeSelector(name)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(
+                run_with_retries("subscriber", partial(self._read_reports, name, selector), self._metrics)
+            )
+            while True:
+                # The earlier time is used after the wait, so that a stalled process first reads its pending reports.
+                now_ms = self._client.read_time() * 1000
+                await asyncio.sleep(EXPIRY_CHECK_INTERVAL_S)
+                self._enqueue_notifications(selector.expire_report(now_ms))
+
+    async def _read_reports(self, name: str, selector: ChangeSelector) -> None:
+        async for result in self._client.subscribe(name, ALARM_OUTPUT):
+            self._enqueue_notifications(selector.add_report(decode_report(result.payload)))
+
+    def _enqueue_notifications(self, notifications: list[Notification]) -> None:
+        for notification in notifications:
+            for webhook in self._webhooks:
+                webhook.enqueue_notification(notification)
