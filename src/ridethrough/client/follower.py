@@ -60,6 +60,7 @@ class EpochFollower:
         self.relay_links = LinkPool(network, self._watch_relay)
         self.relay_addresses: set[str] = set()
         self._confirmation: EpochConfirmation | None = None
+        self._relay_placement: tuple[bytes, str | None] | None = None  # for which the relays were selected
         self._relay_slots: set[int] = set()
         self._placer_addresses = self._seeds = placer_addresses
         self._placers = PlacerSet()
@@ -171,6 +172,9 @@ class EpochFollower:
 
     def _watch_relays(self, record: EpochRecord, now: Instant) -> None:
         """Watch one relay in each part of the fleet. A watched relay stays selected, so a failover opens few links."""
+        if (placement := (record.placement_digest, self.host_cluster)) == self._relay_placement:
+            return
+        self._relay_placement = placement
         slots = _list_independent_relays(record.epoch, self.host_cluster)
         parts = [part.tolist() for part in np.array_split(slots, WATCHED_RELAY_COUNT) if len(part)]
         self._relay_slots = {

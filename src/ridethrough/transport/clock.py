@@ -8,6 +8,7 @@ bounds of fleet time, and otherwise extrapolates with its monotonic clock.
 import logging
 import math
 from dataclasses import dataclass
+from itertools import islice
 from statistics import median_low
 
 from ridethrough.transport.messages import Bounds, Message, TimeReply, TimeRequest
@@ -20,6 +21,7 @@ MAX_CLOCK_ERROR = 0.4  # a host clock that is further from fleet time is reporte
 SYNCHRONIZATION_INTERVAL = 20.0
 RETRY_INTERVAL = 1.0  # after a round trip above MAX_PRECISE_ROUND_TRIP
 MAX_PRECISE_ROUND_TRIP = 0.1
+MAX_MEDIAN_COUNT = 64  # of the latest links; a client has one to each placer for each of its pipelines
 
 
 def measure_distance(value: float, bounds: Bounds) -> float:
@@ -43,6 +45,7 @@ class FleetClock:
         self.is_synchronized = False  # whether a placer has ever supplied fleet time
         self.host_error = 0.0  # the host's wall clock minus fleet time, or 0 while that clock is used
         self._sources: dict[Link, _Source] = {}
+        self._answered_links: list[Link] = []  # since the last call of `advance`
         self._bounds: Bounds | None = None  # of fleet time's offset
         self._host_offset = self._reported_host_offset = self._trusted_offset = math.inf
         self._next_request_time = math.inf
@@ -78,10 +81,13 @@ class FleetClock:
             source.skew, source.is_answered = (low, high), True
             if high - low > MAX_PRECISE_ROUND_TRIP:
                 source.next_request_time = now + RETRY_INTERVAL
-            self._next_request_time = now
+            self._next_request_time = min(self._next_request_time, source.next_request_time)
+            self._answered_links.append(link)
         if source.skew is not None and reply.fleet_offset is not None:
             source.fleet_offset = (reply.fleet_offset[0] + source.skew[0], reply.fleet_offset[1] + source.skew[1])
-            offsets = [item.fleet_offset for item in self._sources.values() if item.fleet_offset is not None]
+            self._sources[link] = self._sources.pop(link)
+            latest = islice(reversed(self._sources.values()), MAX_MEDIAN_COUNT)
+            offsets = [item.fleet_offset for item in latest if item.fleet_offset is not None]
             self.set_fleet_offset((median_low(low for low, _ in offsets), median_low(high for _, high in offsets)))
 
     def set_fleet_offset(self, bounds: Bounds) -> None:
@@ -89,6 +95,10 @@ class FleetClock:
 
     def advance(self, now: float) -> float:
         """Send the requests that are due, or that report a change of the host's clock. Return the next one's time."""
+        while self._answered_links:
+            source = self._sources.get(link := self._answered_links.pop(0))
+            if source is not None and source.is_answered and self._is_report_stale(source):
+                self._send_request(link, now)
         if now >= self._next_request_time or abs(self._host_offset - self._reported_host_offset) > CLOCK_TOLERANCE:
             self._reported_host_offset, self._next_request_time = self._host_offset, math.inf
             for link, source in self._sources.items():

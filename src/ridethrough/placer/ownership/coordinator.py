@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 BATCH_INTERVAL = 0.25  # seconds between the epochs of a stream of claims for which no sender waits
 # Each such epoch costs every client time in proportion to the pipeline's sources. An owner's claims time out after 2 s.
 BATCH_INTERVAL_PER_SOURCE, MAX_BATCH_INTERVAL = 1e-6, 1.0
+EPOCH_INTERVAL_PER_PIPELINE = 1.5e-3  # the CPU time that each further pipeline's clients and workers spend on an epoch
 
 
 class ClaimCoordinator:
@@ -96,6 +97,7 @@ class ClaimCoordinator:
             key: item for key, item in self._rounds.items() if item[0].version == get_version(state.epoch, key)
         }
         interval = len(state.epoch.incarnations) * EPOCH_INTERVAL_PER_WORKER
+        interval += min((len(state.epoch.deployments) - 1) * EPOCH_INTERVAL_PER_PIPELINE, MAX_BATCH_INTERVAL)
         if now.monotonic < self._commit_time + interval:
             return
         is_batch_due = now.monotonic >= self._batch_time
