@@ -62,7 +62,7 @@ def test_a_lost_or_repeated_segment_closes_both_ends(order, expected):
     assert (acceptor.received, opener.closed, len(acceptor.closed)) == (expected, [tunnel], bool(expected))
 
 
-@pytest.mark.parametrize("owners", permutations((1, 2, 3), 2))
+@pytest.mark.parametrize("owners", list(permutations((1, 2, 3), 2)))
 def test_the_first_hub_is_outside_the_domains_of_both_gateways(owners):
     gateways = [SimpleNamespace(cluster=f"c{index}", incarnation=index + 1) for index in range(3)]
     names = tuple(f"c{index}" for index in range(6))
