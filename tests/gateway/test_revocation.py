@@ -68,7 +68,7 @@ async def run_gateway(answer_gateway):
         server = await stack.enter_async_context(TestServer(outputs))
         proxy = OutputProxy(await stack.enter_async_context(aiohttp.ClientSession(server.make_url(""))), metrics)
         network = SimpleNamespace(keychain=keychain, failure=asyncio.Future(), schedule_advance=lambda: None)
-        client = SimpleNamespace(read_time=time.time)
+        client = SimpleNamespace(read_time=time.time, subscribe=None)
         gateway = Gateway(config, client, metrics, proxy, Membership(config, network), network)
         task = asyncio.gather(gateway.serve_requests(shutdown), answer_later())
         stack.push_async_callback(asyncio.wait_for, task, 30)

@@ -86,6 +86,18 @@ def test_a_partition_between_two_members_loses_no_coverage_and_needs_no_epoch(mo
         check_schedule(Schedule(seed, **fields), cut_gateways)
 
 
+def test_a_member_that_is_heard_but_has_no_lease_is_replaced():
+    def cut_answers(cluster):
+        cluster.scheduler.run_for(8.0)
+        routes = [(host, cluster.receivers[0]) for host in (*cluster.placers, *cluster.workers)]
+        cluster.network.block_routes(routes)
+        cluster.scheduler.run_for(2.5)
+        assert measure_lost_coverage(cluster, 3.0) == 0
+        cluster.network.unblock_routes(routes)
+
+    check_schedule(Schedule(0, cluster_sizes=(1, 1, 1), producer_mode="three_gateways"), cut_answers)
+
+
 def test_a_source_whose_claim_was_pending_when_an_update_removed_it_is_claimed_once_it_returns():
     with run_cluster() as cluster:
         producer = cluster.open_producer()

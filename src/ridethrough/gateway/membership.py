@@ -161,7 +161,9 @@ class Membership:
             self._next_heartbeat_time = now.find_next_multiple(GATEWAY_HEARTBEAT_INTERVAL)
             self._unreachable = {key: time for key, time in self._unreachable.items() if time > now.monotonic}
             self._expected_gap *= now.monotonic < self._gap_end_time
-            self.send_heartbeat()
+            # Without a lease it accepts nothing, so placers that still hear it must replace it.
+            if self.has_lease(now.monotonic) or self._lease_time == -math.inf:
+                self.send_heartbeat()
         if now.monotonic >= self._next_ping_time:
             self._next_ping_time = now.find_next_multiple(RENEWAL_INTERVAL)
             self._unanswered_count = 0 if self.has_lease(now.monotonic) else self._unanswered_count + 1
