@@ -35,6 +35,41 @@ the partitions that stay, and that a replica's offset proves nothing about a loc
 partitions once a second. A short window then waited for all *known* partitions, and was covered without a reading. It now also waits for a
 listing that was requested after the row arrived.
 
+## Measurements
+
+`python -m benchmarks.ingestion.kafka_shards`: 2 million readings/s from one broker, five gateways, five placers and 60 workers, on a shared
+32-core machine with a load average of 16 to 60. Each row is one run, without a wrong result. A simulated partition leaves the gateway's link to the broker intact.
+
+| Workload, and what fails | LCS of a crash; pause; partition | Of the three returns |
+|---|---|---|
+| Reference, the root's power domain | 0; 0; 0 | 0 |
+| The same with `--seed 5 --partitions 16 --phases 0.3` | 0; 0; 0 | 0 |
+| `--utilization 0.5 --second-domain` | 0; 0; 0 | 0 |
+| `--workload fast`, the root's power domain, before the three changes below | 0.16; 0.02; 0.23 | 0; 0.04; 0 |
+| `--workload fast --aggregates-only --target gateway:1`, before them | 0.04; 0.03; 0 | 0; 0; 0.01 |
+| The same, after the first | 0.02; 0; 0 | 0.23; 0; 0 |
+| The same, after all | 0; 0; 0 | 0 |
+
+With 100 ms windows, a successor's replay of 5 s cost the shards of which it was the only owner:
+
+1. All partitions share librdkafka's queue of 64 MB, so live messages waited behind the replay. The queue now follows the deadline, and is 4 MB at 250 ms.
+2. The replay's lag looked like a backlog, so the gateway shed partitions. A replayed stream now counts as catching up.
+3. A readmitted partition waited up to 1 s for the next listing. It now asks for its position at once.
+
+The runs are too few and too noisy to give each change's own gain.
+
+**CPU time** of one gateway with Arrow, 40,000 sources and four partitions, in single runs beside a bare consumer that only looks up and sums: 144 against 52 ns per
+reading at 2 million readings/s, which misses the target of 2.5 times, and 104 against 45 ns at 6 million. In an earlier profile a third was the producer's insertion.
+Keeping a series' open window in 16 bytes instead of 64 took the binding alone from 8 to 6 ns.
+
+**Overload** misses its targets of 90% and 70%. With a fifth of a core, Arrow at 2.6 and 5.2 million readings/s got 0.31 and 0.18 of the best value for an
+estimated saturation rate of 1.3 million, and full coverage returned in the third window after each. The search for that rate failed on the busy machine. In a JSON run
+whose workers' cores were saturated too, coverage was still a third 6 s after the overload; its cause was not isolated. Fetching and decoding a shed reading costs
+over half as much as using it, so only whole partitions can be shed cheaply: see [gateway-overload.md](gateway-overload.md).
+
+**Avro and Protobuf** take 5 to 6 and 14 to 28 µs for a message with one reading, without the consumer. Each record becomes a Python object and then JSON, so that
+mappings exist once. They were tested with the registry client's serializers and a stand-in for the registry.
+
 ## Limits
 
 - A bound source without a `rate` can be sealed before the news of its first reading in another shard arrives. While the two shards'
