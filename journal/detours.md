@@ -1,5 +1,8 @@
 # Detours
 
+This is the history of the first design, up to 88dc907, which also has `experiments/detour_variants`. Its forwarders and envelopes remain.
+[delivery.md](delivery.md) describes what replaced its acknowledgements, timeouts and budget.
+
 ## Problem
 
 A cut or lossy link cost windows for as long as it lasted, while heartbeats flowed. A subscriber that could not reach the

@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/transport/delivery/test_pacing.py::test_only_windows_far_from_their_end_and_deadline_are_deferred_and_all_run_in_steps`
+- `tests/worker/test_long_deadlines.py::test_a_new_epoch_recomputes_old_windows_at_a_limited_rate_and_the_newest_first`

@@ -11,7 +11,7 @@
 **Tests:**
 
 - `tests/simulation/test_evacuation.py::test_pauses_elsewhere_do_not_delay_a_failover`
-- `tests/transport/delivery/test_pacing.py`
+- `tests/worker/test_long_deadlines.py::test_a_new_epoch_recomputes_old_windows_at_a_limited_rate_and_the_newest_first`
 
 **Reruns:** `failover_after_unrelated_stalls` failed once on d46e064, with five clusters on six cores: the repair took 0.8 s and
 lost 0.88 coverage-seconds. Three later runs on 16 shared cores took 0.1 s and lost nothing. A brief stall of one worker in the root's domain reproduces that repair

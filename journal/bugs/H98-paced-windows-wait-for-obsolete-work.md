@@ -14,4 +14,4 @@ replaced epochs used up the rate although they did nothing.
 **Tests:**
 
 - `tests/worker/test_long_deadlines.py::test_the_recomputations_of_replaced_epochs_do_not_delay_those_of_the_last`
-- `tests/transport/delivery/test_pacing.py::test_a_task_near_its_deadline_does_not_wait_for_a_queue_that_outlasts_it`
+- `tests/worker/test_long_deadlines.py::test_a_window_near_its_deadline_is_recomputed_in_time`

@@ -1,0 +1,67 @@
+# Delivery and the cost of a frame
+
+## Problem
+
+A frame cost 139 to 250 µs on sockets, of which the tables took 12 to 16. Every transmission had its own acknowledgement, and a late
+one caused signed copies, which fed the overload that had made it late. With 100 ms windows, TCP's 200 ms minimum retransmission
+timeout is longer than the slack.
+
+## Design
+
+| Part | Decision | Reason |
+|---|---|---|
+| Confirmation | One request confirms every earlier frame of its link. Up to 3 in a burst, then one per 0.2 s. | Each of a long window's few frames keeps its own request, so cuts and losses cost a 1 s deadline no more than before. |
+| Short windows | One request a second. The next frame asks the kernel (`SIOCOUTQ`) whether the previous ones were delivered. | An acknowledgement costs a write, a wake-up and a timer. The check costs one system call in a process that is awake. It notices a cut within one window, sooner than a request every 0.2 s. |
+| Timeout | The median of five round trips, plus 25 ms | See below |
+| Busy receiver | A frame that its host has acknowledged is not copied. Probes follow every 0.3 s, in case a proxy holds it. | A copy would reach the same process, and cost it a verification and a signature. |
+| Budget | One token bucket for copies, probes and reports. Useful copies are refunded, and a proven route is free. | It replaces the adaptive margin and the byte budget. The old budget also limited a real cut: it delivered under 70 of a burst of 100 large frames. |
+| Backlog | Nothing is written to a link that is later than its frames' deadline. | Frames expire in the sender, so lateness removes work. |
+| Loss | After a useful copy, every frame has a request for 60 s. | Only a lossy network pays for it. A busy receiver cannot trigger it, because its direct answer comes first. |
+| Round trip of the schedule | The longest of the links' slowly rising minima | A mean would shorten the flush times under load, and so add frames. |
+
+Reports are charged to the budget but never refused: the placers need them most when it is empty.
+
+**Links in advance.** A link's `Hello` and first frames follow the TLS handshake without waiting for an answer, so a new link costs two
+round trips. Senders connect when they adopt an epoch, and earlier to the fallback workers and to forwarders. After a rebalance the
+previous epoch finishes the open windows meanwhile. A repair of any domain but the root's still pays the two round trips.
+
+## Wrong guesses
+
+- **TCP's estimator, the mean plus four deviations.** In the simulator's test with 15% loss, five seeds lost 0.81, 0.33, 0, 0 and 0
+  coverage-seconds, against 0.29 to 1.57 without alternate routes. Each retransmission raised the timeout for several windows. With
+  the median, and without samples that a copy had overtaken, they lost 0, 0.48, 0, 0 and 0. An unlimited budget changed nothing.
+- **TLS took 10 GB in 1,200 workers because of the event loop's buffers.** The commit that added `TlsTransport` says so, and it is
+  false: 23.5 GB became 22.9. The buffers were reserved but never touched. Each worker imported `cryptography.x509` (6.1 MB) and
+  initialized OpenSSL (3.4 MB) after the fork. The testbed's fork server now does both, which leaves 1.4 MB. A real machine runs one worker and gains nothing.
+- **Compress every row frame above TCP's initial window.** It takes 46 µs for 17 kB with warm caches, but was 6.5% of the CPU time of
+  60 workers. The threshold is 32 KiB.
+
+## What a wake-up costs
+
+One hundred processes on one core pass 2 kB around a ring of loopback sockets, so that every hop has cold caches. µs of CPU time per
+hop, as the range of three intervals on a busy machine:
+
+| Hop | µs |
+|---|---|
+| uvloop reads and writes | 50 to 54 |
+| Plus a deferred call | 63 to 67 |
+| Plus replacing a timer | 75 to 80 |
+| The same with a `timerfd` through `ctypes` (not adopted) | 81 to 85 |
+| The first row with uvloop's TLS | 82 to 89 |
+| The first row with an `SSLObject` driven directly | 70 to 80 |
+| The same without the `ssl` module's Python wrappers (not adopted) | 76 to 82 |
+
+So an idle process now advances directly after its input (14 µs), and `TlsTransport` drives OpenSSL (about 10 µs). A hop with TLS and a timer
+still takes about 100 µs before any of the project's code. What counts is the number of wake-ups.
+
+## Compression
+
+Zstandard level 1 after a transposition by byte column. The cells are the compressed share, with µs to compress and to expand.
+
+| Data | No transposition | 16 columns (adopted) | One column per byte of a row |
+|---|---|---|---|
+| 300 rows of float64 values | 0.71; 33, 16 | 0.67; 26, 20 | 0.58; 22, 7 |
+| 300 rows of float32 values | 0.41; 42, 16 | 0.42; 39, 20 | 0.34; 26, 16 |
+| 12,500 raw readings | 0.52; 589, 210 | 0.38; 199, 163 | The same |
+
+The last column would need the row's width in each frame. Records keep the delta against the link's previous one, which removes repeats.
