@@ -502,6 +502,19 @@ def test_a_backlog_of_verified_frames_awaits_the_confirmation_of_the_first_confi
     assert (session.output.frames, session.output.commands) == ([], [Command.SEND_CONFIGURATION_2])
     session.receive_data(CONFIGURATION_FRAME)
     session.receive_verified_frames(DATA_FRAME)
-    assert [frame for frame, _ in session.output.frames] == [DATA_FRAME] * 81 and session.is_steady
+    assert b"".join(run for run, _ in session.output.frames) == DATA_FRAME * 81 and session.is_steady
     session.receive_data(DATA_FRAME[:-1])
     assert not session.accepts_verified_frames
+
+
+@pytest.mark.parametrize("phasor_unit", [915527, 1])
+@pytest.mark.parametrize("tail", [b"", encode_data(TWO_STATIONS, [make_block(0x0400)] * 2)], ids=["none", "change_bit"])
+def test_verified_frames_give_the_output_of_unverified_ones(phasor_unit, tail):
+    outputs, reply = [], encode_frame(make_configuration(NAMES[:2], phasor_unit=phasor_unit))
+    for receive_frames in (PmuSession.receive_data, PmuSession.receive_verified_frames):
+        (session := PmuSession(STREAM_ID)).receive_data(CONFIGURATION_FRAME)
+        receive_frames(session, DATA_FRAME * 5)
+        session.receive_data(tail + reply + DATA_FRAME)
+        commands, frames, dropped = session.output
+        outputs.append((commands, b"".join(run for run, _ in frames), dropped, session.is_steady))
+    assert outputs[0] == outputs[1]

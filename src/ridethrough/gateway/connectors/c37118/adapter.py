@@ -33,7 +33,7 @@ _MAX_DEADLINE_SHARE, _MAX_BUSY_INTERVAL_S = 0.4, 0.4  # for the interval while h
 _SOCKETS_PER_BATCH = 2000
 _HANDSHAKE_INTERVAL_S = 0.005  # between the reads of connections that await their configuration
 _MAX_HANDSHAKE_COUNT = 1024  # the latest ones; an earlier device that has not answered is read with all others
-_MAX_DEFERRAL_S = 3.0  # of the first frames of started devices, while other devices wait to be connected
+_MAX_DEFERRAL_S = 2.0  # of the first frames of started devices, while other devices wait to be connected
 _CHECK_INTERVAL_S = 0.5
 _UNMAPPED_STANDBY_S = 3.0  # no result shows whether another gateway has a device without known sources
 

@@ -6,8 +6,6 @@ import socket
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import groupby
-from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -28,7 +26,6 @@ SHED = "the gateway is overloaded and has shed its sources"
 _REQUEST_INTERVAL_S = 0.1  # between the configuration requests of one connection
 _PROBE_INTERVAL_S = 1.0
 _MAX_STEP_COUNT = 3  # single frames that a session gets from one read, before it gets all of the rest
-_get_configuration = itemgetter(1)
 
 # By device, in monotonic seconds.
 _TIMES_DTYPE = np.dtype(
@@ -201,13 +198,12 @@ class FrameReceiver:
             del self.unconfigured[index]
             due_time = time.monotonic() + compute_period_ns(session.configuration.data_rate) / 1e9
             self.times["due"][index], self.times["probe"][index] = due_time, due_time + _PROBE_INTERVAL_S
-        for _, group in groupby(frames, key=_get_configuration) if frames else ():
-            run = list(group)
-            if (configuration := run[0][1]) is not device.configuration:
+        for run, configuration in frames:
+            if configuration is not device.configuration:
                 self._adopt_configuration(device, configuration)
             self._pending_devices.add(index)
-            self._pending_runs += index, len(run), configuration.data_frame_size
-            self._pending_data += b"".join([frame for frame, _ in run])
+            self._pending_runs += index, len(run) // configuration.data_frame_size, configuration.data_frame_size
+            self._pending_data += run
         if frames and not device.is_streaming:
             device.is_streaming, device.failure, self.times["streaming"][index] = True, "", time.monotonic()
             self._log.write_line(logging.INFO, "PMU stream started", device)

@@ -19,7 +19,7 @@ _MAX_HELD_FRAMES = 256
 
 class SessionOutput(NamedTuple):
     commands: list[Command]  # to send to the device
-    frames: list[tuple[bytes, Configuration]]  # verified data frames, each with the configuration that describes it
+    frames: list[tuple[bytes, Configuration]]  # a verified data frame, or a run of them, and its configuration
     dropped: Counter[str]  # frames, by reason
 
 
@@ -41,6 +41,7 @@ class PmuSession:
         self._is_requested = True
         self._is_changed = True  # the held frames belong to the next configuration
         self._held_frames: list[bytes] = []
+        self._held_run = b""  # instead of `_held_frames`, for as long as all have come from `receive_verified_frames`
         self._change_mask = 0  # STAT bit 10 of every station, for a frame that is read as one integer
         self._change_bits = 0  # a station without valid data keeps a set bit, because a concentrator fills its STAT
         self._has_streamed = False  # a data frame has been released
@@ -60,7 +61,7 @@ class PmuSession:
     def accepts_verified_frames(self) -> bool:
         """Whether the caller may pass the next frames to `receive_verified_frames`, if they qualify."""
         is_pending = self._is_changed or self._change_bits or self._needs_gap or self._transition_index is not None
-        return not (is_pending or self._splitter.remainder or (self._has_streamed and self._held_frames))
+        return not (is_pending or self._splitter.remainder or self._held_frames)
 
     @property
     def missing_byte_count(self) -> int:
@@ -84,13 +85,13 @@ class PmuSession:
     def receive_verified_frames(self, data: bytes) -> None:
         """Like `receive_data`, but for data frames with a valid checksum, the configured size and no bit 10."""
         assert self.configuration is not None
-        size, is_first = self.configuration.data_frame_size, not (self._has_streamed or self._held_frames)
-        self._held_frames += [data[start : start + size] for start in range(0, len(data), size)]
-        self._backlog_count = len(self._held_frames) - 1 if is_first else self._backlog_count
-        if not self._has_streamed:
+        size = self.configuration.data_frame_size
+        if not (self._has_streamed or self._held_run):
+            self._backlog_count = len(data) // size - 1
             self._request_configuration()
-        if len(self._held_frames) > self._get_max_held_count():
-            self._release_frames(self.configuration)
+        self._held_run += data
+        if len(self._held_run) > self._get_max_held_count() * size:
+            self._end_run(is_confirmed=True)
 
     def repeat_request(self) -> None:
         """Ask again for data, and for an outstanding configuration, whose reply may have had a wrong checksum.
@@ -104,7 +105,18 @@ class PmuSession:
         if self._is_requested:
             self.output.commands.append(Command.SEND_CONFIGURATION_2)
 
+    def _end_run(self, is_confirmed: bool) -> None:
+        """Output the held run, or else split it into held frames."""
+        if self._held_run and self.configuration is not None:
+            run, size, self._held_run = self._held_run, self.configuration.data_frame_size, b""
+            if is_confirmed:
+                self._has_streamed = True
+                self.output.frames.append((run, self.configuration))
+            else:
+                self._held_frames += [run[start : start + size] for start in range(0, len(run), size)]
+
     def _handle_configuration(self, configuration: Configuration) -> None:
+        self._end_run(is_confirmed=configuration == self.configuration)
         if self.configuration is None:
             self.output.commands.append(Command.START_DATA)
         self._is_requested, is_equal = False, configuration == self.configuration
@@ -137,16 +149,16 @@ class PmuSession:
 
     def _release_frames(self, configuration: Configuration | None, count: int | None = None) -> None:
         """Output the first `count` held frames, by default all. Drop those that `configuration` does not describe."""
-        if frames := self._held_frames[:count]:
-            size = configuration.data_frame_size if configuration else 0
-            described = [(frame, configuration) for frame in frames if configuration and len(frame) == size]
-            self.output.frames.extend(described)
+        for frame in self._held_frames[:count]:
             self._has_streamed = True
-            if len(described) < len(frames):
-                self.output.dropped["configuration"] += len(frames) - len(described)
+            if configuration is not None and len(frame) == configuration.data_frame_size:
+                self.output.frames.append((frame, configuration))
+            else:
+                self.output.dropped["configuration"] += 1
         del self._held_frames[:count]
 
     def _handle_data_frame(self, frame: bytes) -> None:
+        self._end_run(is_confirmed=False)
         configuration = self.configuration
         is_flagged = configuration is None or self._track_change_bits(frame, configuration)
         if self._needs_gap or len(self._held_frames) >= _MAX_HELD_FRAMES:  # a dropped frame uncovers the open windows
