@@ -34,7 +34,7 @@ hold readings of an admitted window, which would then be covered without them.
 
 **Tests:**
 
-- `tests/client/producer/test_sealer.py::test_a_long_window_is_reduced_as_it_fills_and_stays_accurate`
+- `tests/client/producer/test_sealing.py::test_a_long_window_is_reduced_as_it_fills_and_stays_accurate`
 - `tests/model/documents/test_validation.py`
 - `tests/placer/api/test_changes.py::test_concurrent_deployments_share_epochs_and_fail_separately`
 - `tests/gateway/test_overload.py::test_twice_the_capacity_sheds_whole_streams_instead_of_most_readings_of_each`

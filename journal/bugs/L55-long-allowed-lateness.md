@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/client/producer/test_sealer.py::test_no_reading_within_a_long_allowed_lateness_is_refused`
+- `tests/client/producer/test_sealing.py::test_no_reading_within_a_long_allowed_lateness_is_refused`

@@ -12,4 +12,4 @@ was covered with 9 of 10 readings.
 **Cost:** 8 bytes for each such refusal, until its window is sealed. Beyond 128 MiB, a further refusal makes its source's
 windows up to that time incomplete even after a retry, as it already did beyond a million series and windows.
 
-**Test:** `tests/client/producer/test_sealer.py::test_a_window_is_whole_only_if_each_future_reading_is_sent_again`
+**Test:** `tests/client/producer/test_sealing.py::test_a_window_is_whole_only_if_each_future_reading_is_sent_again`

@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/client/producer/test_sealer.py::test_a_repeated_identity_is_refused_in_any_call_and_order`
+- `tests/client/producer/test_sealing.py::test_a_repeated_identity_is_refused_in_any_call_and_order`

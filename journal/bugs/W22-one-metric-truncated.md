@@ -11,5 +11,5 @@ first window needs a watermark or a reading of every metric.
 
 **Tests:**
 
-- `tests/client/producer/test_sealer.py::test_a_reading_of_one_metric_is_no_observation_of_another`
-- `tests/client/producer/test_sealer.py::test_a_refused_reading_is_an_observation_unless_it_is_very_old`
+- `tests/client/producer/test_sealing.py::test_a_reading_of_one_metric_is_no_observation_of_another`
+- `tests/client/producer/test_sealing.py::test_a_refused_reading_is_an_observation_unless_it_is_very_old`

@@ -12,6 +12,6 @@ one stray. Readings are folded only above 16 million. Cost: up to 256 MiB more f
 
 **Tests:**
 
-- `tests/client/producer/test_sealer.py::test_a_window_whose_tail_was_refused_as_future_is_whole_only_after_a_retry`
-- `tests/client/producer/test_sealer.py::test_one_refused_future_timestamp_leaves_its_window_whole`
-- `tests/client/producer/test_sealer.py::test_a_reading_far_behind_its_series_is_counted_or_else_uncovers_its_window`
+- `tests/client/producer/test_sealing.py::test_a_window_whose_tail_was_refused_as_future_is_whole_only_after_a_retry`
+- `tests/client/producer/test_sealing.py::test_one_refused_future_timestamp_leaves_its_window_whole`
+- `tests/client/producer/test_sealing.py::test_a_reading_far_behind_its_series_is_counted_or_else_uncovers_its_window`

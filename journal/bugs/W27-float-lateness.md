@@ -10,4 +10,4 @@
 
 **Tests:**
 
-- `tests/client/producer/test_sealer.py::test_a_float_lateness_seals_at_exact_window_boundaries`
+- `tests/client/producer/test_sealing.py::test_a_float_lateness_seals_at_exact_window_boundaries`

@@ -42,4 +42,14 @@ nothing, and the window counts only if the backlog or a watermark arrives. That 
 [the design decision](../deleted-reconciliation.md) for its costs. A wrong timestamp of an irregular source, or one that continues the
 usual interval, still seals, and the omitted readings are refused as `late`.
 
-**Tests:** `tests/client/producer/test_jumps.py`, and the tests of future timestamps in `tests/client/producer/test_sealer.py`.
+**Narrowed:** One rule now judges regular and irregular sources, from the spread of their intervals, and the start of an observation is
+no longer taken for a pause. So a first window is protected after 8 intervals, or at once by a declared `rate`. A timestamp 2 s ahead
+truncated 100% of the windows of a Poisson source with 25 readings/s, and now 1% ([figures](../array-producer.md#jumps)).
+
+**Still open, and impossible to fix by event time:** a wrong timestamp at a distance that the source's correct ones also have. Take a
+source whose intervals range up to 800 ms, with readings at 0, 700 and 1,200 ms. In one run these are right and the window must be sealed.
+In the other, 1,200 is wrong and two more readings follow. The producer's input is equal until it seals. A wait only moves the moment,
+and delays every correct sender. The omitted readings are refused as `late`, so none was acknowledged. Watermarks with a long
+`allowed_lateness_ms` avoid it.
+
+**Tests:** `tests/client/producer/test_jumps.py`, and the tests of future timestamps in `tests/client/producer/test_sealing.py`.

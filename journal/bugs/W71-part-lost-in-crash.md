@@ -62,3 +62,12 @@ suffice, since a power domain takes gateways and workers together. C37.118 has n
 A crashed owner's successor covers only windows that it observed whole or replayed (`tests/worker/test_succession.py`).
 The first case is still open: `tests/worker/test_replicas.py::test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window`
 is expected to fail.
+
+**Narrowed for a replica that misses a reading.** The replica can often tell: a regular series has an interval above 1.5 times its mean.
+It cannot tell whether the device or only its own feed skipped that reading. Calling the copy incomplete would uncover every window with a
+device's dropout. So such a copy waits until the report time, half of the slack, and another replica's whole copy counts first. A dropout
+that every replica has delays its window's result to that time: 450 instead of 160 ms in the test.
+
+What remains cannot be known when the result must leave: the whole copy lags beyond the report time, each copy lacks another reading, the
+source is irregular, a watermark asserts that nothing is missing, or the only replica with the reading has crashed. Waiting until the release
+would narrow the first, but leave no time for a failover or a slow operator.

@@ -41,3 +41,18 @@ part either: a third run, in which B is the source's only producer and lags, loo
 
 **Since sources have owners,** the mechanism and the tests above are [deleted](../deleted-reconciliation.md).
 Only a recorded owner accepts a source's readings, so no unknown part can lag (`tests/worker/test_succession.py`).
+
+**With owners, one case was fixable.** A producer accepts an unowned source before its grant. If it crashed while its claim waited for a batch,
+the leader dropped the claim, and the successor found the source unowned and needed no replay. The leader now grants such a claim, so the
+successor is fenced as after any crashed owner (`test_a_claimant_that_crashes_before_its_grant_fences_its_successor`).
+
+**Still open: a Python producer that is cut off from every placer and worker, while the sender also uses another.** Take two runs in which A
+is unreachable and B claims the source. In one, A has crashed, and B must take over. In the other, A runs and has accepted a reading. B, the
+placers and the leaves have the same input in both. Only A could refuse, and it cannot tell this from a failure of all placers, during which
+it must accept. A lease would decide that for the refusal, and stop all Python producers whenever the placers are down. Gateways have one.
+
+For an unowned source, A could wait for the leader to acknowledge each claim. That costs a round trip for each call with a new source, 40 s
+for 2,000 such calls at 20 ms, and only turns the case into the one above. It was not built; the exposure is the 2 s until the claim is overdue.
+
+`tests/simulation/test_claims.py::test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted` is expected to fail for both.
+It replaces two simulation seeds, which any change in the number of messages could make pass.
