@@ -328,3 +328,22 @@ def test_extreme_moments_of_a_sender_never_make_an_honest_worker_s_record_invali
         plane.queue.append((address, replace(frame, rows=rows.tobytes())))
     plane.run_until(1.0)
     assert plane.get_result().metrics["value"].sum == wire.MAX_MOMENT
+
+
+def test_records_with_many_source_means_are_divided_among_frames():
+    version = compile_version(make_pipeline(3, 30_000))
+    plane = start_plane(make_views([version], [1, 1, 1, 1, 0], [make_ownership("grid", {(1,): range(90_000)})]))
+    deliver_frames(plane, [("1", make_row_frame(version[1], START_TIME, range(90_000), np.ones(90_000)))])
+    assert [len(frame.records) // 480_000 for address, frame in plane.delivered if address == "0"] == [2, 1]
+    assert [len(item.partial.summary.source_means) for _, item in plane.host_inputs] == [480_000] * 3
+
+
+def test_a_long_deadline_keeps_complete_windows_whose_largest_states_would_exceed_the_memory_limit():
+    version = compile_version(make_pipeline(2, 20_000, deadline_ms=60_000))
+    views = make_views([version], [1, 2, 0, 3], [make_ownership("grid", {(1,): range(40_000)})])
+    plane = start_plane(views)
+    plane.workers["0"]._max_state_bytes = 1 << 20
+    for index in range(20):
+        frame = make_row_frame(version[1], START_TIME + index, range(40_000), np.ones(40_000))
+        deliver_frames(plane, [("1", frame), ("2", frame)], index + 1)
+    assert len(plane.partials) == 20 and not plane.workers["0"].evicted_window_count

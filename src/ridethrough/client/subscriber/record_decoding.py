@@ -136,10 +136,10 @@ class RecordDecoder:
         annotations = self._annotate_sources(unreported, silent, incomplete, below_rate, ownership)
         return scope - unreported - silent - incomplete, annotations
 
-    def annotate_absent(self, operators: list[int], ownership: Ownership | None = None) -> BitMap:
+    def annotate_absent(self, operators: list[int]) -> BitMap:
         """Return the annotations for the sources upstream of `operators`, from which nothing has arrived."""
         unreported = BitMap().union(*map(self._get_scope, operators))
-        return self._annotate_sources(unreported, EMPTY_BITMAP, EMPTY_BITMAP, EMPTY_BITMAP, ownership or self.ownership)
+        return self._annotate_sources(unreported, EMPTY_BITMAP, EMPTY_BITMAP, EMPTY_BITMAP, self.ownership)
 
     def _annotate_sources(
         self, unreported: BitMap, silent: BitMap, incomplete: BitMap, below_rate: BitMap, ownership: Ownership

@@ -7,7 +7,6 @@ from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from ridethrough.model.compiled_graph import OperatorSpec
 from ridethrough.model.data.summary import Summary
@@ -43,15 +42,11 @@ class Computation:
         window: int,
         host: OperatorHost,
         schedule_emission: Callable[["Computation"], None],
-        annotate_absent: Callable[[list[int]], BitMap],
     ) -> None:
-        """`schedule_emission` requests a call of `emit_partials`, once an operator's process has produced an output.
-
-        `annotate_absent` returns the annotations that explain the sources of inputs that have sent no partial.
-        """
+        """`schedule_emission` requests a call of `emit_partials`, once an operator's process has produced an output."""
         self.assignment = assignment
         self.window = window
-        self._host, self._schedule_emission, self._annotate_absent = host, schedule_emission, annotate_absent
+        self._host, self._schedule_emission = host, schedule_emission
         self._outputs: dict[int, tuple[Stage, Summary]] = {}  # from operators' processes, not yet emitted
         self._states: dict[int, _OperatorState] = {}
         self._changed: dict[int, None] = {}
@@ -166,8 +161,8 @@ class Computation:
         summary = merge(summaries, operator.needs_source_means)
         if len(summaries) == len(operator.input_senders):
             return summary
-        annotations = self._annotate_absent([child for child in operator.input_senders if child not in state.inputs])
-        return replace(summary, annotations=summary.annotations | annotations)
+        absent = [child for child in operator.input_senders if child not in state.inputs]
+        return replace(summary, annotations=summary.annotations | self.assignment.decoder.annotate_absent(absent))
 
 
 def _compute_stage(operator: LocalOperator, state: _OperatorState) -> Stage:

@@ -5,14 +5,12 @@ started. Performs no I/O.
 """
 
 import dataclasses
-import functools
 import logging
 import math
 from collections import deque
 from collections.abc import Callable, Container, Iterator
 
 from msgspec.structs import replace
-from pyroaring import BitMap
 
 from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
@@ -83,7 +81,6 @@ class HostedDataflow:
         self._subscribers, self._send_partials = subscribers, send_partials
         self._epochs = deque([0], MAX_DRAINING_COMMITS + 1)  # the placements' numbers; the last one is current
         self._round_trip = 0.0
-        self._record: EpochRecord | None = None  # the latest
         self._computations: dict[tuple[Assignment, int], Computation] = {}
         self._pending: dict[Computation, float] = {}  # when each has to emit next
         self._backlog: Backlog[Partials] = Backlog()
@@ -94,7 +91,6 @@ class HostedDataflow:
 
     def activate_placement(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         """`slot` is None if this worker takes none of the epoch's operators."""
-        self._record = record
         self._epochs.append(record.epoch.placement.number)
         draining, current = [item for item in self.assignments.values() if item.epoch in self._epochs], []
         for assignment in draining:
@@ -110,6 +106,7 @@ class HostedDataflow:
         self.assignments = {
             (item.epoch_digest, item.pipeline): item for item in (*draining, *current) if item.operators
         }
+        self._adopt_ownership(record)
         self._host.activate_epoch(record, slot, now)
         for message in self._backlog.take_messages():
             try:
@@ -118,7 +115,7 @@ class HostedDataflow:
                 logger.exception("dropped a message that could not be handled")
 
     def record_ownership_epoch(self, record: EpochRecord) -> None:
-        self._record = record
+        self._adopt_ownership(record)
         self._host.record_ownership_epoch(record)
 
     def set_round_trip(self, round_trip: float) -> None:
@@ -178,17 +175,17 @@ class HostedDataflow:
         ):
             return None
         if (computation := self._computations.get((assignment, window))) is None:
-            annotate_absent = functools.partial(self._annotate_absent, assignment)
-            computation = Computation(assignment, window, self._host, self._schedule_computation, annotate_absent)
+            computation = Computation(assignment, window, self._host, self._schedule_computation)
             self._computations[assignment, window] = computation
         self._schedule_computation(computation)
         return computation
 
-    def _annotate_absent(self, assignment: Assignment, operators: list[int]) -> BitMap:
-        assert self._record is not None
-        is_current = assignment.last_window == math.inf  # otherwise the sources' indices may have changed
-        ownership = self._record.epoch.find_ownership(assignment.pipeline) if is_current else None
-        return assignment.decoder.annotate_absent(operators, ownership)
+    def _adopt_ownership(self, record: EpochRecord) -> None:
+        """The owners explain an absent input's sources. Their indices are those of the same schema only."""
+        for assignment in self.assignments.values():
+            deployment = record.epoch.find_deployment(assignment.pipeline)
+            if deployment and record.graphs[deployment.graph_digest].schema_digest == assignment.graph.schema_digest:
+                assignment.decoder.ownership = record.epoch.find_ownership(assignment.pipeline)
 
     def _emit_partials(self, now: Instant) -> None:
         due = [computation for computation, emit_time in self._pending.items() if emit_time <= now.monotonic]
