@@ -46,9 +46,16 @@ root's worker after every worker had stalled once lost coverage in 7 of 10 runs 
 
 A rerun of `redundant_gateways --seed 2` on crowded cores lost coverage for another reason, which is H111.
 
-## Still open
+## A hang after repeated stalls
 
-A worker that has stalled repeatedly keeps a timeout of up to 0.7 s for minutes. Every worker has one of 0.35 s just after an epoch,
-and for a few seconds after repeated stalls in the fleet. A hang then costs a window if the deadline is short. Until the timeout, that
-hang and the next stall look the same, so a detector must either wait or remove the worker at every stall. `max_probe_timeout_s` sets
-the balance. The 500 ms test is expected to fail after two stalls of each worker.
+**Cause:** The lifted limit lasted for minutes.
+
+**Fix:** A timeout exceeds what the deadline permits only for 10 s, or two windows, after two stalls anywhere in the fleet. See
+[detection.md](../detection.md). The 500 ms test now passes after two stalls of each worker. The detector's two tests above became
+`test_only_a_repeated_stall_raises_the_timeout_of_the_fleet`, and one with stalls 1 s, 4.4 s and one 20 s window apart.
+
+**Cost:** With 1 s windows and a short deadline, a worker that stalls every 20 s is removed at each stall. That history cannot be told from
+the 500 ms test's, and the removal saves the window.
+
+**What remains:** A single worker or cluster that hangs within 10 s of repeated stalls, within 0.6 s of an epoch, or while it is busy still
+costs a window if the deadline is short. Until the timeout, that hang and the next stall look the same. A large domain is not affected.

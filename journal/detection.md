@@ -1,0 +1,87 @@
+# Timeouts that follow stalls, groups and deadlines
+
+## Problem
+
+On 70 VMs, the fast workload had about 50 false failures a minute, which followed the load. At 12,000 workers each placer took half a core
+at rest ([placer-profile.md](placer-profile.md)). The timeout was 1.5 times a peak round trip that halved every 2 s, so it had forgotten
+a stall before the next one came. It could not be longer, because it also decided how soon a power domain was replaced.
+
+All runs below are single runs on a shared machine whose load was 15 to 65 on 32 cores, unless they say otherwise.
+
+## Decisions
+
+1. **Clusters add up their evidence.** Machines stall alone all the time, and twelve clusters almost never at once. So one cluster gets a
+   timeout that outlasts the fleet's recurring stalls, and a silent domain that timeout divided by its number of clusters. That is the sum of
+   accrual scores for exponential stalls. It replaces the rules for isolated stalls, repeated stalls and a worker that keeps stalling.
+2. **The second-longest recent stall is the estimate.** The longest may have been a fault. A longer memory than 10 s is the cause of H17.
+3. **The deadline bounds only the optional part.** `WindowSchedule` gives the longest timeout after which a repair is on time. At 250 ms there
+   is none, so a short timeout would save nothing but its own length. That deadline gets the longest timeout, and half the heartbeats.
+4. **One suspicion score** for probes and data links: the time spent late, which leaks at a third. It replaces two scores, the lifetime of a
+   report and the rule for lost packets.
+5. **An overload stays where it is.** Probe replies carry the worker's CPU use. A busy group is not evicted and has a timeout of 2 s. Load that
+   this misses, such as bandwidth or child processes, is recognized after one eviction, when the receivers become late.
+6. **Relays monitor each other** above 64 relays, and report changes. An accusation only discards the cluster's reports. It must also
+   mute them until a probe is answered, or a cluster that can send but not receive revives itself with its own next report.
+7. **Joins wait in proportion to their number,** and a rebalance waits for every worker that will return by itself.
+
+## Results
+
+`python -m benchmarks.faults.false_failures`, at 100 ms windows and a deadline of 250 ms, on four cores:
+
+| Case | Variant | Epochs | Mean coverage |
+|---|---|---|---|
+| `stalls`, 30 s, 40 workers, on the earlier data plane | Before | 13 | 0.980 |
+| | Decisions 1 to 5 | 1 | 0.989 |
+| `saturation`, 60 s, 90 workers on one core | The workers did not know that they had only one core | 8, and one violation whose text was not kept | 0.21 |
+| | They knew | 0 | 0.83 |
+
+The last two rows differ only in whether the workers counted as busy, so they show what that rule gains alone.
+
+`python -m benchmarks.control_plane.reaction --seeds 1`, with 12,000 emulated workers. Each row adds to the previous one.
+
+| Variant | Rest (cores) | Crash; pause, until the proposal (s) | Until a client has the epoch | Start |
+|---|---|---|---|---|
+| Before | 0.50 | | 0.47; 0.74 | 26 s, 22 epochs |
+| Monitors, reports every second, scaled joins; at a load of 33 | 1.1 | 10.7; 0.35 | 11.8; 0.62 | 59 s, 9 epochs |
+| The same at a load of 25 to 30, with a profiler | 0.38 | 0.40; 0.30 | 0.66; 0.50 | 39 s, 6 epochs |
+| Six witnesses, reports every 2 s, paced reviews and votes | 0.34 | 0.35; 0.24 | 0.48; 0.40 | 41 s, 4 epochs |
+
+The second row's logs were not kept. The emulated workers were short of CPU time, so the likely cause is that their accusations
+saturated the placers. The witnesses cut that cost to a third, but nothing limits it.
+
+A trace of the fourth row's pause, in ms: the first accusation at 70, every probe sent at 150, the votes agreed at 240, the epoch built at 270,
+stored at 310, and sent from 350. In the crash, the loop spends about 150 ms on 2,400 closed TLS connections instead.
+
+## What separate machines showed
+
+The fast workload on 70 VMs, with decisions 1 to 5 in their first form, had two false failures in 130 s. But a domain took 1.35 to 1.46 s to replace.
+
+| Cause | Change |
+|---|---|
+| A domain needed every worker past its shared timeout, which is 0.7 s for a late one, and some worker is always late | That timeout shrinks with the number of clusters too |
+| The repair waited for any silent cluster, and some cluster is always stalled | It waits only for those of the same domains, or for many |
+| An eviction of a crashed cluster was committed first, which discarded the prepared repair | No eviction starts while a failure is pending |
+| Five VMs that lost CPU time were evicted, and were responsive and returned once idle | A slightly slow group stays while others are late too |
+| Five placers polled each late worker ten times a second | At most 400 polls a second, and one a second of a busy worker |
+| An unprepared repair took 0.5 to 0.7 s | None |
+
+The VM that lost 65% of its CPU time stayed, probably because stolen time made it look busy.
+
+## Wrong guesses
+
+- A score that leaks at a third seemed enough. A worker whose delay is near the limit is late in only 30% of its replies, so it stayed. With
+  half the limit for a late worker it left, but its domain followed worker by worker. Its cluster is now probed, and judged by half the limit too.
+- The rest of a partly evicted domain was exempt from decision 5. Lateness that followed the root then evicted a worker, its cluster and its domain.
+- Sending a heartbeat early, with a window's frames, would save the sender's wake-up. It was not built, because the relay would then wake for
+  each heartbeat instead of once for all.
+
+## Not done
+
+- **Placers still keep a connection to every worker.** A worker gets its certificate, the placers' keys, the accepted tokens and fleet time on
+  that link, the tokens by a majority. Relaying them needs a new design for token rotation. Idle links cost little, but the handshakes bound the start and
+  a domain's return, and the closes bound a crash.
+- **Votes still name workers.** Counting 2,400 of them takes 3 ms.
+- **The constants.** `placer/detection` and the worker's control plane have 71 instead of 90, against a goal of 30. Admission, the readmission backoff, the
+  batching of failures and the observer clock are as they were, because a fault test depends on each of their rules.
+- **140 ms until half of 1,200 workers have the epoch.** With round trips of 20 ms, a silent failure needs up to 125 ms to be accused, 50 to
+  be confirmed, and 50 for the votes, the commit and the distribution.
