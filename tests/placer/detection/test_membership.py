@@ -1,4 +1,5 @@
 from ridethrough.placer.detection.membership import EPOCH_BURST_SIZE, MembershipChange, MembershipPolicy
+from ridethrough.transport.messages import Register
 from ridethrough.transport.node import Instant
 
 MEMBER_COUNT = 12_000
@@ -43,3 +44,15 @@ def test_an_overdue_epoch_waits_while_failures_keep_arriving_but_not_indefinitel
         policy.update_failures(frozenset(range(20 + count)), Instant(count / 100, 0))
         commit_times += [count / 100] * bool(select_repair(policy, 1200, False, count / 100))
     assert commit_times[0] == 0.6
+
+
+def test_a_domain_that_reconnects_in_two_waves_joins_in_one_epoch():
+    policy, workers = MembershipPolicy(), {key: Register("east", key, key, "host:1") for key in range(1, 241)}
+    for identity in workers.values():
+        policy.record_removal(identity, 0.0)
+    for step in range(100):
+        now = 5 + step / 20
+        policy.update_joins(frozenset(range(1, 51 if now < 5.9 else 241)), workers.get, False, now)
+        if join := policy.select_joins(list(policy.list_candidates()), (), False, now):
+            break
+    assert len(join.joined) == 240 and now < 7

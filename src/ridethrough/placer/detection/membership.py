@@ -160,7 +160,13 @@ class MembershipPolicy:
         running: RunningReplicas | None = None,
     ) -> MembershipChange | None:
         """Batch `admissible` workers, waiting for those that are `pending`, unless operators are shed (`is_urgent`)."""
-        horizon = now + JOIN_QUIET_PERIOD
+        # More workers take longer to connect, in waves. Those that one epoch has removed are expected together.
+        histories = filter(None, (self._histories.get((key.cluster, key.index)) for key in admissible))
+        removal_times = {item.count.time for item in histories}
+        count = sum(item.count.time in removal_times for item in self._histories.values()) if removal_times else 0
+        handshake_seconds = max(len(admissible), count) * JOIN_DELAY_PER_WORKER
+        quiet_seconds = min(handshake_seconds, MAX_JOIN_DELAY)
+        horizon = now + JOIN_QUIET_PERIOD + quiet_seconds
         for key in self._admission_times.keys() - admissible:  # the workers of a group recover at different times
             self._admission_times[key] = max(
                 self._admission_times[key], now + (0 if is_urgent else BASE_READMISSION_BACKOFF)
@@ -169,8 +175,7 @@ class MembershipPolicy:
         ready = {(key.cluster, key.index): key for key, time in times.items() if time <= now and key not in pending}
         if not ready:
             return None
-        handshake_seconds = len(times) * JOIN_DELAY_PER_WORKER  # more workers take longer to connect, in waves
-        is_quiet = len(ready) == len(times) and now >= max(times.values()) + min(handshake_seconds, MAX_JOIN_DELAY)
+        is_quiet = len(ready) == len(times) and now >= max(times.values()) + quiet_seconds
         if not (is_urgent or is_quiet or now - min(times.values()) >= MAX_JOIN_DELAY + handshake_seconds):
             return None
         # If the whole fleet was removed and one of its processes returns, the others are probably still running the
