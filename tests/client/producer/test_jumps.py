@@ -151,3 +151,9 @@ def test_a_timestamp_far_beyond_an_irregular_source_s_intervals_truncates_no_win
     first_ms, count = times[times >= 20_000][0], np.count_nonzero(times // 1000 == 20)
     arrivals = [(time + 5000, time) for time in times[times < 22_000].tolist()]
     assert run_sender([*arrivals, (first_ms + 5000, first_ms + lead_ms + 1)], 10_000)[20][0] == count
+
+
+def test_a_regular_source_that_starts_to_send_in_bursts_loses_at_most_one_window():
+    bursts = [start + offset for start in range(5000, 15_000, 1000) for offset in range(0, 500, 10)]
+    covered = run_sender([*list_arrivals(0, 5000, 20), *((time, time) for time in bursts)], 5000)
+    assert len(set(range(13)) - covered.keys()) <= 1 and {count for count, _ in covered.values()} == {50}

@@ -4,16 +4,16 @@ import numpy as np
 
 from ridethrough.client.producer import layout
 from ridethrough.client.producer.intrinsics import prefetch
-from ridethrough.client.producer.jumps import find_omitted_time, lacks_reading, record_timestamps
+from ridethrough.client.producer.jumps import continues_regularly, find_omitted_time, lacks_reading, record_timestamps
 from ridethrough.client.producer.layout import NEVER, NO_CELL, State
 from ridethrough.client.producer.sealed_rows import ROW_DEFERRED, ROW_INSUFFICIENT
-from ridethrough.client.producer.timestamps import free_block
+from ridethrough.client.producer.timestamps import MIN_SIZE_CLASS, free_block
 from ridethrough.model.arrays import FloatArray, IntArray
 from ridethrough.model.pipeline import MAX_RAW_WINDOW_READINGS, MAX_WINDOW_READINGS
 from ridethrough.operators import table_format as wire
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
-PREFETCH_DISTANCE = 4  # in series
+PREFETCH_DISTANCE = 8  # in series
 
 
 @compile_inline
@@ -23,15 +23,20 @@ def _free_cell(cells: IntArray, arena: IntArray, scalars: IntArray, cell: np.uin
 
 
 @compile_inline
-def _remove_cell(state: State, index: np.uint64, cell: np.uint64) -> None:
+def _remove_cell(state: State, index: np.uint64, cell: np.uint64, has_replicas: bool) -> None:
     """Free the series' earliest `cell`."""
     series, history, _, cells, arena, _, _, scalars, _ = state
     head, end, later = cells[cell, layout.BLOCK] >> 1, cells[cell, layout.END], cells[cell, layout.LATER_CELL]
-    record_timestamps(state, index, head, end)
+    if not has_replicas and continues_regularly(state, index, cell):
+        history[index, layout.LAST_TIME] = cells[cell, layout.LAST]
+    else:
+        record_timestamps(state, index, head, end)
     history[index, layout.EARLIEST_CELL], cells[np.uint64(later), layout.EARLIER_CELL] = later, NO_CELL
     if np.uint64(series[index, layout.CURRENT_CELL]) == cell:
         series[index, layout.CURRENT_CELL] = later
-    if history[index, layout.SPARE_CELL] == NO_CELL and 4 * (end - head) >= cells[cell, layout.LIMIT] - head > 0:
+    is_recurring = 0 < history[index, layout.MEAN_INTERVAL] <= scalars[layout.WINDOW_NS] * 5 // 4
+    is_fitting = 0 < cells[cell, layout.LIMIT] - head <= max(4 * (end - head), 1 << MIN_SIZE_CLASS)
+    if history[index, layout.SPARE_CELL] == NO_CELL and is_recurring and is_fitting:
         history[index, layout.SPARE_CELL] = cell
     else:
         _free_cell(cells, arena, scalars, cell)
@@ -43,7 +48,7 @@ def _discard_cells(state: State, index: np.uint64, end_ns: int | np.int64) -> No
     cell = np.uint64(history[index, layout.EARLIEST_CELL])
     while cell != NO_CELL and cells[cell, layout.START] < end_ns:
         scalars[layout.UNSEALED_COUNT] += cells[cell, layout.COUNT]
-        _remove_cell(state, index, cell)
+        _remove_cell(state, index, cell, False)
         cell = np.uint64(history[index, layout.EARLIEST_CELL])
 
 
@@ -78,18 +83,13 @@ def _starts_late(cells: IntArray, arena: IntArray, cell: np.uint64, window_ns: i
 
 @compile_inline
 def _prefetch_cells(state: State, selected: IntArray, position: int) -> None:
-    """Start loading the cells and the timestamps of later sources. Their histories are sequential."""
-    series, _, _, cells, arena = state[:5]
-    metric_count = len(state[8])
+    """Start loading the cells of a later source. The histories are sequential."""
+    series, cells, metric_count = state[0], state[3], len(state[8])
     distance = 1 + PREFETCH_DISTANCE // metric_count
-    for metric in range(metric_count if position + 2 * distance < len(selected) else 0):
-        cell = series[np.uint64(selected[position + 2 * distance] * metric_count + metric), layout.CURRENT_CELL]
+    for metric in range(metric_count if position + distance < len(selected) else 0):
+        cell = series[np.uint64(selected[position + distance] * metric_count + metric), layout.CURRENT_CELL]
         prefetch(cells, cell * layout.CELL_WIDTH)
         prefetch(cells, cell * layout.CELL_WIDTH + 8)
-        cell = series[np.uint64(selected[position + distance] * metric_count + metric), layout.CURRENT_CELL]
-        head = cells[np.uint64(cell), layout.BLOCK] >> 1
-        for word in range(head, min(cells[np.uint64(cell), layout.END], head + 64), 8):
-            prefetch(arena, word)
 
 
 @compile_kernel
@@ -165,7 +165,7 @@ def collect_window(
                     is_whole = False
                 flags |= ROW_DEFERRED if has_replicas and lacks_reading(state, index, cell) else 0
             if cells[cell, layout.START] == start_ns:
-                _remove_cell(state, index, cell)
+                _remove_cell(state, index, cell, has_replicas)
                 is_whole &= not (has_replicas and history[index, layout.OMITTED_TIME] >= start_ns)
         if total and is_whole:
             scalars[layout.INCOMPLETE_COUNT] += flags & ROW_INSUFFICIENT != 0

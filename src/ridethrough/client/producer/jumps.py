@@ -88,6 +88,19 @@ def record_timestamps(state: State, index: np.uint64, start: int, stop: int) -> 
     row[0], row[1], row[2], row[3], row[4], row[5] = statistics
 
 
+@compile_inline
+def continues_regularly(state: State, index: np.uint64, cell: np.uint64) -> bool:
+    """Whether the count and the last timestamp of the series' earliest `cell` are those of its regular pattern.
+
+    Its other timestamps can then show nothing about the window's end, and need not be read.
+    """
+    last, _, _, count, mean, longest = _load_statistics(state[1], index)
+    newest, end_ns = state[3][cell, layout.LAST], state[3][cell, layout.START] + state[7][layout.WINDOW_NS]
+    is_regular = count == MAX_INTERVAL_COUNT and 4 * (longest - mean) <= mean and end_ns - newest <= longest
+    length = state[3][cell, layout.END] - (state[3][cell, layout.BLOCK] >> 1)
+    return bool(is_regular and abs(newest - last - length * float(mean)) <= mean >> 2)
+
+
 @compile_kernel
 def _check_jump(state: State, index: np.uint64, cell: np.uint64, previous: int, following: int) -> int:
     """`cell` has the timestamp `previous`, or is NO_CELL. Return the mean interval if a jump starts there, or 0."""
