@@ -164,3 +164,14 @@ def test_the_default_allowed_lateness_follows_the_deadline(deadline_ms, lateness
     pair.add_readings(0, 0, {0: 1, 99 + lateness_ms: 1})
     assert pair.add_readings(0, 0, {50: 1, 100 + lateness_ms: 1}).accepted == 2
     assert pair.add_readings(0, 0, {60: 1}).late == 1
+
+
+def test_a_producer_reports_nothing_while_its_pipeline_is_undeployed():
+    pair = ProducerPair(make_pipeline(1, 1))
+    send_window(pair, 0, [0])
+    pair.run_until(2)
+    assert pair.list_delivered(RowFrame)
+    pair.publish_epoch(deployments=(), ownerships=(), operator_slots=np.zeros(0, np.int32))
+    pair.delivered.clear()
+    pair.run_until(5)
+    assert not pair.list_delivered(RowFrame)

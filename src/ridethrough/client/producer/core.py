@@ -296,6 +296,8 @@ class ProducerCore:
 
         A late producer skips the earlier ones.
         """
+        if self.follower.error is not None:  # the pipeline is not deployed
+            return math.inf
         window = math.floor((now.wall - schedule.slack / 2) * 1000 / schedule.window_ms + 1e-3) - 1
         if not window <= self._reported_window <= window + 1:  # the slack varies, and the clock may step back
             self._reported_window = window
