@@ -27,4 +27,5 @@ not have been idle. The price is that a backlog at its start counts as the sende
 **Tests:**
 
 - `tests/gateway/test_overload.py::test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores`
+- `tests/gateway/test_overload.py::test_a_backlog_at_the_start_raises_no_target` (expected to fail)
 - `tests/gateway/test_overload.py::test_shedding_ends_after_a_stall_on_crowded_cores`

@@ -8,7 +8,7 @@ import numpy as np
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.overload import OverloadController
-from ridethrough.gateway.shedding import Shedder
+from ridethrough.gateway.shedding import Shedder, has_catching_up_stream
 from ridethrough.gateway.streams import StreamTable
 
 SOURCE_COUNT, TICKS_PER_WINDOW, MAX_QUEUED_TICKS = 400, 10, 60
@@ -47,7 +47,7 @@ def simulate_clients(demands, client_count, shed_cost, assumed_shed_cost=None, s
         client, controller = ready_times.argmin(), pipeline.overload
         if max(now, ready_times[client]) >= interval_end:
             now = max(now, interval_end)
-            controller.close_interval(busy_s, now, shedder.admitted_share)
+            controller.close_interval(busy_s, now, shedder.admitted_share, not has_catching_up_stream([pipeline]))
             shedder.apply_budget([pipeline], controller.budget, controller.capacity, controller.interval_s)
             interval_end = now + controller.interval_s
             continue

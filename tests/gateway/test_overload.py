@@ -98,6 +98,12 @@ def test_a_backlog_at_the_start_and_a_prompt_sender_leave_the_lag_within_the_dea
     assert lags[50:].mean() + 0.12 < limit_s
 
 
+@pytest.mark.xfail(reason="H101: a backlog at the start counts as the senders' lag", raises=AssertionError, strict=True)
+def test_a_backlog_at_the_start_raises_no_target():
+    _, lags = simulate_gateway([1.05] * 80, 0.4, sender_delay_s=0.12)
+    assert lags[50:].mean() + 0.12 < 0.4
+
+
 def test_an_overload_adds_little_to_a_sender_s_steady_lag():
     budgets, lags = simulate_gateway([0.3] * 10 + [2] * 60, sender_delay_s=0.4)
     assert (budgets[40:] * 2 > 0.86).all() and (lags[40:] < 0.3).all()
@@ -211,3 +217,11 @@ def test_overloading_clients_keep_a_steady_value_and_are_whole_two_windows_later
     coverages, best = simulate_clients([0.5] * 4 + [demand] * 16 + [0.5] * 5, client_count, shed_cost, seed=seed)
     assert coverages[8:20].mean() >= min_share * best[8] and coverages[8:20].min() >= 0.4 * best[8]
     assert coverages[22:] == pytest.approx(1)
+
+
+@pytest.mark.parametrize("demand", [1.2, 1.5, 2])
+def test_costly_shed_readings_cause_no_collapse_and_no_lasting_shedding(demand):
+    """A readmitted client's backlog must neither hide an overload, nor make its sources look slow."""
+    coverages, best = simulate_clients([0.5] * 4 + [demand] * 20 + [0.5] * 6, 4, 0.75, assumed_shed_cost=0.82)
+    assert coverages[5:24].min() >= 0.35 * best[8]
+    assert coverages[28:] == pytest.approx(1)

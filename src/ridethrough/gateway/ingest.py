@@ -42,8 +42,8 @@ logger = logging.getLogger(__name__)
 
 Decoder = Callable[[bytes, Schema], Awaitable[Readings]]
 InputFormat = Literal["json", "arrow"]
-# Nanoseconds of each message, and of each shed and used reading. See journal/bugs/H11-*.md.
-FORMAT_COSTS = {"json": InputCosts(3000, 140, 220), "arrow": InputCosts(100_000, 55, 90)}
+# Nanoseconds of each message, and of each shed and used reading. See journal/gateway-overload.md.
+FORMAT_COSTS = {"json": InputCosts(3000, 150, 220), "arrow": InputCosts(100_000, 48, 60)}
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
 _OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "not_owner", "shed")
 
@@ -266,11 +266,8 @@ class PipelineInput:
         if len(sources):
             self.producer.set_watermark(timestamps, sources, input=stream.input)
 
-    def set_shed_sources(self, is_shed: BoolArray) -> bool:
-        """Drop the readings of these sources from now on, and return whether that readmits a stream.
-
-        Call this again in each interval while any is shed.
-        """
+    def set_shed_sources(self, is_shed: BoolArray) -> None:
+        """Drop the readings of these sources from now on. Call this again in each interval while any is shed."""
         is_affected = is_shed | self._schema.is_shed if len(self._schema.is_shed) else is_shed
         self.streams.record_shed_sources(affected := is_affected.nonzero()[0])
         self.on_shed(affected)
@@ -278,15 +275,12 @@ class PipelineInput:
         source_streams = self.streams.source_streams
         used, admitted = (np.bincount(part + 1).nonzero()[0] - 1 for part in (source_streams, source_streams[~is_shed]))
         shed_streams = set(used.tolist()).difference(admitted.tolist())
-        is_readmitted = False
         for stream in self.streams.streams.values():
             if stream.is_shed:  # it may have had sources that are not known yet
                 stream.complete_since_ns = self.read_time_ns()
                 stream.catch_up_end_ns = stream.complete_since_ns + int(CATCH_UP_S * 1e9)
-                is_readmitted |= stream.index not in shed_streams
             stream.is_shed = stream.index in shed_streams
         self.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
-        return is_readmitted
 
     def record_early_readings(self, sources: IndexArray, timestamps: IntArray) -> None:
         """Call this before readings are applied whose sender will not send them again."""

@@ -18,7 +18,7 @@ from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController, read_busy_seconds
 from ridethrough.gateway.retry import run_with_retries
-from ridethrough.gateway.shedding import Shedder
+from ridethrough.gateway.shedding import Shedder, has_catching_up_stream
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.transport.node import Link
 from ridethrough.transport.tcp import TcpNetwork
@@ -88,7 +88,8 @@ class InputRegistry:
         controller, shedder = self._context.overload, Shedder()
         while True:
             await asyncio.sleep(interval_s := controller.interval_s)
-            controller.close_interval(read_busy_seconds(), time.monotonic(), shedder.admitted_share)
+            may_admit = not has_catching_up_stream(self.list_pipelines())
+            controller.close_interval(read_busy_seconds(), time.monotonic(), shedder.admitted_share, may_admit)
             shedder.apply_budget(self.list_pipelines(), controller.budget, controller.capacity, interval_s)
 
     def find_link(self, owner: int) -> Link | None:

@@ -28,9 +28,9 @@ _MAX_LAG_S = 30.0  # beyond two deadlines; a larger lag is more likely a wrong t
 _MIN_FACTOR = 0.5  # bounds what a backlog takes from the budget, because its expired part is skipped cheaply
 _MIN_PROGRESS = 0.1
 _MIN_CHANGE = 0.02  # of the budget; each change costs the affected sources a window
-_MIN_ADMITTED_SHARE = 0.02  # of the best stream; its most valuable sources add little to the cost of reading it
+_MIN_ADMITTED_COST = 0.04  # as a share of the cost of reading their streams, for the most valuable sources
 CATCH_UP_S = 3.0  # for which a readmitted stream may be behind the others, while its backlog is skipped
-_STREAM_CHANGE_GAIN = 1.15
+_READMISSION_GAIN, _REMOVAL_GAIN = 1.3, 1.1  # of the value, for which the count of streams changes
 _CANDIDATE_COUNT = 24
 
 
@@ -92,8 +92,11 @@ class OverloadController:
         self._lag_sum += reading_count * lag_s
         self._tolerated_lag_sum += reading_count * min(lag_s, MAX_SENDER_LAG_SHARE * deadline_s)
 
-    def close_interval(self, busy_seconds: float, now: float, admitted_share: float) -> None:
-        """`admitted_share` is the part of the offered load that the current selection costs."""
+    def close_interval(self, busy_seconds: float, now: float, admitted_share: float, may_admit: bool = True) -> None:
+        """`admitted_share` is the part of the offered load that the current selection costs.
+
+        `may_admit` is False while a readmitted stream has not caught up: its work is not measured until then.
+        """
         duration_s, busy_s = now - self._start_time, busy_seconds - self._busy_seconds
         if not self._reading_count:  # the interval continues
             if duration_s > HORIZON * self.interval_s:
@@ -118,7 +121,12 @@ class OverloadController:
             throughput /= utilization
         if backlog_share < TARGET_BACKLOG_SHARE / 5 and utilization >= SATURATED_UTILIZATION:  # it waits for a core
             throughput = max(throughput, self.budget)
-        budget = min(throughput * max(1 + (TARGET_BACKLOG_SHARE - backlog_share) / 2, _MIN_FACTOR), 1.0)
+        if not may_admit:
+            throughput = min(throughput, self.capacity)
+        budget = min(
+            throughput * max(1 + (TARGET_BACKLOG_SHARE - backlog_share) / 2, _MIN_FACTOR),
+            1.0 if may_admit else self.budget,
+        )
         if budget == 1 or abs(budget / self.budget - 1) > _MIN_CHANGE:
             self.budget = budget
         # Expired readings are skipped, so the throughput during a large backlog is no reason to read more streams.
@@ -171,14 +179,15 @@ class SourceRanking:
         for stream_count in np.unique(np.geomspace(1, len(used_streams), _CANDIDATE_COUNT).round().astype(int)):
             rows, fixed_cost = (stream_ranks < stream_count).nonzero()[0], stream_costs[:stream_count].sum()
             totals = costs.take(rows).cumsum(), values.take(rows).cumsum()
-            min_cost = max(fixed_cost + _MIN_ADMITTED_SHARE * (totals[0][-1] - fixed_cost), totals[0][0])
-            self._candidates[int(stream_count)] = _Candidate(order.take(rows), *totals, min_cost)
+            min_cost = fixed_cost + min(_MIN_ADMITTED_COST * fixed_cost, (totals[0][-1] - fixed_cost) / 4)
+            self._candidates[int(stream_count)] = _Candidate(order.take(rows), *totals, max(min_cost, totals[0][0]))
 
     def select_stream_count(self, capacity: float, current_count: float = math.inf) -> int:
         """A readmitted stream starts with a backlog, so the count changes only for a clear gain."""
         current_count = self._round_count(current_count)
         scores = {
-            key: item.values[item.count_sources(capacity) - 1] * (_STREAM_CHANGE_GAIN if key == current_count else 1)
+            key: item.values[item.count_sources(capacity) - 1]
+            / (1 if key == current_count else _READMISSION_GAIN if key > current_count else _REMOVAL_GAIN)
             for key, item in self._candidates.items()
             if item.min_cost <= capacity or key == 1
         }

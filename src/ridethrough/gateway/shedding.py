@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ridethrough.gateway.ingest import PipelineInput
-from ridethrough.gateway.overload import CATCH_UP_S, SourceRanking
+from ridethrough.gateway.overload import SourceRanking
 from ridethrough.model.arrays import NO_INDICES, IntArray, compute_offsets
 
 logger = logging.getLogger(__name__)
@@ -16,11 +16,20 @@ logger = logging.getLogger(__name__)
 _HALF_LIFE_S = 1.0  # of the reading counts, which therefore hold the readings of about 1.5 s
 _ALL_STREAMS = 2**31
 _RANKING_LIFETIME_S_PER_SOURCE = 1e-5  # so that ranking takes under 3% of the time, although new sources appear
+_RATE_MEMORY_S = 10.0  # after an overload; the counts lack its shed and expired readings until then
 _SOURCE_WINDOW_COST = 3  # sealing and sending one, in readings
 
 
 def _compute_source_cost(pipeline: PipelineInput) -> float:
     return _SOURCE_WINDOW_COST * 1.5 * _HALF_LIFE_S * 1000 / pipeline.graph.window_ms
+
+
+def has_catching_up_stream(pipelines: Sequence[PipelineInput]) -> bool:
+    return any(
+        stream.catch_up_end_ns and not stream.is_shed and stream.catch_up_end_ns > pipeline.read_time_ns()
+        for pipeline in pipelines
+        for stream in pipeline.streams.streams.values()
+    )
 
 
 class Shedder:
@@ -32,7 +41,8 @@ class Shedder:
         self._stream_count = _ALL_STREAMS
         self._ranked_rows = NO_INDICES
         self._ranked_layout: list[tuple[PipelineInput, int]] = []  # with the versions of their schemas
-        self._count_age_s = self._catch_up_s = self._ranking_lifetime_s = 0.0
+        self._calm_s = _RATE_MEMORY_S  # since the last overload
+        self._count_age_s = self._ranking_lifetime_s = 0.0
         self._rates: dict[PipelineInput, IntArray] = {}  # frozen during an overload: noise would reorder the sources
 
     def apply_budget(
@@ -42,9 +52,9 @@ class Shedder:
 
         `capacity` decides how many streams are read, so that a passing backlog sheds only sources.
         """
-        self._catch_up_s -= elapsed_s
+        self._calm_s = self._calm_s + elapsed_s if budget == 1 else 0.0
         self._ranking_lifetime_s -= elapsed_s
-        self._rates = {item: self._update_rates(item) for item in pipelines if min(budget, self._budget) < 1}
+        self._rates = {item: self._update_rates(item) for item in pipelines if self._calm_s < _RATE_MEMORY_S}
         if budget != self._budget and pipelines:
             self._select_sources(pipelines, budget, capacity or budget)
         else:
@@ -57,9 +67,7 @@ class Shedder:
         if self._count_age_s >= _HALF_LIFE_S:
             self._count_age_s = 0.0
             for pipeline in pipelines:
-                counts = pipeline.streams.reading_counts
-                # Shed sources are not counted, and the next overload must not take them for slow ones.
-                counts[:] = np.maximum(counts, self._rates.get(pipeline, 0)) >> 1
+                pipeline.streams.reading_counts >>= 1
 
     def _update_rates(self, pipeline: PipelineInput) -> IntArray:
         pipeline.get_schema()
@@ -77,7 +85,7 @@ class Shedder:
             self._rank_sources(pipelines, source_counts)
         if budget < 1 and self._ranking is not None:
             stream_count = self._ranking.select_stream_count(capacity, self._stream_count)
-            if stream_count > self._stream_count or self._catch_up_s <= 0:
+            if not has_catching_up_stream(pipelines):  # whose backlog lowers the throughput for a while
                 self._stream_count = stream_count
             is_admitted, self.admitted_share = self._ranking.select_sources(budget, self._stream_count)
             is_shed[self._ranked_rows] = ~is_admitted
@@ -85,8 +93,7 @@ class Shedder:
             self._stream_count, self._ranking, self._ranked_layout = _ALL_STREAMS, None, []
         for pipeline, part in zip(pipelines, np.split(is_shed, source_counts.cumsum()[:-1]), strict=True):
             # A source that another gateway has taken over since the ranking has no stream here.
-            if pipeline.set_shed_sources(part & (pipeline.streams.source_streams >= 0)):
-                self._catch_up_s = CATCH_UP_S  # the stream's backlog lowers the throughput for a while
+            pipeline.set_shed_sources(part & (pipeline.streams.source_streams >= 0))
 
     def _rank_sources(self, pipelines: Sequence[PipelineInput], source_counts: IntArray) -> None:
         groups, fixed_costs = zip(*(pipeline.streams.group_sources() for pipeline in pipelines), strict=True)
