@@ -35,6 +35,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pipeline }}/{{ $labels.output }} lacks {{ $value | humanizePercentage }} coverage on average"
+      - record: ridethrough:result_value  # of the placer with the best coverage, for alerts on values
+        expr: >-
+          max by (job, pipeline, output, metric, statistic) (
+            ridethrough_result_value
+            and on (job, instance, pipeline, output) topk by (job, pipeline, output) (1, ridethrough_coverage_ratio)
+          )
+      - alert: RidethroughAlarmActive
+        # The alarm has its own for_ms.
+        expr: max by (job, pipeline, alarm) (ridethrough_alarm_active) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Alarm {{ $labels.alarm }} of {{ $labels.pipeline }} is active"
+      - alert: RidethroughAlarmUnknown
+        expr: >-
+          min by (job, pipeline, alarm) (ridethrough_alarm_unknown) == 1
+          and on (job, pipeline, alarm) (
+            ridethrough_alarm_unknown
+            and on (job, instance) topk by (job) (1, ridethrough_epoch and ridethrough_monitor_up == 1)
+          )
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Alarm {{ $labels.alarm }} of {{ $labels.pipeline }} lacks the results to be evaluated"
 
   - name: ridethrough-placement
     rules:
@@ -237,3 +260,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write results to {{ $labels.sink }}"
+      - alert: RidethroughWebhookBlocked
+        expr: ridethrough_gateway_webhook_pending > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not delivered {{ $value }} alarm changes to webhook {{ $labels.webhook }}"

@@ -375,3 +375,45 @@ tests:
       - {series: 'ridethrough_epoch{instance="a"}', values: 5x14 1006x10}
     alert_rule_test:
       - {eval_time: 17m, alertname: RidethroughFrequentEpochs, exp_alerts: []}
+
+  - name: alarms and values are judged by the placers that have results
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_epoch{instance="a"}', values: 9x14}
+      - {series: 'ridethrough_epoch{instance="b"}', values: 8x14}
+      - {series: 'ridethrough_monitor_up{instance="a"}', values: 1x14}
+      - {series: 'ridethrough_monitor_up{instance="b"}', values: 1x14}
+      - {series: 'ridethrough_alarm_active{instance="a", pipeline="grid", alarm="low"}', values: 0x4 1x4 0x4}
+      - {series: 'ridethrough_alarm_active{instance="b", pipeline="grid", alarm="low"}', values: 0x14}
+      - {series: 'ridethrough_alarm_unknown{instance="a", pipeline="grid", alarm="low"}', values: 0x9 1x4}
+      - {series: 'ridethrough_alarm_unknown{instance="b", pipeline="grid", alarm="low"}', values: 1x14}
+      - {series: 'ridethrough_alarm_unknown{instance="b", pipeline="grid", alarm="removed"}', values: 1x14}
+      - {series: 'ridethrough_coverage_ratio{instance="a", pipeline="grid", output="root"}', values: 1x4}
+      - {series: 'ridethrough_coverage_ratio{instance="b", pipeline="grid", output="root"}', values: 0.5x4}
+      - {series: 'ridethrough_result_value{instance="a", pipeline="grid", output="root", metric="mw", statistic="min"}', values: 3x4}
+      - {series: 'ridethrough_result_value{instance="b", pipeline="grid", output="root", metric="mw", statistic="min"}', values: 7x4}
+      - {series: 'ridethrough_gateway_webhook_pending{instance="g", webhook="0"}', values: 0 1 0 2x4}
+    promql_expr_test:
+      - expr: ridethrough:result_value
+        eval_time: 2m
+        exp_samples:
+          - {labels: 'ridethrough:result_value{pipeline="grid", output="root", metric="mw", statistic="min"}', value: 3}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: RidethroughAlarmActive, exp_alerts: []}
+      - eval_time: 5m
+        alertname: RidethroughAlarmActive
+        exp_alerts:
+          - exp_labels: {severity: critical, pipeline: grid, alarm: low}
+            exp_annotations: {summary: "Alarm low of grid is active"}
+      - {eval_time: 9m, alertname: RidethroughAlarmUnknown, exp_alerts: []}
+      - eval_time: 12m
+        alertname: RidethroughAlarmUnknown
+        exp_alerts:
+          - exp_labels: {severity: warning, pipeline: grid, alarm: low}
+            exp_annotations: {summary: "Alarm low of grid lacks the results to be evaluated"}
+      - {eval_time: 1m, alertname: RidethroughWebhookBlocked, exp_alerts: []}
+      - eval_time: 5m
+        alertname: RidethroughWebhookBlocked
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: g, webhook: "0"}
+            exp_annotations: {summary: "g has not delivered 2 alarm changes to webhook 0"}

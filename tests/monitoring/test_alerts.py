@@ -15,9 +15,10 @@ import pytest
 import yaml
 
 from ridethrough.model.config import write_config
+from ridethrough.model.pipeline import Alarm
 from ridethrough.testbed.hosting.control import HostConfig
 from ridethrough.testbed.hosting.ports import PortAllocator
-from tests.monitoring.cluster import start_cluster
+from tests.monitoring.cluster import PIPELINE, start_cluster
 from tests.polling import wait_until
 
 MONITORING_DIRECTORY = Path(__file__).parents[2] / "monitoring"
@@ -42,6 +43,7 @@ def list_grafana_queries():
         if variable["type"] == "query":
             queries.append(re.sub(r"label_values\((\w+), (\w+)\)", r'\1{\2!=""}', variable["query"]))
     values = {"$pipeline": "grid", "$__rate_interval": "1m", "$__range": "5m"}
+    values |= {"$metric": "value", "$statistic": "mean"}
     return [re.sub(r"\$\w+", lambda match: values[match[0]], query) for query in queries]
 
 
@@ -140,7 +142,8 @@ async def test_prometheus_alerts_on_an_outage_and_answers_every_grafana_query(tm
         await wait_for_series("ridethrough_worker_operators == 4 and ridethrough_worker_load == 40")
         await wait_for_series("ridethrough_worker_due_frames_total + ridethrough_worker_evicted_windows_total")
         await wait_for_series("count(sum by (instance) (ridethrough_cluster_capacity) == 80) == 3")
-        for query in list_grafana_queries():
+        alarm_queries = [query for query in list_grafana_queries() if "ridethrough_alarm" in query]
+        for query in (query for query in list_grafana_queries() if query not in alarm_queries):
             await wait_for_series(query)
 
         expositions = [(await cluster.send_request("/metrics", url=url))[1] for url in (None, worker_url, gateway_url)]
@@ -152,3 +155,9 @@ async def test_prometheus_alerts_on_an_outage_and_answers_every_grafana_query(tm
 
         await cluster.inject_fault("restart", "power-1")
         await wait_for_series(f"absent({outage_alerts})")
+
+        alarm = Alarm(name="low", output="root", statistic="mean", below=2)
+        await cluster.admin.deploy(msgspec.structs.replace(PIPELINE, alarms=(alarm,)))
+        await wait_for_series('ALERTS{alertname="RidethroughAlarmActive", alarm="low", alertstate="firing"}')
+        for query in ('ridethrough:result_value{statistic="mean"} == 1', *(f"{item} == 1" for item in alarm_queries)):
+            await wait_for_series(query)

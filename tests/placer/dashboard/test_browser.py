@@ -20,7 +20,7 @@ pytestmark = pytest.mark.cluster
 TIME = re.compile(r"^\d\d:\d\d:\d\d$")
 
 
-async def count_chart_pixels(page, color_name):
+async def count_chart_pixels(page, color_name, chart="#chart"):
     script = """(canvas, name) => {
         const color = parseInt(getComputedStyle(canvas).getPropertyValue(name).slice(1) + "ff", 16);
         const view = new DataView(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer);
@@ -28,7 +28,7 @@ async def count_chart_pixels(page, color_name):
         for (let offset = 0; offset < view.byteLength; offset += 4) count += view.getUint32(offset) === color;
         return count;
     }"""
-    return await page.locator("#chart canvas").evaluate(script, f"--{color_name}")
+    return await page.locator(f"{chart} canvas").evaluate(script, f"--{color_name}")
 
 
 async def test_a_member_gateway_is_listed_until_and_after_its_failure(page):
@@ -38,6 +38,7 @@ async def test_a_member_gateway_is_listed_until_and_after_its_failure(page):
         await cluster.inject_fault("crash", "gateway:0")
         await expect(page.locator("#gateways .badge")).to_have_text("down")
         await expect(page.locator("#history")).to_contain_text("gateway failed gateway:0")
+        await expect(page.locator("#banners")).to_contain_text("Gateway down: gateway:0")
 
 
 async def test_outage_is_explained_until_recovery(page):
@@ -57,7 +58,7 @@ async def test_outage_is_explained_until_recovery(page):
 
         cluster.values[[6, 7]] = np.nan, 100
         await expect(page.locator("#sources td")).to_have_text(["sub-6", "Silent", TIME, "7", "19.44%"])  # 7 of 36
-        await expect(page.locator("#banners")).to_have_text(
+        await expect(page.locator(".banner.critical")).to_have_text(
             "19.4% of the value of grid/root is missingOf 8 substations: 1 silent."
         )
         await expect(page.locator(".coverage-value")).to_have_text("80.6%")
@@ -195,6 +196,7 @@ async def test_alerts_of_another_pipeline_and_of_a_late_output_are_counted(page)
                     break
         cluster.values[7] = 100
         await expect(page.locator("#alerts-note")).to_have_text("0 active, and 1 in other pipelines")
+        await expect(page.locator("#banners")).to_contain_text("Anomaly: grid/model-19")
         await page.locator("#pipelines button", has_text="1 alert").click()
         await expect(page.locator("#alerts")).to_contain_text("leaf-7 value, model-19")
 
@@ -218,3 +220,10 @@ async def test_a_failing_operator_its_resources_and_a_drain_are_shown(page, tmp_
         await expect(page.locator("#operators")).to_contain_text(re.compile("failinggrid/leaf-0 primary.*bad model"))
         await expect(page.locator("#banners")).to_contain_text("Failing: grid/leaf-0")
         await expect(page.locator("#details")).to_contain_text(re.compile("operator failed.*Failed operatorleaf-0"))
+
+        cluster.values[0] = 0
+        await expect(page.locator("#banners")).to_contain_text("Recently failed: grid/leaf-0")
+        await page.reload()
+        await expect(page.locator("#operators")).to_contain_text(
+            re.compile(r"recoveredgrid/leaf-0 primary.*\d errors?, the latest at \d\d:.*bad model")
+        )

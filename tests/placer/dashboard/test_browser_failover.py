@@ -69,11 +69,17 @@ async def test_other_placers_supply_what_a_restarted_or_partitioned_placer_has_m
         cluster.values[4:] = 1
         await expect(page.locator(".coverage-value")).to_have_text("100%")
         lost_seconds = await read_lost_seconds(page)
+        cluster.values[7] = 100
+        await expect(page.locator("#alerts")).to_contain_text("leaf-7")
+        await expect(page.locator("#alerts-note")).to_have_text("0 active")
         await cluster.inject_fault("crash", "placer:0")
+        await page.goto(cluster.get_dashboard_url(1))
+        await expect(page.locator("#banners")).to_have_text("Placer unreachable: 0One more failure stops repairs.")
         await cluster.inject_fault("restart", "placer:0")
         await cluster.wait_until_ready()
-        await page.reload()
+        await page.goto(cluster.get_dashboard_url())
         assert await read_lost_seconds(page) == pytest.approx(lost_seconds, abs=0.5)
+        await expect(page.locator("#alerts tbody tr", has_text="leaf-7")).to_have_count(1)
 
         await cluster.inject_fault("partition", "placer:0", peers=("power-0", "power-1"))
         await expect(page.locator("#banners")).to_contain_text("This placer is missing results")

@@ -144,3 +144,14 @@ def test_unlike_a_subscriber_a_dashboard_reports_no_late_link(is_dashboard):
     harness.advance_until(3)  # no worker acknowledges the subscriptions
     has_reported = any(isinstance(item, LinkReport) for item in harness.network.links["placer:1"].messages)
     assert has_reported != is_dashboard
+
+
+def test_a_loss_in_every_other_window_is_not_shown_as_full_coverage():
+    harness, readings = MonitorHarness(), []
+    for window in range(2, 8):
+        harness.deliver_window(window, range(4) if window % 2 else [2, 3])
+        readings.append(harness.root.get_coverage(harness.now.wall * 1000))
+    assert readings[2:] == pytest.approx([0.7, 0.85] * 2)
+    for window in range(8, 15):
+        harness.deliver_window(window)
+    assert harness.root.get_coverage(harness.now.wall * 1000) == 1

@@ -3,7 +3,7 @@
 import array
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Any, Literal
 
@@ -244,6 +244,19 @@ class Result:
         entries = convert_bitmap(self._summary.annotations)
         selected: IntArray = entries[np.minimum(entries // source_count, max(Annotation)) == annotation]
         return selected - annotation * source_count
+
+    def has_same_coverage(self, other: "Result") -> bool:
+        """Whether both results lack the same sources for the same reasons."""
+        return self._view is other._view and self._strip_summary() == other._strip_summary()
+
+    def strip_values(self) -> tuple["Result", int]:
+        """Return a copy that keeps only what explains the coverage, and the size of its bitmaps in bytes."""
+        summary = self._strip_summary()
+        return replace(self, _summary=summary), summary.covered.__sizeof__() + summary.annotations.__sizeof__()
+
+    def _strip_summary(self) -> Summary:
+        failures = Provenance(failed_operators=(self._summary.provenance or Provenance()).failed_operators)
+        return Summary(self._summary.covered, self._summary.annotations, provenance=failures)
 
     def to_dict(self) -> dict[str, Any]:
         """Return the JSON form. The covered set is every source of the output that `missing` does not name."""

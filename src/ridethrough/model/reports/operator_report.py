@@ -37,3 +37,6 @@ class OperatorReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     memory_mib: float | None = None  # of its process and one snapshot; None without a process
     state_bytes: int = 0  # of its snapshot
     update_error: str = ""  # while its staged version keeps failing to load or to restore the state
+    error_count: int = 0  # of its current version, during this assignment
+    last_error: str = ""  # remains after the operator has recovered
+    last_error_ms: int = 0

@@ -13,7 +13,7 @@ from ridethrough.placer.api.resources import create_demand_family
 from ridethrough.placer.api.status import build_health
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.alarms import AlarmRow
-from ridethrough.placer.dashboard.tracker import OutputTracker
+from ridethrough.placer.dashboard.tracker import RETAINED_WINDOW_COUNT, OutputTracker
 from ridethrough.store.etcd.api import MemberStatus
 from ridethrough.transport.metrics import create_family, create_gauge
 
@@ -110,7 +110,9 @@ def collect_output_metrics(trackers: Mapping[tuple[str, str], OutputTracker], no
         )
 
     yield create_output_family(
-        "coverage_ratio", "Coverage of the latest window; 0 if late or skipped", lambda item: item.get_coverage(now_ms)
+        "coverage_ratio",
+        "Coverage of the latest window, at most the recent mean during intermittent loss; 0 if late or skipped",
+        lambda item: item.get_coverage(now_ms),
     )
     yield create_output_family(
         "lost_coverage_seconds_total",
@@ -133,7 +135,7 @@ def collect_output_metrics(trackers: Mapping[tuple[str, str], OutputTracker], no
         {
             (*key, metric, statistic): getattr(statistics, statistic)
             for key, item in trackers.items()
-            if item.result and item.get_coverage(now_ms) is not None
+            if item.result and item.samples.maxlen == RETAINED_WINDOW_COUNT and item.get_coverage(now_ms) is not None
             for metric, statistics in item.result.metrics.items()
             for statistic in statistics.__struct_fields__
         },

@@ -2,6 +2,8 @@
 
 from collections.abc import Mapping
 
+import msgspec
+
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.reports.operator_report import OperatorPhase, OperatorRole
 from ridethrough.model.reports.status import OperatorStatus
@@ -26,6 +28,36 @@ def list_unready_operators(reports: Mapping[int, OperatorReports], epoch: Epoch 
                 statuses.append(OperatorStatus(report.pipeline, report.operator, worker, *fields))
     statuses.sort(key=lambda status: (status.phase != OperatorPhase.FAILING, status.pipeline, status.operator))
     return statuses[:MAX_LISTED_OPERATORS]
+
+
+class OperatorError(msgspec.Struct, frozen=True):
+    pipeline: str
+    operator: str
+    worker: str
+    role: OperatorRole
+    error: str  # the latest
+    time_ms: int
+    count: int
+
+
+def list_past_errors(reports: Mapping[int, OperatorReports], epoch: Epoch) -> list[OperatorError]:
+    """Return the latest error of each replica that has recovered from it, latest first."""
+    errors = [
+        OperatorError(
+            item.pipeline,
+            item.operator,
+            epoch.format_worker_name(slot),
+            item.role,
+            item.last_error,
+            item.last_error_ms,
+            item.error_count,
+        )
+        for incarnation, message in reports.items()
+        for item in message.operators
+        if item.error_count and item.phase != OperatorPhase.FAILING and epoch.find_deployment(item.pipeline)
+        if (slot := epoch.find_slot(incarnation)) is not None
+    ]
+    return sorted(errors, key=lambda error: -error.time_ms)[:MAX_LISTED_OPERATORS]
 
 
 def list_unreplicated_operators(reports: ReportTable, state: State) -> list[str]:

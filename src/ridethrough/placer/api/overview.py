@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from ridethrough.model.epoch import UNASSIGNED, Deployment
+from ridethrough.model.pipeline import ALARM_OUTPUT, ANALYTIC_KIND_PREFIX
 from ridethrough.model.reports.outage import name_clusters
 from ridethrough.model.reports.status import (
     ClusterStatus,
@@ -17,7 +18,7 @@ from ridethrough.model.reports.status import (
 )
 from ridethrough.placer.api.gateways import build_gateway_statuses
 from ridethrough.placer.api.liveness import build_liveness_status
-from ridethrough.placer.api.operator_health import list_unready_operators
+from ridethrough.placer.api.operator_health import OperatorError, list_past_errors, list_unready_operators
 from ridethrough.placer.api.resources import list_measured_demands
 from ridethrough.placer.api.status import build_cluster_statuses, build_health, build_placer_statuses
 from ridethrough.placer.core import PlacerCore
@@ -69,6 +70,7 @@ class Overview(PlacementOverview, frozen=True, kw_only=True):
     placer_urls: list[str]  # in the order of `placers`
     clusters: dict[str, ClusterStatus]
     unready_operators: list[OperatorStatus]
+    past_errors: list[OperatorError]
     measured_demands: list[MeasuredDemand]
     liveness: LivenessStatus
     gateways: dict[str, GatewayStatus]
@@ -94,9 +96,13 @@ def _build_pipeline_overview(
         warm_standby_count=0 if epoch.warm_standbys is None else int(epoch.warm_standbys[operators].sum()),
         expected_loss=float(state.expected_losses[deployment.name]),
         ingestion_loss=ingestion_loss,
-        output_count=len(graph.outputs),
+        output_count=len(graph.outputs) - (ALARM_OUTPUT in graph.outputs),
         outputs=[
-            OutputOverview(name, cluster_names.get(clusters.item(index)), index in graph.specs)
+            OutputOverview(
+                name,
+                cluster_names.get(clusters.item(index)),
+                index in graph.specs and not graph.specs[index].kind.startswith(ANALYTIC_KIND_PREFIX),
+            )
             for name, index in zip(outputs, map(graph.outputs.__getitem__, outputs), strict=True)
         ],
     )
@@ -133,6 +139,7 @@ def build_overview(core: PlacerCore, state: State, placement: PlacementOverview,
         placer_urls=list(list_placer_urls(core).values()),
         clusters=build_cluster_statuses(core, state),
         unready_operators=list_unready_operators(core.operator_reports, state.epoch),
+        past_errors=list_past_errors(core.operator_reports, state.epoch),
         measured_demands=list_measured_demands(state, core.controller.reports.get_measurements()),
         liveness=build_liveness_status(core, now.monotonic),
         gateways=build_gateway_statuses(state, core.reconciler.gateways.input_reports),

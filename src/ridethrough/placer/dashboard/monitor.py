@@ -13,6 +13,7 @@ from aiohttp import web
 
 from ridethrough.client.driver import ClientDriver
 from ridethrough.client.follower import EpochFollower
+from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.alarms import AlarmStatus
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
@@ -22,6 +23,7 @@ from ridethrough.placer.api.metrics import collect_alarm_metrics, collect_output
 from ridethrough.placer.config import PlacerConfig
 from ridethrough.placer.dashboard.alarms import AlarmRow, list_alarm_rows, merge_alarm_rows
 from ridethrough.placer.dashboard.explanation import explain_source
+from ridethrough.placer.dashboard.history import RankedSource, ValueRow, read_ranking
 from ridethrough.placer.dashboard.missing import MissingSummary, summarize_missing
 from ridethrough.placer.dashboard.monitor_core import MAIN_OUTPUT_COUNT, AlarmTracker, PipelineMonitor, select_outputs
 from ridethrough.placer.dashboard.peers import OutputCoverage, PeerClient, PeerRequest
@@ -44,6 +46,18 @@ class CoverageQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pipeline: str = ""
     output: str = ""
     since_ms: int = 0
+    metric: str = ""  # by default that of the output's analytic, or else the first
+
+
+class WindowQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pipeline: str
+    end_ms: int
+    output: str = ""
+
+
+class WindowReport(msgspec.Struct, frozen=True):
+    sample: WindowSample | None  # None if this placer has not observed the window, or no longer has it
+    missing: MissingSummary | None  # None without a loss, without a result, or if the sources are no longer retained
 
 
 class ExplanationQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -69,6 +83,10 @@ class CoverageReport(msgspec.Struct, frozen=True):
     alarms: list[AlarmRow]  # of every pipeline
     samples: list[WindowSample]  # of the queried output, after `since_ms`
     missing: MissingSummary | None  # of its latest window; None without a result
+    metrics: tuple[str, ...]  # of the queried pipeline
+    metric: str
+    values: list[ValueRow]  # of `metric`, for those of `samples` that have a result
+    ranking: list[RankedSource] | None  # of the latest window
 
 
 async def _read_query(request: web.Request, query_type: type[QueryT]) -> QueryT:
@@ -76,6 +94,12 @@ async def _read_query(request: web.Request, query_type: type[QueryT]) -> QueryT:
         return msgspec.json.decode(await request.read(), type=query_type, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"query: {error}") from None
+
+
+def _select_metric(graph: CompiledGraph, query: CoverageQuery) -> str:
+    spec = graph.specs.get(graph.outputs[query.output])
+    names = query.metric, spec.parameters.get("metric") if spec else None
+    return next((name for name in names if name in graph.metrics), None) or graph.metrics[0]
 
 
 class Monitor:
@@ -99,7 +123,8 @@ class Monitor:
     async def get_coverage(self, request: web.Request) -> web.Response:
         query = await _read_query(request, CoverageQuery)
         now_ms, trackers = self._read_time_ms(), self._trackers.get(query.pipeline, {})
-        selected = trackers.get(query.output)
+        selected, graph = trackers.get(query.output), self._list_graphs().get(query.pipeline)
+        metric = _select_metric(graph, query) if graph and selected else ""
         alerts = heapq.merge(
             *(tracker.alerts for tracker in trackers.values()), key=lambda alert: (-alert.end_ms, -alert.peak_score)
         )
@@ -113,6 +138,10 @@ class Monitor:
             alarms=self._list_alarms(),
             samples=selected.list_samples(query.since_ms) if selected else [],
             missing=_get_missing_summary(selected.result) if selected and selected.result else None,
+            metrics=graph.metrics if graph else (),
+            metric=metric,
+            values=selected.history.list_values(metric, query.since_ms) if selected else [],
+            ranking=read_ranking(selected.result.payload) if selected and selected.result else None,
         )
         return create_json_response(report)
 
@@ -125,6 +154,14 @@ class Monitor:
             views = await self.peers.collect_views(PeerRequest(query.urls, {}))
             rows = merge_alarm_rows(rows, (row for view in views.values() for row in view.alarms))
         return create_json_response({row.definition.name: AlarmStatus(row.state, row.since_ms) for row in rows})
+
+    async def get_window(self, request: web.Request) -> web.Response:
+        query = await _read_query(request, WindowQuery)
+        tracker = self._find_tracker(query.pipeline, query.output)[1]
+        sample = next((item for item in tracker.samples if item.end_ms == query.end_ms), None)
+        result = tracker.history.find_loss(query.end_ms) if sample else None
+        missing = await asyncio.to_thread(summarize_missing, result) if result else None
+        return create_json_response(WindowReport(sample, missing))
 
     async def get_peer_views(self, request: web.Request) -> web.Response:
         return create_json_response(await self.peers.collect_views(await _read_query(request, PeerRequest)))
@@ -153,9 +190,12 @@ class Monitor:
         families = collect_output_metrics(self._flatten_trackers(), self._read_time_ms())
         return create_metrics_response(encode_metrics([*families, *collect_alarm_metrics(self._list_alarms())]))
 
+    def _list_graphs(self) -> dict[str, CompiledGraph]:
+        record = self._record
+        return {item.name: record.graphs[item.graph_digest] for item in record.epoch.deployments} if record else {}
+
     def _list_alarms(self) -> list[AlarmRow]:
-        record, now_ms = self._record, self._read_time_ms()
-        graphs = {item.name: record.graphs[item.graph_digest] for item in record.epoch.deployments} if record else {}
+        graphs, now_ms = self._list_graphs(), self._read_time_ms()
         reports = {pipeline: tracker.decode_report() for pipeline, tracker in self._alarms.items()}
         return [row for name, report in reports.items() for row in list_alarm_rows(name, graphs[name], report, now_ms)]
 
@@ -235,6 +275,7 @@ def create_monitor_application(config: PlacerConfig, shutdown: asyncio.Event) ->
     monitor, application = Monitor(config, shutdown), web.Application()
     application.router.add_post("/coverage", monitor.get_coverage)
     application.router.add_post("/alarms", monitor.get_alarms)
+    application.router.add_post("/window", monitor.get_window)
     application.router.add_post("/peers", monitor.get_peer_views)
     application.router.add_post("/explain", monitor.get_explanation)
     application.router.add_post("/sources", monitor.get_sources)

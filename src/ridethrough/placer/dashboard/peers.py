@@ -10,7 +10,7 @@ import msgspec
 
 from ridethrough.model.config import ClientConfig
 from ridethrough.placer.dashboard.alarms import AlarmRow
-from ridethrough.placer.dashboard.tracker import Alert, WindowSample
+from ridethrough.placer.dashboard.tracker import WindowSample
 from ridethrough.process.http_resolver import HttpResolver
 from ridethrough.transport.tls import create_client_context
 
@@ -34,7 +34,8 @@ class PeerView(msgspec.Struct, frozen=True):
 
     outputs: list[OutputCoverage]
     samples: list[WindowSample]
-    alerts: list[Alert]
+    values: msgspec.Raw
+    alerts: msgspec.Raw  # a score may be null, which stands for infinity
     alarms: list[AlarmRow]
 
 

@@ -94,6 +94,7 @@ class MonitoringApi:
             ("/v1/alarms", self._get_alarms),
             ("/v1/reasons", self._get_reasons),
             ("/v1/explain", partial(self._query_pipeline, "/explain", "application/json", MONITOR_TIMEOUT)),
+            ("/v1/window", partial(self._query_pipeline, "/window", "application/json", MONITOR_TIMEOUT)),
             ("/v1/sources", partial(self._query_pipeline, "/sources", "application/json", MONITOR_TIMEOUT)),
             ("/v1/sources.csv", partial(self._query_pipeline, "/sources.csv", "text/csv", EXPORT_TIMEOUT)),
         ):

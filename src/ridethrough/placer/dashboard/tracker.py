@@ -2,18 +2,21 @@
 
 import heapq
 import itertools
+import statistics
 from collections import deque
 from typing import Literal, get_args
 
 import msgspec
 
 from ridethrough.model.data.result import Result
+from ridethrough.placer.dashboard.history import WindowHistory
 from ridethrough.placer.dashboard.sources import SourceTable, create_source_table
 
 RETAINED_WINDOW_COUNT = 3600
 RETAINED_ALERT_COUNT = 100
 RESULT_GRACE_MS = 500  # after the deadline; until then a window may still be recorded as late instead of skipped
 MAX_STALENESS_MS = 5000  # after the next window was due; then the latest one says nothing about the present
+RECENT_MS, RECENT_WINDOW_COUNT = 2000, 10  # the longer of these is searched for an intermittent loss
 STARTUP_GRACE_MS = 2000  # for the subscription to connect
 
 Outcome = Literal["on_time", "late", "skipped"]
@@ -48,6 +51,7 @@ class OutputTracker:
         self.window_ms = window_ms
         self.deadline_ms = deadline_ms
         self.samples: deque[WindowSample] = deque(maxlen=sample_count)
+        self.history = WindowHistory(sample_count)
         self.alerts: list[Alert] = []  # most recently reported first
         self.result: Result | None = None  # of the latest window; None if it was skipped
         self.sources: SourceTable | None = None  # of the latest window; None before the first result
@@ -61,10 +65,17 @@ class OutputTracker:
         return len(self.result.anomalies) if self.result else 0
 
     def get_coverage(self, now_ms: float) -> float | None:
-        """Return the latest window's on-time coverage, or None if that is stale or no result is due yet."""
+        """Return the latest on-time coverage, or None if that is stale or no result is due yet.
+
+        An incomplete result arrives late and is soon replaced, so the latest would hide an intermittent loss.
+        After two recent dips, the recent mean is therefore the upper limit.
+        """
         if self.samples:
             is_stale = now_ms > self.samples[-1].end_ms + self.window_ms + self.deadline_ms + MAX_STALENESS_MS
-            return None if is_stale else self.samples[-1].coverage
+            since_ms = self.samples[-1].end_ms - max(RECENT_MS, RECENT_WINDOW_COUNT * self.window_ms)
+            recent = [sample.coverage for sample in self.list_samples(since_ms)]
+            dip_count = sum(is_lower for is_lower, _ in itertools.groupby(item < recent[-1] for item in recent))
+            return None if is_stale else min(recent[-1], statistics.fmean(recent)) if dip_count > 1 else recent[-1]
         return None if now_ms < self._first_deadline_ms else 0.0
 
     def list_samples(self, since_ms: int) -> list[WindowSample]:
@@ -93,6 +104,7 @@ class OutputTracker:
         self.alerts = [alert for alert in self.alerts if alert.end_ms <= now_ms + self.window_ms]
         self._first_deadline_ms = min(self._first_deadline_ms, self._compute_first_deadline(now_ms))
         self._last_end_ms = self.samples[-1].end_ms if self.samples else 0
+        self.history.discard_after(self._last_end_ms)
         self.exclude_due_windows(now_ms)
 
     def _compute_first_deadline(self, now_ms: float) -> float:
@@ -112,6 +124,7 @@ class OutputTracker:
             alert.is_active = False
         if result:
             self._record_alerts(result)
+            self.history.record_result(result)
         self.result = result
         self.samples.append(sample)
         self.window_counts[sample.outcome] += 1

@@ -210,9 +210,10 @@ class OperatorHost:
                 self._streams.slow_operator_count += replica.schedule.is_slow and replica.runner.is_primary
                 for instance in replica.runner.instances.values():
                     instance.enforce_limits(replica.config.limits, min(elapsed, 2 * LIMIT_CHECK_INTERVAL))
-        return self._collect_report(now.monotonic)
+        return self._collect_report(now)
 
-    def _collect_report(self, now: float) -> OperatorReports | None:
+    def _collect_report(self, instant: Instant) -> OperatorReports | None:
+        now = instant.monotonic
         if not self._is_report_stale or now < self._report_time + MIN_REPORT_INTERVAL:
             return None
         self._is_report_stale = False
@@ -221,7 +222,7 @@ class OperatorHost:
             return None
         self._reported_phases, self._report_time = phases, now
         self._remove_closed_streams()
-        reports = (create_report(replica) for replica in self.replicas.values())
+        reports = (create_report(replica, instant) for replica in self.replicas.values())
         return OperatorReports(self._incarnation, self._epoch, tuple(filter(None, reports)))
 
     def _remove_closed_streams(self) -> None:

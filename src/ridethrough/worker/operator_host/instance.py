@@ -66,7 +66,9 @@ class Instance:
         self.is_loaded = self.is_stateful = False
         self.position: Position | None = None  # None while it has the constructor's state
         self.call: Call | None = None
-        self.error = ""
+        self.error = self.last_error = ""  # the former only until the operator recovers
+        self.error_count = 0
+        self.last_error_time = self._collection_time = 0.0  # monotonic
         self.start_time = -math.inf  # of the next process, while there is none
         self.restart_count = 0
         self.load_seconds = self.commit_seconds = self.encoding_seconds = 0.0
@@ -124,6 +126,7 @@ class Instance:
 
     def collect_reply(self, now: float) -> tuple[Call, Reply] | None:
         """Start the process if that is due, and return the call that has ended since the last time, if any."""
+        self._collection_time = now
         if self._process is None and now >= self.start_time:
             self._process, self._call_seconds = self._launcher.start_process(self.definition, self._receive_reply), 0.0
         if self._reply is None:
@@ -147,7 +150,8 @@ class Instance:
         if is_repetition_logged or not self.error:
             fields = {"pipeline": self._pipeline, "operator": self.definition.name, "reason": error}
             logger.error("an operator failed", extra=fields | ({"exception": traceback} if traceback else {}))
-        self.error = error
+        self.error = self.last_error = error
+        self.error_count, self.last_error_time = self.error_count + 1, self._collection_time
 
     def enforce_limits(self, limits: Limits, elapsed: float) -> None:
         """Fail the process if it hangs or leaks. `elapsed` excludes the time in which the worker itself was stalled."""

@@ -1,6 +1,7 @@
 """Describes a replica to the placers."""
 
 from ridethrough.model.reports.operator_report import OperatorPhase, OperatorReport, OperatorRole
+from ridethrough.transport.node import Instant
 from ridethrough.worker.operator_host.instance import MIB
 from ridethrough.worker.operator_host.replica import OperatorReplica
 
@@ -17,13 +18,14 @@ def describe_phase(replica: OperatorReplica) -> tuple[OperatorPhase, bool, bool]
     )
 
 
-def create_report(replica: OperatorReplica) -> OperatorReport | None:
+def create_report(replica: OperatorReplica, now: Instant) -> OperatorReport | None:
     if replica.config.role is None:
         return None
     instance, log = replica.runner.current_instance, replica.runner.log
     phase, holds_state, is_update_ready = describe_phase(replica)
     staged = replica.runner.staged_instance
     state_bytes = len(log.snapshot) if log else 0
+    failed = instance if instance and instance.error_count else None
     return OperatorReport(
         *replica.name,
         replica.config.role,
@@ -40,4 +42,7 @@ def create_report(replica: OperatorReplica) -> OperatorReport | None:
         memory_mib=(instance.memory_bytes + state_bytes) / MIB if instance and instance.memory_bytes else None,
         state_bytes=state_bytes,
         update_error=staged.error if staged and staged.restart_count > 1 and not is_update_ready else "",
+        error_count=failed.error_count if failed else 0,
+        last_error=failed.last_error if failed else "",
+        last_error_ms=round(1000 * (now.wall - now.monotonic + failed.last_error_time)) if failed else 0,
     )

@@ -8,6 +8,10 @@ import { getCoverageSeverity } from "./summary.js";
 
 const SEVERITIES = ["blocking", "critical", "warning", "neutral", "good"];
 const MAX_COVERAGE_BANNERS = 3;
+const RECENT_ERROR_MS = 30_000; // for which an operator that has recovered keeps a banner
+
+const describeNames = (severity, title, names, detail) =>
+  names.length ? [[severity, `${title}: ${formatList(names, 3)}`, detail]] : [];
 
 function describeConnection({ overview, overviewError, coverageError, betterViews }) {
   if (overviewError) {
@@ -58,9 +62,49 @@ function describeFleet(session) {
 }
 
 function describeOperators({ overview }) {
-  const failing = overview.unready_operators.filter(({ phase }) => phase === "failing");
-  const names = [...new Set(failing.map(({ pipeline, operator }) => `${pipeline}/${operator}`))];
-  return names.length ? [["critical", `Failing: ${formatList(names, 3)}`, "Their errors are under Operators."]] : [];
+  const listNames = (rows) => [...new Set(rows.map(({ pipeline, operator }) => `${pipeline}/${operator}`))];
+  const failing = listNames(overview.unready_operators.filter(({ phase }) => phase === "failing"));
+  const recent = listNames(overview.past_errors.filter(({ time_ms }) => time_ms > overview.time_ms - RECENT_ERROR_MS));
+  const detail = "Their errors are under Operators.";
+  return [
+    ...describeNames("critical", "Failing", failing, detail),
+    ...describeNames(
+      "warning",
+      "Recently failed",
+      recent.filter((name) => !failing.includes(name)),
+      detail,
+    ),
+  ];
+}
+
+function describeFindings(session) {
+  const listAlarms = (state) => session.listAlarms().flatMap((row) => (row.state === state ? [row.key] : []));
+  const alerting = session.listOutputs().flatMap(({ key, alert_count }) => (alert_count ? [key] : []));
+  return [
+    ...describeNames("critical", "Alarm", listAlarms("active"), "See Alarms."),
+    ...describeNames(
+      "warning",
+      "Alarm unknown",
+      listAlarms("unknown"),
+      "Results are missing, too partial, or too few so far.",
+    ),
+    ...describeNames("warning", "Anomaly", alerting, "See Classifier alerts."),
+  ];
+}
+
+/** Without a majority, `describeConnection` says more. */
+function describeMembers({ overview: { has_majority, placers, gateways } }) {
+  if (!has_majority) return [];
+  const unreachable = placers.flatMap(({ index, reachable }) => (reachable ? [] : [index]));
+  const spareCount = placers.length - unreachable.length - Math.floor(placers.length / 2) - 1;
+  const reserve = spareCount
+    ? `The majority survives ${formatCount(spareCount, "more failure")}.`
+    : "One more failure stops repairs.";
+  const down = Object.keys(gateways).filter((name) => gateways[name].state === "down");
+  return [
+    ...describeNames("warning", "Placer unreachable", unreachable, reserve),
+    ...describeNames("warning", "Gateway down", down, "See Gateways."),
+  ];
 }
 
 function describeConditions({ overview }) {
@@ -131,6 +175,7 @@ export function renderBanners(session) {
       const losses = session.listOutputs().flatMap((output) => (output.coverage ? describeLoss(output, null) : []));
       banners.push(...losses.slice(0, MAX_COVERAGE_BANNERS));
     }
+    banners.push(...describeFindings(session), ...describeMembers(session));
     if (!banners.length) banners.push(["good", "Every worker is up", "Every operator is placed."]);
   }
   banners.sort(([first], [second]) => SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second));

@@ -1,7 +1,7 @@
-// The dialog that describes one source, cluster or epoch.
+// The dialog that describes one source, cluster, epoch or window.
 
 import { createBadge, createElement, createTable, getElement, renderChildren } from "./dom.js";
-import { formatDateTime, formatNumber, formatPercent, formatSince, formatZone } from "./format.js";
+import { formatCount, formatDateTime, formatNumber, formatPercent, formatSince, formatZone, sumBy } from "./format.js";
 import { createDetailsButton, getSelected } from "./selection.js";
 import { STATES } from "./sources.js";
 
@@ -132,10 +132,52 @@ function describeEpoch(session, number) {
   ];
 }
 
+function describeWindow({ window: { value, error }, pipeline, output }, endMs) {
+  if (!pipeline) return [createParagraph("No pipeline is deployed.")];
+  if (!value) return [createParagraph(error ? `Unavailable: ${error.message}.` : "Loading…")];
+  if (!value.sample) return [createParagraph("This placer has no record of the window. Another placer may have.")];
+  const {
+    sample: [, outcome, coverage, latencyMs],
+    missing,
+  } = value;
+  const missingCount = sumBy(missing?.totals ?? [], ({ count }) => count);
+  const facts = createFacts([
+    ["Output", `${pipeline.name}/${output.name}`],
+    ["Start", formatInstant(endMs - pipeline.window_ms)],
+    [
+      "Result",
+      outcome === "skipped"
+        ? "None reached this placer"
+        : `${outcome.replace("_", " ")}, after ${formatNumber(latencyMs)} ms`,
+    ],
+    ["On-time coverage", formatPercent(coverage, 2)],
+    ...(missing?.totals ?? []).map(({ reason, count, share }) => [
+      STATES[reason].label,
+      `${formatNumber(count)} of ${formatCount(missing.source_count, "source")}, ${formatPercent(share, 2)} of value`,
+    ]),
+  ]);
+  if (!missing) {
+    const note = coverage === 1 ? "Every source was covered." : "Its missing sources are no longer retained.";
+    return [facts, outcome === "on_time" ? createParagraph(note) : ""];
+  }
+  const columns = [
+    ["Missing source", "text", ({ name }) => createDetailsButton("link", "source", name)],
+    ["Reason", "", ({ reason }) => createBadge(STATES[reason].severity, STATES[reason].label)],
+    ["Share", "number", ({ share }) => formatPercent(share, missing.sources[0].share < 0.001 ? 4 : 2)],
+  ];
+  const hint = `These are the ${missing.sources.length} of most value. A gateway's archive has all.`;
+  return [
+    facts,
+    createTable(missing.sources, columns),
+    missingCount > missing.sources.length ? createParagraph(hint) : "",
+  ];
+}
+
 const KINDS = [
   ["source", "Substation", describeSource],
   ["cluster", "Cluster", describeCluster],
   ["epoch", "Epoch", describeEpoch],
+  ["window", "Window", describeWindow],
 ];
 
 export function renderDetails(session) {
@@ -146,7 +188,7 @@ export function renderDetails(session) {
     return;
   }
   const warning = `The placer does not answer. This shows ${formatDateTime(session.overview.time_ms)}.`;
-  renderChildren("details-title", [`${title} ${getSelected(parameter)}`]);
+  renderChildren("details-title", [parameter === "window" ? title : `${title} ${getSelected(parameter)}`]);
   renderChildren("details-body", [
     session.overviewError ? createElement("div", "banner blocking", createElement("span", "", warning)) : "",
     ...describeItem(session, getSelected(parameter)),

@@ -11,11 +11,14 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/** Identifies a button across updates. */
+const getKey = (node) => node.dataset?.key ?? node.dataset?.select;
+
 export const createBadge = (severity, text) => createElement("span", `badge ${severity}`, text);
 export const createNote = (...children) => createElement("span", "note", ...children);
 export const createNotedText = (text, note) => createElement("span", "", text, " ", createNote(note));
 
-/** A click applies `changes` to the selection. They also identify the button across updates. */
+/** A click applies `changes` to the selection. They also identify the button, unless it gets a `data-key`. */
 export function createButton(className, changes, ...children) {
   const button = createElement("button", className, ...children);
   button.dataset.select = JSON.stringify(changes);
@@ -32,7 +35,7 @@ export function createTable(rows, columns) {
 }
 
 function patchNode(node, model) {
-  if (node.nodeName !== model.nodeName || node.dataset?.select !== model.dataset?.select) {
+  if (node.nodeName !== model.nodeName || getKey(node) !== getKey(model)) {
     node.replaceWith(model);
   } else if (node.nodeType === Node.TEXT_NODE) {
     if (node.data !== model.data) node.data = model.data;
@@ -67,7 +70,7 @@ export function renderChildren(id, children) {
   patchChildren(container, model);
   if (focused && !focused.isConnected) {
     const buttons = [...container.querySelectorAll("button, a")];
-    const successor = buttons.find((button) => button.dataset.select === focused.dataset.select) ?? buttons[0];
+    const successor = buttons.find((button) => getKey(button) === getKey(focused)) ?? buttons[0];
     successor?.focus({ preventScroll: true });
   }
 }

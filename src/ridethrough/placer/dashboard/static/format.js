@@ -1,6 +1,7 @@
 // Formatting of numbers, times and lists, and their aggregation.
 
 const NUMBER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 2 });
+const VALUE_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 6 });
 const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric" });
 const ZONE_FORMAT = new Intl.DateTimeFormat("en-GB", { timeZoneName: "short" });
@@ -29,6 +30,13 @@ export function formatPercent(share, digits = 1) {
   if (percent > 0 && percent < step) return `<${step.toFixed(digits)}%`;
   if (percent === 0 || percent === 100) return `${percent}%`;
   return `${Math.min(percent, 100 - step).toFixed(digits)}%`;
+}
+
+/** A measured value, of any magnitude. */
+export function formatValue(value) {
+  if (value === null || value === undefined) return "–";
+  const magnitude = Math.abs(value);
+  return magnitude >= 1e10 || (magnitude && magnitude < 1e-4) ? value.toExponential(4) : VALUE_FORMAT.format(value);
 }
 
 export function formatList(names, limit = 5) {

@@ -12,10 +12,12 @@ import {
 import { formatCount, formatDateTime, formatNumber, formatPercent, groupBy, sumBy } from "./format.js";
 
 const GATEWAY_SEVERITIES = { up: "good", draining: "neutral", down: "critical" };
+const PHASE_SEVERITIES = { failing: "critical", starting: "warning", recovered: "neutral" };
 
 export function renderGateways({ overview }) {
   const rows = Object.entries(overview.gateways).map(([name, status]) => ({ name, ...status }));
-  const createState = ({ state }) => (overview.has_majority ? createBadge(GATEWAY_SEVERITIES[state], state) : "Unknown");
+  const createState = ({ state }) =>
+    overview.has_majority ? createBadge(GATEWAY_SEVERITIES[state], state) : "Unknown";
   const columns = [
     ["Gateway", "text", (row) => createNotedText(row.name, [row.cluster, ...row.problems].filter(Boolean).join("; "))],
     ["State", "", createState],
@@ -33,10 +35,11 @@ export function renderGateways({ overview }) {
 }
 
 export function renderOperators({ overview, betterViews }) {
-  const createPhase = ({ phase }) => createBadge(phase === "failing" ? "critical" : "warning", phase);
-  function createDescription({ pipeline, operator, role, worker, restart_count, error }) {
+  const createPhase = ({ phase }) => createBadge(PHASE_SEVERITIES[phase], phase);
+  function createDescription({ pipeline, operator, role, worker, restart_count, error, count, time_ms }) {
+    const errors = count ? `, ${formatCount(count, "error")}, the latest at ${formatDateTime(time_ms)}` : "";
     const restarts = restart_count ? `, ${formatCount(restart_count, "restart")}` : "";
-    const name = createNotedText(`${pipeline}/${operator}`, `${role} on ${worker}${restarts}`);
+    const name = createNotedText(`${pipeline}/${operator}`, `${role} on ${worker}${restarts}${errors}`);
     return createElement("div", "", name, error ? createElement("p", "", createElement("code", "", error)) : "");
   }
   const columns = [
@@ -47,7 +50,8 @@ export function renderOperators({ overview, betterViews }) {
   const note = `${formatCount(sumField("standby_count"), "standby")}, ${formatNumber(sumField("warm_standby_count"))} warm`;
   const isKnown = overview.is_membership_current && !betterViews.length;
   const emptyText = isKnown ? "No operator is starting or failing." : "Unknown: workers may not reach this placer.";
-  renderTable("operators", overview.unready_operators, columns, emptyText, overview.is_membership_current ? note : "");
+  const rows = [...overview.unready_operators, ...overview.past_errors.map((row) => ({ ...row, phase: "recovered" }))];
+  renderTable("operators", rows, columns, emptyText, overview.is_membership_current ? note : "");
 }
 
 export function renderResources(session) {

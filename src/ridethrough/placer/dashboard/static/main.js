@@ -11,6 +11,7 @@ import { Session } from "./session.js";
 import { exportSources, renderSources } from "./sources.js";
 import { renderHeadline, renderNavigation, renderStatistics } from "./summary.js";
 import { renderAlerts, renderHistory, renderWhatIf } from "./tables.js";
+import { renderAlarms, renderRanking, renderValues } from "./values.js";
 
 const POLL_INTERVAL_MS = 1000;
 const TOKEN_KEY = "ridethrough-token";
@@ -26,6 +27,9 @@ const SECTIONS = [
   renderHeadline,
   renderStatistics,
   renderChart,
+  renderValues,
+  renderAlarms,
+  renderRanking,
   renderClusters,
   renderSources,
   renderHistory,

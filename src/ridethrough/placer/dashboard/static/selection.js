@@ -2,7 +2,7 @@
 
 import { createButton, getElement, renderChildren } from "./dom.js";
 
-export const NO_DETAILS = { source: null, cluster: null, epoch: null };
+export const NO_DETAILS = { source: null, cluster: null, epoch: null, window: null };
 
 export const getSelected = (name) => new URLSearchParams(location.search).get(name);
 

@@ -53,7 +53,7 @@ export class Session {
   pipeline = null; // the entry of `overview.pipelines` to which the following fields belong
   output = null;
   series = new Series();
-  coverage = { outputs: [], epochs: [], alerts: [], missing: null };
+  coverage = { outputs: [], epochs: [], alerts: [], alarms: [], missing: null };
   coverageError = null;
   sources = {}; // `value` or `error`, as in the next
   explanation = {};
@@ -63,7 +63,7 @@ export class Session {
 
   constructor(token) {
     this.token = token;
-    for (const name of ["history", "moves", "whatIf", "shortfalls", "reasons"]) {
+    for (const name of ["history", "moves", "whatIf", "shortfalls", "reasons", "window"]) {
       this[name] = new Resource((...values) => this.#fetchJson(...values));
     }
   }
@@ -80,11 +80,12 @@ export class Session {
     const pipeline = overview.pipelines.find(({ name }) => name === getSelected("pipeline")) ?? overview.pipelines[0];
     const output = pipeline?.outputs.find(({ name }) => name === getSelected("output")) ?? pipeline?.outputs[0];
     const query = { pipeline: pipeline?.name ?? "", output: output?.name ?? "" };
-    const key = JSON.stringify([query, pipeline?.window_ms]);
+    const metric = getSelected("metric") ?? "";
+    const key = JSON.stringify([query, metric, pipeline?.window_ms]);
     const series = key === this.series.key ? this.series : new Series(key, pipeline?.window_ms);
     const source = getSelected("source");
     const [coverage, sources, explanation] = await Promise.all([
-      this.#loadCoverage(query, series, overview),
+      this.#loadCoverage({ ...query, metric }, series, overview),
       pipeline ? this.#tryFetch(formatPath("sources", { ...query, ...getSourceFilter() })) : {},
       pipeline && source ? this.#tryFetch(formatPath("explain", { ...query, source })) : {},
     ]);
@@ -98,7 +99,10 @@ export class Session {
     const version = JSON.stringify([epoch, placers.map(({ reachable }) => reachable)]);
     const whatIfQuery = getSelected("failures") === "2" ? { failures: 2, limit: 200 } : { limit: 20 };
     const selectedEpoch = getSelected("epoch");
+    const endMs = this.pipeline && getSelected("window");
+    const windowQuery = { pipeline: this.pipeline?.name, output: this.output?.name, end_ms: endMs };
     return [
+      this.window.update(endMs && formatPath("window", windowQuery), 0),
       this.reasons.update("v1/reasons", 0),
       this.history.update("v1/history?limit=100", epoch),
       this.moves.update(selectedEpoch && formatPath("history", { epoch: selectedEpoch }), 0),
@@ -119,6 +123,35 @@ export class Session {
     }
     const isUnknown = ({ coverage }) => coverage === 0 && !this.overview.has_majority;
     return [...best.values()].map((item) => (isUnknown(item) ? { ...item, coverage: null } : item));
+  }
+
+  /** Returns every pipeline's alarms, each from the placer that has the latest report. */
+  listAlarms() {
+    const getKey = ({ pipeline, definition }) => `${pipeline}/${definition.name}`;
+    const latest = new Map(this.coverage.alarms.map((row) => [getKey(row), row]));
+    for (const row of this.peerViews.flatMap((view) => view.alarms)) {
+      if (row.report_end_ms > latest.get(getKey(row))?.report_end_ms) latest.set(getKey(row), row);
+    }
+    return [...latest].map(([key, row]) => ({ key, ...row }));
+  }
+
+  /** Returns the selected pipeline's alerts, with those that only other placers have seen, latest first. */
+  listAlerts() {
+    const merged = new Map(); // for each subject, the alerts that do not overlap
+    const alerts = [...this.coverage.alerts, ...this.series.peerAlerts];
+    for (const alert of alerts.sort((first, second) => first.start_ms - second.start_ms)) {
+      const subject = JSON.stringify([alert.output, alert.input, alert.metric, alert.direction]);
+      const last = (merged.get(subject) ?? merged.set(subject, []).get(subject)).at(-1);
+      if (last?.end_ms >= alert.start_ms) {
+        last.peak_score = Math.max(last.peak_score ?? Infinity, alert.peak_score ?? Infinity);
+        last.is_active = alert.end_ms > last.end_ms ? alert.is_active : last.is_active || alert.is_active;
+        last.end_ms = Math.max(last.end_ms, alert.end_ms);
+      } else merged.get(subject).push({ ...alert });
+    }
+    const getScore = (alert) => Math.min(alert.peak_score ?? Infinity, Number.MAX_VALUE);
+    return [...merged.values()]
+      .flat()
+      .sort((first, second) => second.end_ms - first.end_ms || getScore(second) - getScore(first));
   }
 
   /** Returns the latest on-time coverage of the selected output, or null if it is unknown. */
@@ -156,13 +189,15 @@ export class Session {
       formatPath("coverage", { ...query, since_ms: series.localEndMs }),
     );
     if (error) {
-      const unknown = { ...this.coverage, outputs: [], alerts: [], missing: null };
+      const alarms = this.coverage.alarms.map((row) => ({ ...row, state: "unknown", since_ms: null }));
+      const unknown = { ...this.coverage, outputs: [], alerts: [], alarms, missing: null, ranking: null };
       return { coverage: unknown, coverageError: error, peerViews: [], betterViews: [] };
     }
-    series.addRows(coverage.samples);
+    series.addRows(coverage);
     series.localEndMs = coverage.samples.at(-1)?.[0] ?? series.localEndMs;
     const lacking = coverage.outputs.filter((item) => !item.coverage);
-    const needsPeers = placers.length > 1 && (lacking.length > 0 || series.hasUnconfirmedLoss());
+    const lacksAlarm = coverage.alarms.some(({ state }) => state === "unknown");
+    const needsPeers = placers.length > 1 && (lacking.length > 0 || lacksAlarm || series.hasUnconfirmedLoss());
     const path = formatPath("peers", { ...query, since_ms: series.confirmedEndMs });
     const views = Object.entries((needsPeers && (await this.#tryFetch(path)).value) || {});
     const lost = new Set(lacking.filter((item) => item.coverage === 0).map(formatOutputKey));
@@ -171,7 +206,10 @@ export class Session {
       placer: Number(placer),
       isBetter: view.outputs.some((item) => item.coverage && lost.has(formatOutputKey(item))),
     }));
-    for (const view of peerViews) series.addRows(view.samples);
+    for (const view of peerViews) series.addRows(view);
+    series.peerAlerts = peerViews.length
+      ? peerViews.flatMap((view) => view.alerts)
+      : series.peerAlerts.map((alert) => ({ ...alert, is_active: false }));
     if (!needsPeers || (peerViews.length && has_majority)) series.confirmSamples();
     const wasBehind = this.peerViews.some((view) => view.isBetter);
     return {

@@ -45,10 +45,13 @@ function describeEmptyList(session, { search, state }) {
 }
 
 function renderPager(offset, rowCount, count) {
-  const createPageButton = (target, label) =>
-    Object.assign(createButton("", { offset: Math.max(target, 0) }, label), {
-      disabled: target < 1 - PAGE_SIZE || target >= count,
-    });
+  function createPageButton(target, label) {
+    const isDisabled = target < 1 - PAGE_SIZE || target >= count; // The attribute `disabled` would remove the focus.
+    const button = createButton("", isDisabled ? {} : { offset: Math.max(target, 0) }, label);
+    button.dataset.key = label;
+    button.setAttribute("aria-disabled", isDisabled);
+    return button;
+  }
   const range = createNote(`${formatNumber(offset + 1)}–${formatNumber(offset + rowCount)} of ${formatNumber(count)}`);
   const buttons = [
     createPageButton(offset - PAGE_SIZE, "Previous"),

@@ -85,8 +85,11 @@ export function renderNavigation(session) {
 
 function describeLatestWindow(session, coverage) {
   if (!session.pipeline) return "No pipeline is deployed";
-  if (coverage)
-    return `of source value, in the latest window${session.findBlockingReason() ? " that another placer has" : ""}`;
+  if (coverage) {
+    const isMean = coverage < session.series.samples.at(-1)?.coverage;
+    const windows = isMean ? "on average in the latest windows" : "in the latest window";
+    return `of source value, ${windows}${session.findBlockingReason() ? " that another placer has" : ""}`;
+  }
   if (session.findBlockingReason()) return session.findBlockingReason();
   const descriptions = {
     on_time: "of source value, in the latest window",

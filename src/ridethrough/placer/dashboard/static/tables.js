@@ -89,5 +89,5 @@ export function renderAlerts(session) {
   const activeCount = sumBy(outputs, (item) => (item.pipeline === session.pipeline?.name ? item.alert_count : 0));
   const otherCount = sumBy(outputs, (item) => item.alert_count) - activeCount;
   const note = `${formatNumber(activeCount)} active${otherCount ? `, and ${formatNumber(otherCount)} in other pipelines` : ""}`;
-  renderTable("alerts", session.coverage.alerts, columns, describeNoAlerts(session), outputs.length ? note : "");
+  renderTable("alerts", session.listAlerts(), columns, describeNoAlerts(session), outputs.length ? note : "");
 }
