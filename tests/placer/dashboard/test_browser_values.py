@@ -42,13 +42,11 @@ async def test_values_an_estimate_an_alarm_and_a_past_dip_are_shown(page):
         assert await cluster.read_metric("result_value", output="root", metric="value", statistic="total") == 36
 
         cluster.values[6] = np.nan
-        await expect(page.locator("#latest-value")).to_contain_text("29Total, measured on 80.6% of source value")
+        await expect(page.locator("#latest-value")).to_contain_text("29Total, from 80.6% of source value")
         assert await count_chart_pixels(page, "violet", "#value-chart") > 20
         await page.locator("#outputs button", has_text="load").click()
         await page.select_option("#statistic", "estimate")
-        await expect(page.locator("#latest-value")).to_contain_text(
-            re.compile("Estimated.*Low3.*High3.*Measured total29")
-        )
+        await expect(page.locator("#latest-value")).to_contain_text(re.compile("Estimate,.*Low3.*High3.*Measured29"))
         await expect(page.locator("#value-keys")).to_contain_text("95% interval")
 
         await page.locator("#chart").press("ArrowLeft")

@@ -85,6 +85,7 @@ class CoverageReport(msgspec.Struct, frozen=True):
     missing: MissingSummary | None  # of its latest window; None without a result
     metrics: tuple[str, ...]  # of the queried pipeline
     metric: str
+    default_metric: str  # to which an estimate refers
     values: list[ValueRow]  # of `metric`, for those of `samples` that have a result
     ranking: list[RankedSource] | None  # of the latest window
 
@@ -96,10 +97,9 @@ async def _read_query(request: web.Request, query_type: type[QueryT]) -> QueryT:
         raise InvalidInputError(f"query: {error}") from None
 
 
-def _select_metric(graph: CompiledGraph, query: CoverageQuery) -> str:
-    spec = graph.specs.get(graph.outputs[query.output])
-    names = query.metric, spec.parameters.get("metric") if spec else None
-    return next((name for name in names if name in graph.metrics), None) or graph.metrics[0]
+def _get_default_metric(graph: CompiledGraph, output: str) -> str:
+    spec = graph.specs.get(graph.outputs[output])
+    return spec.parameters["metric"] if spec and spec.parameters.get("metric") in graph.metrics else graph.metrics[0]
 
 
 class Monitor:
@@ -124,7 +124,8 @@ class Monitor:
         query = await _read_query(request, CoverageQuery)
         now_ms, trackers = self._read_time_ms(), self._trackers.get(query.pipeline, {})
         selected, graph = trackers.get(query.output), self._list_graphs().get(query.pipeline)
-        metric = _select_metric(graph, query) if graph and selected else ""
+        default_metric = _get_default_metric(graph, query.output) if graph and selected else ""
+        metric = query.metric if graph and query.metric in graph.metrics else default_metric
         alerts = heapq.merge(
             *(tracker.alerts for tracker in trackers.values()), key=lambda alert: (-alert.end_ms, -alert.peak_score)
         )
@@ -140,6 +141,7 @@ class Monitor:
             missing=_get_missing_summary(selected.result) if selected and selected.result else None,
             metrics=graph.metrics if graph else (),
             metric=metric,
+            default_metric=default_metric,
             values=selected.history.list_values(metric, query.since_ms) if selected else [],
             ranking=read_ranking(selected.result.payload) if selected and selected.result else None,
         )

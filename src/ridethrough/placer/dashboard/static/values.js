@@ -16,7 +16,7 @@ import { createDetailsButton, renderChoice } from "./selection.js";
 const HEIGHT = 180;
 const ALARM_SEVERITIES = { active: "critical", unknown: "warning", clear: "good" };
 const FIELD_LABELS = { mean: "Mean", min: "Minimum", max: "Maximum", total: "Total" };
-const ESTIMATE_LABELS = { estimate: "Estimated total", low: "Low", high: "High", measured: "Measured total" };
+const ESTIMATE_LABELS = { estimate: "Estimate", low: "Low", high: "High", measured: "Measured" };
 // `fields` are the line, the lower and upper edge of the band, and the dashed line.
 const VIEWS = {
   estimate: { label: "Estimate", fields: ["estimate", "low", "high", "measured"], band: "95% interval" },
@@ -102,7 +102,7 @@ function renderLatestValue(session) {
     view === VIEWS.estimate ? view.fields : new Set([view.fields[0], ...Object.keys(FIELD_LABELS)]);
   const scope =
     sample?.outcome === "on_time"
-      ? `measured on ${formatPercent(sample.coverage)} of source value`
+      ? `from ${formatPercent(sample.coverage)} of source value`
       : "in a late result";
   const hasNoBasis = main === "estimate" && sample?.values?.estimate === null;
   const note = hasNoBasis ? "No estimate: a missing source has never been seen" : `${getLabel(main)}, ${scope}`;
@@ -122,13 +122,13 @@ function renderLatestValue(session) {
 }
 
 export function renderValues(session, rangeMs) {
-  const { metrics = [], metric } = session.coverage;
+  const { metrics = [], metric, default_metric } = session.coverage;
   getElement("values-card").hidden = !session.pipeline;
   if (!session.pipeline) return;
   const range = getTimeRange(session, rangeMs);
   windowMs = session.pipeline.window_ms;
   points = listPoints(session.series.listSamplesAfter(range.min), windowMs);
-  const hasEstimate = points.some((point) => point.values?.measured !== undefined);
+  const hasEstimate = metric === default_metric && points.some((point) => point.values?.measured !== undefined);
   const views = Object.entries(VIEWS).filter(([key]) => hasEstimate || key !== "estimate");
   view = VIEWS[renderChoice("statistic", new Map(views.map(([key, { label }]) => [key, label])))];
   renderChoice("metric", new Map(metrics.map((name) => [name, name])), metric);
