@@ -69,6 +69,10 @@ async def test_other_placers_supply_what_a_restarted_or_partitioned_placer_has_m
         cluster.values[4:] = 1
         await expect(page.locator(".coverage-value")).to_have_text("100%")
         lost_seconds = await read_lost_seconds(page)
+        async with ridethrough.connect(cluster.client_config) as client:
+            async for result in client.subscribe("grid", "classifier"):
+                if result.coverage == 1 and not result.warming_up:
+                    break
         cluster.values[7] = 100
         await expect(page.locator("#alerts")).to_contain_text("leaf-7")
         await expect(page.locator("#alerts-note")).to_have_text("0 active")
