@@ -6,9 +6,11 @@ Upper-case names in comments are the standard's field names. All fields are big-
 import struct
 from binascii import crc_hqx
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from enum import IntEnum
-from functools import lru_cache
 from typing import Any, NamedTuple
+
+from ridethrough.model.encoding import compute_digest
 
 HEADER = struct.Struct(">BBHHII")  # SYNC (two bytes), FRAMESIZE, IDCODE, SOC, FRACSEC
 CHECKSUM_SIZE = 2
@@ -17,7 +19,6 @@ CHECKSUM_SEED = 0xFFFF
 _NAME_SIZE = 16
 _ID_CODE_OFFSET, _PREFIX_SIZE = 4, 6  # SYNC, FRAMESIZE and IDCODE
 _MAX_INVALID_BYTES = 2**20
-_CACHED_CONFIGURATION_COUNT = 256  # a readmitted concentrator repeats its own, which takes milliseconds to decode
 
 
 class FrameError(Exception):
@@ -45,9 +46,9 @@ class Station(NamedTuple):
     phasor_field_size: int  # of one component: 2 for an integer, 4 for a float
     frequency_field_size: int
     analog_field_size: int
-    phasor_names: list[str]
-    phasor_scales: list[float]  # volts or amperes per transmitted unit
-    analog_names: list[str]
+    phasor_names: tuple[str, ...]
+    phasor_scales: tuple[float, ...]  # volts or amperes per transmitted unit
+    analog_names: tuple[str, ...]
     nominal_frequency: float
     status_offset: int
     frequency_offset: int
@@ -59,11 +60,19 @@ class Station(NamedTuple):
         return self.frequency_offset + 2 * self.frequency_field_size + index * self.analog_field_size
 
 
+@dataclass(frozen=True, slots=True)
+class _Digest:
+    """Of a frame's body. Configurations that differ only in unused fields, such as CFGCNT, are equal."""
+
+    value: bytes = field(default=b"", compare=False)
+
+
 class Configuration(NamedTuple):
     time_base: int
     stations: list[Station]
     data_frame_size: int
     data_rate: int  # frames per second, or if negative, seconds per frame
+    digest: _Digest = _Digest()
 
 
 def get_frame_type(frame: bytes) -> int:
@@ -128,14 +137,13 @@ class FrameSplitter:
         return len(data) - _PREFIX_SIZE + 1
 
 
-def decode_configuration(frame: bytes) -> Configuration:
-    """Decode a CFG-2 frame whose checksum is valid."""
-    return _decode_body(bytes(frame[HEADER.size : -CHECKSUM_SIZE]))
-
-
-@lru_cache(_CACHED_CONFIGURATION_COUNT)
-def _decode_body(body: bytes) -> Configuration:
-    return _ConfigurationReader(body).read_configuration()
+def decode_configuration(frame: bytes, known: Configuration | None = None) -> Configuration:
+    """Decode a CFG-2 frame whose checksum is valid. A concentrator's takes milliseconds, unless it repeats `known`."""
+    body = bytes(frame[HEADER.size : -CHECKSUM_SIZE])
+    digest = compute_digest(body)
+    if known is not None and known.digest.value == digest:
+        return known
+    return _ConfigurationReader(body).read_configuration()._replace(digest=_Digest(digest))
 
 
 class _ConfigurationReader:
@@ -164,15 +172,15 @@ class _ConfigurationReader:
         return fields
 
     def _read_name(self) -> str:
-        field: bytes = self._read_fields(f"{_NAME_SIZE}s")[0]
-        return field.partition(b"\0")[0].decode(errors="replace").strip()
+        name: bytes = self._read_fields(f"{_NAME_SIZE}s")[0]
+        return name.partition(b"\0")[0].decode(errors="replace").strip()
 
     def _read_station(self) -> Station:
         name = self._read_name()
         header = self._read_fields("5H")  # IDCODE, FORMAT, PHNMR, ANNMR, DGNMR
         id_code, formats, phasor_count, analog_count, digital_count = header
         phasor_field_size, analog_field_size, frequency_field_size = (4 if formats & bit else 2 for bit in (2, 4, 8))
-        names = [self._read_name() for _ in range(phasor_count + analog_count + 16 * digital_count)]
+        names = tuple([self._read_name() for _ in range(phasor_count + analog_count + 16 * digital_count)])
         units = self._read_fields(f"{phasor_count}I{4 * (analog_count + digital_count)}x")
         frequency_code, _ = self._read_fields("HH")  # FNOM, CFGCNT
         station = Station(
@@ -183,7 +191,7 @@ class _ConfigurationReader:
             frequency_field_size=frequency_field_size,
             analog_field_size=analog_field_size,
             phasor_names=names[:phasor_count],
-            phasor_scales=[(unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0 for unit in units],
+            phasor_scales=tuple([(unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0 for unit in units]),
             analog_names=names[phasor_count : phasor_count + analog_count],
             nominal_frequency=50.0 if frequency_code & 1 else 60.0,
             status_offset=self._data_offset,

@@ -67,7 +67,11 @@ class FrameReceiver:
     def add_connection(self, device: Device, connected: socket.socket) -> None:
         """Start the session. The receiver closes `connected`."""
         index, stream, now = device.index, device.definition.stream, time.monotonic()
-        device.socket, device.session, device.request_time = connected, PmuSession(stream.id_code), -math.inf
+        device.socket, device.session, device.request_time = (
+            connected,
+            PmuSession(stream.id_code, device.configuration),
+            -math.inf,
+        )
         self.connected[index], self.unconfigured[index] = device, None
         self._poller.open_socket(index, connected.fileno(), stream.id_code, stream.transport == "udp")
         period_s = compute_period_ns(device.configuration.data_rate) / 1e9 if device.configuration else 0.0

@@ -33,7 +33,9 @@ class PmuSession:
     configurations before and after them are equal.
     """
 
-    def __init__(self, id_code: int) -> None:
+    def __init__(self, id_code: int, previous: Configuration | None = None) -> None:
+        """`previous` is that of the device's last connection. It only saves decoding an equal one."""
+        self._previous = previous
         self.output = SessionOutput([Command.SEND_CONFIGURATION_2], [], Counter())
         self.configuration: Configuration | None = None
         self._id_code = id_code.to_bytes(2)
@@ -80,7 +82,7 @@ class PmuSession:
             elif (frame_type := get_frame_type(frame)) == FrameType.DATA:
                 self._handle_data_frame(frame)
             elif frame_type == FrameType.CONFIGURATION_2:
-                self._handle_configuration(decode_configuration(frame))
+                self._handle_configuration(decode_configuration(frame, self.configuration or self._previous))
 
     def receive_verified_frames(self, data: bytes) -> None:
         """Like `receive_data`, but for data frames with a valid checksum, the configured size and no bit 10."""
@@ -134,10 +136,10 @@ class PmuSession:
         self.configuration, self._is_changed, self._is_confirmed = configuration, False, self._has_streamed
 
     def _adopt_change_mask(self, configuration: Configuration) -> None:
-        mask = sum(
-            CONFIGURATION_CHANGE_BIT << 8 * (configuration.data_frame_size - station.status_offset - 2)
-            for station in configuration.stations
-        )
+        content = bytearray(configuration.data_frame_size)
+        for station in configuration.stations:
+            content[station.status_offset] = CONFIGURATION_CHANGE_BIT >> 8
+        mask = int.from_bytes(content)
         if mask != self._change_mask:
             self._change_mask = mask
             self._change_bits = int.from_bytes(self._held_frames[-1]) & mask if self._held_frames else 0
