@@ -7,6 +7,7 @@ import logging
 from collections import deque
 from functools import lru_cache
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 from aiohttp import web
@@ -115,6 +116,7 @@ class Monitor:
         self._networks: dict[str, TcpNetwork] = {}  # by pipeline
         self._followers: dict[str, EpochFollower] = {}  # by pipeline
         self._record: EpochRecord | None = None
+        self._shared_records: WeakValueDictionary[bytes, EpochRecord] = WeakValueDictionary()  # of all followers
         self.peers = PeerClient(config)
         self._epochs: deque[ObservedEpoch] = deque(maxlen=RETAINED_EPOCH_COUNT)
         self._task = asyncio.create_task(self._follow_epochs())
@@ -231,6 +233,7 @@ class Monitor:
     async def _follow_epochs(self) -> None:
         network = self._epoch_network
         follower = EpochFollower([self._placer_address], None, network)
+        follower.feed.shared_records = self._shared_records
         with ClientDriver(network, follower, follower).run_node() as driver:
             await driver.wait_until(lambda: follower.feed.record)
             while record := follower.feed.record:
@@ -264,6 +267,7 @@ class Monitor:
             monitor = PipelineMonitor(
                 self._placer_address, pipeline, self._trackers[pipeline], network, self._alarms.get(pipeline)
             )
+            monitor.follower.feed.shared_records = self._shared_records
             network.start(ClientDriver(network, monitor, monitor.follower))
             self._followers[pipeline] = monitor.follower
 
