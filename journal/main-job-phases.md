@@ -1,10 +1,84 @@
 # Where the main job's time goes
 
-## Question for separate machines
+`python -m benchmarks.main_job WORKLOAD` prints these tables. Every result of every run was checked. Times are in ms after a window's end, as medians over
+the windows before the first fault. The limit counts one-way trips at the measured round trip, and the array prototype's 4 ms of CPU time.
 
-On 32 cores the array data plane carries the fast workload, but 1,200 workers wait for 80 to 100 cores there, and loopback has no delay. So that run cannot say
-whether a window meets 88 ms with round trips of 20 ms, whether stolen CPU time causes evictions, or what a power domain's loss costs. The design defines full
-size as one machine for each cluster. The workers need 15 cores in all, so the first run takes 2 cores for each cluster, half of the baseline's.
+## How the trace works
 
-That run collapsed in the root's cluster, so it answered nothing about latency. The second asks whether flushes in waves have removed the collapse, on the
-baseline's 4 cores for each cluster, and whether the wide workload and 40 ms round trips with 1% packet loss hold. The kernel here cannot delay packets.
+The testbed's links record the first and last frame of each kind and window, so the production cores have no hook. The alternative, log calls in the cores,
+would have named the phases more exactly, but would have needed a hook in each rewritten core. The price: a frame on an alternate route is not seen, and "a worker
+with only leaves" is one that received no record.
+
+The VMs' clocks differ by up to 60 ms, which had blurred the baseline's phases. Each host now measures its offset by UDP, and all times are on the median
+producer's clock. A producer whose clock is behind that median still seals late: 12 ms of the 17 in the first row of run 2.
+
+The load generator sends a window's last readings up to 10 ms before its end, never before their timestamps, and the watermark at the end. Both sides of the
+comparison below use that generator. The baseline of 5ea35c4 sent both at the end.
+
+## Before and after the array data plane, on one idle machine
+
+Fast workload, 1,200 workers, 8 producers, TLS, 32 cores. Three alternating runs of 12 s; the medians of the three. "Before" is 88dc907.
+
+| Phase | Before: half, 90%, last | At the switch (d409cd1) | Limit |
+|---|---|---|---|
+| Producers have sent their rows | 148, 224, 248 | 7.0, 9.5, 10.4 | 1 |
+| Workers have their rows | 192, 281, 677 | 19, 32, 43 | 1 |
+| Workers with only leaves have sent | 175, 229, 322 | 19, 33, 43 | 2 |
+| The other workers have sent | 219, 296, 574 | 34, 43, 64 | 3 |
+| The subscriber has the result | Under 1% on time | 54 | 4 |
+| Workers' cores; waiting for a core | 26; 568 | 15; 93 | 8 is the target |
+
+The machine was 63% busy, and the 1,200 workers wake together, so the time is the wait for a core. The last leaf was a different worker in nearly every window.
+The first 2 to 10 windows were lost while the producers claimed their sources and opened 830 links each.
+
+## Run 1 on separate machines: a collapse in the root's cluster
+
+**Question.** On 32 cores the workers wait for 80 to 100 cores, and loopback has no delay. So that run cannot say whether a window meets 88 ms with round trips of
+20 ms, whether stolen CPU time causes evictions, or what a power domain's loss costs. The workers needed 15 cores in all, so this run took 2 cores for each
+cluster, half of the baseline's: 70 VMs, 150 cores, 17 core-hours.
+
+| Phase, d409cd1 | Half | 90% | Last | Limit |
+|---|---|---|---|---|
+| Producers have sent their rows | 7 | 33 | 38 | 1 |
+| Workers with only leaves have sent | 26 | 60 | 170 | 12 |
+| The other workers have sent | 52 | 129 | 312 | 33 |
+| The subscriber has the result | 221 | | | 44 |
+
+**Coverage was 48% without a fault, and mostly under 10% after one.** No window was complete. The median VM lost 8% of its CPU time to other tenants, and the worst 65%.
+
+My first guess was those slow VMs. But they held a few percent of the leaves. The frame counts showed the cause: inputs were spread over 150 ms, each inner worker
+flushed 20 ms after any change, and each level multiplied the flushes of the one below. The root's cluster holds the whole upper tree and the classifiers. Its workers received
+25 to 62 frames in a window and sent 9 to 29, each with up to 220 KB of source means, and waited for 21 cores. Lateness created work. One machine had not shown it,
+because there all inputs are late together.
+
+Two changes followed, in [the array data plane](array-data-plane.md): flushes in waves at fixed times, and a ten times cheaper compression of source means.
+
+## Run 2: the fast workload holds
+
+**Question.** Have the waves removed the collapse, and do the wide workload and 40 ms round trips with 1% packet loss hold? One machine cannot answer: its kernel
+cannot delay packets. This run had the baseline's 4 cores for each cluster, so it does not separate the fixes' gain from that of the cores. 70 VMs, 268 cores, 41 core-hours.
+
+| Phase, 8e727e2 | Fast: half, 90%, last | Wide | Limit | Fast, 40 ms and 1% loss | Limit |
+|---|---|---|---|---|---|
+| Producers have sent their rows | 6, 16, 17 | 11, 25, 28 | 1 | 7, 22, 23 | 1 |
+| Workers have their rows | 21, 34, 53 | 24, 39, 61 | 11 | 32, 49, 186 | 21 |
+| Workers with only leaves have sent | 21, 34, 52 | 24, 39, 61 | 12 | 32, 50, 163 | 22 |
+| The other workers have sent, classifiers too | 36, 59, 102 | 41, 67, 217 | 33 | 55, 119, 241 | 64 |
+| The subscriber has the result; slowest 1% | 100; 180 | 115; 228 | 44 | 228; 258 | 86 |
+| On-time coverage | 100% of 398 windows | 99.67% of 250 | | 95.4% of 300 | |
+| Workers' cores; waiting for a core | 15.2; 11.6 | 17.1; 15.7 | | 19.2; 21.4 | |
+
+The median host was 13% busy and waited for no disk. A fifth of the workers' time was in the kernel. The last leaves were on VMs that lost 30 to 46% of their CPU time.
+
+Of the fast workload's 100 ms, 40 are the network. About 12 are the slowest producer's clock, and 19 the tail from 90% of the leaves to the last. The root's cluster had its
+last outside input at about 65 and the root sent at 87: the upper tree was spread over 15 workers, and each level cost 7 ms on those 4 cores.
+
+| The root's power domain, ms after the fault: half, 90%, last | Crash | Pause | Partition | Limit |
+|---|---|---|---|---|
+| Placers agree | 57 | 248 | 201 | 39 |
+| Placers send the epoch | 294 | 318 | 263 | 59 |
+| Workers have activated it | 326, 387, 756 | 339, 381, 422 | 285, 318, 468 | 69 |
+| The subscriber has a full result | 968 | 484 | 509 | 112 |
+| LCS, until the next fault | 0.36 | 0.38 | 0.38, of which 0.13 is the rebalance | |
+
+The wide workload's classifiers had 66 to 82% on time, and the checker reported W131 for them: one alert on a deviation of 0.81 sigma, and 85% of the steps found.
