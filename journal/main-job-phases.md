@@ -82,3 +82,4 @@ last outside input at about 65 and the root sent at 87: the upper tree was sprea
 | LCS, until the next fault | 0.36 | 0.38 | 0.38, of which 0.13 is the rebalance | |
 
 The wide workload's classifiers had 66 to 82% on time, and the checker reported W131 for them: one alert on a deviation of 0.81 sigma, and 85% of the steps found.
+That was [the checker's error](bugs/W131-checker-ignores-source-metrics.md).

@@ -75,15 +75,17 @@ class ClassifierChecker:
         alerts = {(anomaly.input, anomaly.metric) for anomaly in result.anomalies}
         is_covered = make_mask(version, get_covered_sources(result))
         for name, all_sources in inputs.items():
-            sources = ledger.map_sources(model.index, version)[all_sources[is_covered[all_sources]]]
-            for metric in version.pipeline.metrics if len(sources) else ():
+            covered = ledger.map_sources(model.index, version)[all_sources[is_covered[all_sources]]]
+            for metric in version.pipeline.metrics if len(covered) else ():
+                metric_index = model.index.pipeline.metrics.index(metric)
+                if not len(sources := covered[model.index.has_metrics[metric_index, covered]]):
+                    continue
                 key = result.observer, result.pipeline, result.output, name, metric
                 has_alert = (name, metric) in alerts
                 alerts.discard((name, metric))
                 if not steps[sources].any():
                     self._count_score(key, has_alert, result.warming_up)
-                    metric_noise = noise[model.index.pipeline.metrics.index(metric)]
-                    sigma = abs(metric_noise[sources].sum()) / math.sqrt(len(sources)) if has_alert else math.inf
+                    sigma = abs(noise[metric_index, sources].sum()) / math.sqrt(len(sources)) if has_alert else math.inf
                     if is_white and sigma < MIN_ALERT_SIGMA:
                         message = f"alert on {name}, whose covered sources deviate by only {sigma:.2f} sigma"
                         yield create_violation(Promise.CLASSIFIER, result, message)
