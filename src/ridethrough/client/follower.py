@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 
 import numpy as np
 
@@ -25,7 +26,7 @@ from ridethrough.transport.messages import (
     Watch,
 )
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.transport.pool import LinkPool
+from ridethrough.transport.pool import STEEP_BACKOFF_FACTOR, LinkPool
 
 WATCHED_RELAY_COUNT = 3
 CATALOG_MISS_DELAY = 0.01  # before a placer is asked again
@@ -58,6 +59,8 @@ class EpochFollower:
         self.error: RidethroughError | None = None
         self.placer_links = LinkPool(network, self._watch_placer)
         self.relay_links = LinkPool(network, self._watch_relay)
+        if pipeline is not None:  # a process may have hundreds of these, and their other links deliver the repair
+            self.placer_links.backoff_factor = self.relay_links.backoff_factor = STEEP_BACKOFF_FACTOR
         self.relay_addresses: set[str] = set()
         self._confirmation: EpochConfirmation | None = None
         self._relay_placement: tuple[bytes, str | None] | None = None  # for which the relays were selected
@@ -175,8 +178,10 @@ class EpochFollower:
         if (placement := (record.placement_digest, self.host_cluster)) == self._relay_placement:
             return
         self._relay_placement = placement
-        slots = _list_independent_relays(record.epoch, self.host_cluster)
-        parts = [part.tolist() for part in np.array_split(slots, WATCHED_RELAY_COUNT) if len(part)]
+        slots = _list_independent_relays(record.epoch, self.host_cluster).tolist()
+        size, remainder = divmod(len(slots), WATCHED_RELAY_COUNT)
+        bounds = (index * size + min(index, remainder) for index in range(WATCHED_RELAY_COUNT + 1))
+        parts = [slots[start:stop] for start, stop in pairwise(bounds) if start < stop]
         self._relay_slots = {
             min(self._relay_slots.intersection(part), default=part[int(self.relay_position * len(part))])
             for part in parts

@@ -9,6 +9,7 @@ from ridethrough.transport.node import Link, Network
 
 MIN_BACKOFF = 0.02
 MAX_BACKOFF = 1.0
+STEEP_BACKOFF_FACTOR = 20  # so that the second attempt to reach a crashed process follows the repair
 SPARE_LINK_INTERVAL = 0.02  # between the handshakes of links that nothing needs yet
 # When a domain crashes, thousands of spare links close. Reconnecting them at once would take the failover's CPU time.
 SPARE_BACKOFF = 2.0

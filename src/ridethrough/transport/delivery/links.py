@@ -5,15 +5,13 @@ from collections.abc import Callable
 from ridethrough.transport.delivery.peer import Destination
 from ridethrough.transport.messages import Attach
 from ridethrough.transport.node import Link, Network
-from ridethrough.transport.pool import LinkPool
-
-BACKOFF_FACTOR = 20  # so that the second attempt to reach a crashed worker follows its repair
+from ridethrough.transport.pool import STEEP_BACKOFF_FACTOR, LinkPool
 
 
 class DataLinks:
     def __init__(self, network: Network, on_open: Callable[[str, Link], None]) -> None:
         self.pool = LinkPool(network, self._handle_open)
-        self.pool.backoff_factor = BACKOFF_FACTOR
+        self.pool.backoff_factor = STEEP_BACKOFF_FACTOR
         self._incarnation = network.keychain.incarnation
         self._on_open = on_open
         self._attached_links: dict[int, Link] = {}  # the latest of each incarnation
