@@ -139,15 +139,15 @@ async def run_benchmark(options):
         print(f"after its domain's crash: {run.describe_results(start_time, options.seconds)}")
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_options(description):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--sources", type=int, default=40_000)
     parser.add_argument("--areas", type=int, default=12, help="the inputs of the root")
     parser.add_argument("--window-ms", type=int, default=100)
     parser.add_argument("--deadline-ms", type=int, default=250)
     parser.add_argument("--seconds", type=int, default=10, help="of each phase")
-    asyncio.run(run_benchmark(parser.parse_args()))
+    return parser.parse_args()
 
 
 if __name__ == "__main__":
-    main()
+    asyncio.run(run_benchmark(parse_options(__doc__)))
