@@ -1,6 +1,6 @@
 """Measures what alarms add to the workers and the placers of a running cluster.
 
-Run it as `python -m benchmarks.operators.alarm_costs`. One cluster alternates between pipelines with 0, 1 and 100 alarms.
+Run it as `python -m benchmarks.operators.alarm_costs`. One cluster alternates between 0, 1 and 100 alarms.
 """
 
 import asyncio
@@ -38,8 +38,8 @@ async def run_benchmark(options):
                 raise SystemExit(f"wrong states with {count} alarms: {states}")
             await asyncio.sleep(options.deadline_ms / 1000)
             print(
-                f"{count} alarms: per window, {worker_ms:.1f} ms in all workers and {placer_ms / len(placers):.1f} ms in "
-                f"each placer, with their children; {run.describe_results(start_time, seconds)}",
+                f"{count} alarms: per window, {worker_ms:.1f} ms in all workers and {placer_ms / len(placers):.1f} ms "
+                f"in each placer, with their children; {run.describe_results(start_time, seconds)}",
                 flush=True,
             )
 
