@@ -67,6 +67,32 @@ The fast workload on 70 VMs, with decisions 1 to 5 in their first form, had two 
 
 The VM that lost 65% of its CPU time stayed, probably because stolen time made it look busy.
 
+The next run had these changes and the monitors, but also a data plane that no longer overloaded the root's cluster, so their gains are not separated.
+
+| | First run | Second run |
+|---|---|---|
+| Crash, pause and partition until the commit (ms) | 1,463, 1,387, 1,345 | 294, 317, 263 |
+| Until half of the workers have the epoch (ms) | 1,496, 1,424, 1,373 | 326, 339, 285 |
+| Evictions; false failures | 7; 2 | 1; 0 |
+| Cores of each placer before the first fault | 0.64 | 0.29 |
+
+One domain then returned in two epochs, because its workers reconnected in two waves. The workers of one failure are now expected together;
+only a unit test shows that.
+
+## Broken links
+
+`python -m benchmarks.faults.broken_links local`, with 20 workers, round trips of 20 ms and faults of 14 s. The earlier commit, 88dc907, also has the earlier data plane.
+
+| Fault | LCS before; now | Epochs before; now |
+|---|---|---|
+| `root_loss` | 0; 0 | 5; 5 |
+| `narrow_domain` | 0; 0 | 4; 5, since its two clusters timed out one by one |
+| `narrow_root_domain` | 0.66; 0 | 5; 5 |
+
+Of 632 random schedules, 291 of them with `--monitors`, four failed. Two covered a source that lacked readings, with mixed inputs. One
+had five planned epochs in its idle period, and one lost 0.27 LCS to a cut 0.3 s after a rebalance.
+Their causes were not isolated, and the earlier detector was not run on the same seeds.
+
 ## Wrong guesses
 
 - A score that leaks at a third seemed enough. A worker whose delay is near the limit is late in only 30% of its replies, so it stayed. With
@@ -83,5 +109,6 @@ The VM that lost 65% of its CPU time stayed, probably because stolen time made i
 - **Votes still name workers.** Counting 2,400 of them takes 3 ms.
 - **The constants.** `placer/detection` and the worker's control plane have 71 instead of 90, against a goal of 30. Admission, the readmission backoff, the
   batching of failures and the observer clock are as they were, because a fault test depends on each of their rules.
+- **R3** is unchanged: its three expected failures remain.
 - **140 ms until half of 1,200 workers have the epoch.** With round trips of 20 ms, a silent failure needs up to 125 ms to be accused, 50 to
   be confirmed, and 50 for the votes, the commit and the distribution.

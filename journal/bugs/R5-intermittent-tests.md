@@ -27,6 +27,9 @@ failed on two again. It can pass there only with a smaller workload, which would
 attempted. The expected failure `test_the_fleet_of_the_full_size_solve_fits_on_two_cores` measures that use. It is not strict, because
 the figure depends on the machine.
 
+With the array data plane and the timeouts of [detection.md](../detection.md), that expected failure passed in two of two runs on two cores
+of a busy machine, and `full_size_solve` in one of them. The other run's assertion was not recorded, so R5 stays open.
+
 ## The slow-disk test's duration
 
 Its two waits allow 60 s each. In 12 runs they took up to 35 and 25 s, and an earlier run took 58 s in all. There were two causes:
