@@ -41,6 +41,7 @@ class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     standbys: dict[str, str] = {}  # operator name -> cluster name
     cold_standbys: tuple[str, ...] = ()  # operator names
     repair_state: RepairState | None = None  # only in a placer's status
+    ingestion_loss: float | None = None  # likewise
 
 
 def load_placement(path: Path | str, pipeline: Pipeline, inventory: Inventory) -> Placement:
