@@ -133,6 +133,8 @@ class GatewayApplication:
         network.flush_links = lambda: None  # no time passes during a replay
         self._http = HttpInput(pipeline, self.membership, self.membership.forwarder, network)
         self._http.request_log.max_bytes = 16_000  # about 40 reports, so that a schedule reaches the limit
+        for owner in (self._http._shards.primary, self._http._shards.backup):
+            owner.log.max_digest_count = 40  # likewise; it only tells the overload controller which bodies are copies
 
     def _close_input(self):
         """Refuse requests at once, and return the coroutine that closes the producer."""

@@ -25,7 +25,7 @@ class _Entry:
 class OperationLog:
     def __init__(self, on_overflow: Callable[[Operation], None]) -> None:
         """`on_overflow` gets the oldest readings when they are removed before they are due."""
-        self.max_size = MAX_LOGGED_READINGS
+        self.max_size, self.max_digest_count = MAX_LOGGED_READINGS, MAX_RECENT_DIGESTS
         self.expiry_ns = 0  # earlier readings may have been removed
         self._on_overflow = on_overflow
         self._entries: deque[_Entry] = deque()
@@ -36,7 +36,7 @@ class OperationLog:
     def add_operation(self, operation: Operation) -> None:
         if operation.digest:
             self._recent_digests[operation.digest] = None
-            if len(self._recent_digests) > MAX_RECENT_DIGESTS:
+            if len(self._recent_digests) > self.max_digest_count:
                 self._recent_digests.popitem(last=False)
         if len(operation.sources):
             self._entries.append(entry := _Entry(operation, int(operation.timestamps.max())))
