@@ -108,3 +108,39 @@ After a 4 s stall, five seconds of input must pass within one second to save the
 unavoidable, at 2 million readings/s in single runs on an 8-core VM: HTTP Arrow 4, HTTP JSON 5, Kafka Arrow 5, concentrators 5.2 and Kafka
 JSON 8.5. In a traced Kafka JSON run the gateway was a third busy meanwhile, so the backlog was held up before it. 5,000 devices lost
 4 on 11 shared cores. With four sender processes on that VM they had no coverage even before the stall, which was not investigated.
+
+## Fourth attempt
+
+The controller had a raised target for senders that lag, probes with their own backoff, a learned limit of utilization and a grace period after
+handovers. One rule replaces them. The *backlog* is the lag that arose while the gateway was busy, and the budget is the measured throughput,
+corrected so that the backlog approaches 20% of the deadline. A stall's backlog shrinks by itself, so it sheds nothing, and without a backlog the same
+correction probes upwards. The interval is a fifth of the deadline.
+
+That passed the old model's tests, and then covered 5 to 25% on real processes at two to three times saturation. The model had one stream and free shedding.
+`tests/gateway/overload_model.py` has several clients with queues and retries, and showed the same collapses:
+
+| Cause | Change |
+|---|---|
+| Draining a backlog shed a whole client, whose own backlog caused the next one | The throughput decides how many streams are read, and the correction only which of their sources |
+| A readmitted client is behind, so its lag looked like an overload | Its lag does not count until it has caught up, or for 3 s |
+| Its work was then invisible, and further clients were readmitted | Nothing more is admitted meanwhile |
+| Its expired readings were not counted, so its sources looked free. Shedding then never ended. | The rates stay frozen for 10 s after an overload |
+| The mean lag jumps when the set of streams changes | A step's progress cannot be negative |
+| Near the cost of reading the streams, a small cut took nearly all value | Their best sources always get 4% of that cost |
+| Ranking a million sources took 0.5 s, at every change of the budget | A radix sort, and a ranking is kept for 10 µs per source |
+
+**Failed:** taking the first lag for a backlog until shedding stops reducing it. That would have told a backlog at the start from the senders' lag, but it
+mistook the onset of an overload for the latter, and broke six tests.
+
+**The targets of 90% and 70% are missed, and a faster reducer moved them further away.** With a fixed random share of the sources shed, at 10 million
+readings/s, an Arrow reading cost 62 ns with none shed, 53 with half, and 47 with 95%. JSON cost 268 and 174. So `f` is about 0.75 and 0.63, where the
+target needs 0.24, and twice the saturation rate leaves only whole clients to choose from. In the model, with four clients:
+
+| `f` | Share of the best value at twice the saturation rate | At four times |
+|---|---|---|
+| 0.2 | 0.90 | 0.64 |
+| 0.5 | 0.64 | 0.40 |
+| 0.75 | 0.58 | 0.38 |
+
+A shed request is still received, copied three times, digested and parsed, and its refused positions are reported. Only a sender that omits its shed
+sources can avoid that. An assumed `f` that is too low made the model oscillate, and one that is too high did not, so the constants err upwards.
