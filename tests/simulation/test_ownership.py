@@ -24,7 +24,7 @@ def test_no_covered_window_lacks_or_repeats_an_acknowledged_reading(first_seed):
 @pytest.mark.parametrize(
     ("seed", "retry_timeout"),
     [
-        *((seed, 0.1) for seed in (14, 18, 40, 59, 113, 128, 143, 147, 261, 301)),
+        *((seed, 0.1) for seed in (14, 18, 40, 59, 113, 128, 143, 147, 261, 301, 411, 421)),
         *((seed, 0.04) for seed in (40, 59, 113, 143, 147, 261, 301, 411, 421)),
     ],
 )
