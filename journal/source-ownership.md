@@ -71,6 +71,7 @@ a promoted backup replays its log before it answers.
   predecessor with another input: 1 s), the successor may cover a window without what the silent one accepted. The model excuses these
   readings. For an unowned source, a cut-off producer stops accepting after 2 s. HTTP gateways have a lease instead, and their successors
   wait for it.
+- While a connected owner is silent, a new source loses the windows that began before its grant (bugs/W78).
 - An owner that has registered with a deposed leader, but not yet with the new one, counts as silent.
 - The model assumes that no window is sealed before it starts. After a silent predecessor and a move of the leaf, a window that the
   predecessor had sealed that early may count from the former leaf, although the successor accepts readings of it.

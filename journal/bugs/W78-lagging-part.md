@@ -56,3 +56,22 @@ for 2,000 such calls at 20 ms, and only turns the case into the one above. It wa
 
 `tests/simulation/test_claims.py::test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted` is expected to fail for both.
 It replaces two simulation seeds, which any change in the number of messages could make pass.
+
+## A first grant while an owner is silent
+
+**Found by:** `python -m benchmarks.faults.simulate --replay 1275` at 1d760cd.
+
+**Cause:** The leader itself was isolated for 0.4 s, so three of four owners missed a fence request. One of them, a Python producer, had accepted readings
+of unowned sources. After 0.2 s the leader granted those to the gateways, without a fence, since only a recorded owner's silence caused one. The
+roles can be swapped: a gateway also accepts an unowned source before its grant, unless the input is a non-member's HTTP.
+
+**Fix:** A round with only new sources waits 0.8 s for answers. If an owner is then still connected and silent, the windows that have begun are
+fenced. Sources that a silent owner has just lost are exempt from both, because their successor must replay those windows in time.
+
+**Cost:** While a connected owner is silent, a new source's first grant takes up to 0.8 s, and its windows before the grant are incomplete.
+
+**What remains of the unowned case:** The silent owner misses the 0.8 s and accepts a reading of a window that begins after the grant, or the leader has no
+connection to it. Fencing `max_lead_ms` and the 2 s until its claim is overdue would cost each new source 7 s whenever any owner stalls, and would still
+miss a claim that begins later. The expected failure above has this case.
+
+**Tests:** `test_a_first_grant_covers_no_window_with_a_reading_of_an_owner_that_is_cut_off_from_the_leader` and the two after it

@@ -203,6 +203,22 @@ def test_a_dead_http_gateway_fences_the_readings_that_it_may_have_acknowledged(c
     assert cluster.get_result(3) == ([], 0.0) and cluster.get_result(8) == (ALL, 6.0)
 
 
+@pytest.mark.parametrize("has_release", [False, True])
+def test_a_restarted_http_gateway_fences_the_readings_that_its_earlier_process_may_have_acknowledged(
+    cluster, has_release
+):
+    first = open_owner(cluster, input=EXCLUSIVE_HTTP, owner=77, max_lead_ms=3000)
+    assert first.send(ALL, 3.0, input=EXCLUSIVE_HTTP).accepted == 6
+    first.crash()
+    restarted, successor = cluster.open_producer(owner=77, max_lead_ms=3000), cluster.open_producer()
+    if has_release:
+        restarted.close()
+    successor.set_watermark(3)
+    assert successor.send(ALL, 3.5, 10.0).accepted == successor.send(ALL, 5.0, 10.0).accepted == 6
+    successor.set_watermark(6)
+    assert cluster.get_result(3) == ([], 0.0) and cluster.get_result(5) == (ALL, 60.0)
+
+
 def test_without_placers_owned_sources_continue_and_new_ones_are_refused(cluster):
     producer = open_owner(cluster, ALL[:4])
     for host in cluster.placers:
@@ -353,16 +369,58 @@ def test_a_claimant_that_crashes_before_its_grant_fences_its_successor(cluster):
     assert cluster.get_result(1) == ([5], 10.0)
 
 
-@pytest.mark.xfail(reason="W78: a cut-off producer cannot learn of another's grant", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("is_owner", [False, True])
-def test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted(cluster, is_owner):
+OPEN_W78 = pytest.mark.xfail(reason="W78: a cut-off producer learns of no grant", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("is_owner", "window"), [(False, 1), pytest.param(False, 3, marks=OPEN_W78), pytest.param(True, 1, marks=OPEN_W78)]
+)
+def test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted(cluster, is_owner, window):
+    """Window 3 begins after the grant."""
     first = open_owner(cluster, ALL if is_owner else [0])
     cluster.network.block_routes(cluster.list_routes(first, (*cluster.placers, *cluster.workers)))
     second = cluster.open_producer()
-    if (first.send([1], 1.1).accepted, second.send([1], 1.0, 10.0).accepted) != (1, 1):
+    if (first.send([1], window + 0.1).accepted, second.send([1], window, 10.0).accepted) != (1, 1):
         pytest.fail("both producers must accept their reading")
+    second.set_watermark(window + 1)
+    assert cluster.get_result(window) in (([], 0.0), ([1], 11.0))
+
+
+@pytest.mark.parametrize("keys", [(None, REDUNDANT_HTTP), (REDUNDANT_HTTP, None)])
+@pytest.mark.parametrize(("window", "cut_seconds"), [(1, 0.4), (3, 0.4), (1, 1.5)])
+def test_a_first_grant_covers_no_window_with_a_reading_of_an_owner_that_is_cut_off_from_the_leader(
+    cluster, keys, window, cut_seconds
+):
+    first, second = cluster.open_producer(), cluster.open_producer()
+    cluster.run_until(1)
+    cluster.network.block_routes(routes := cluster.list_routes(first, cluster.list_leaders()))
+    assert first.send([0], window + 0.1, input=keys[0]).accepted == 1
+    assert second.send([0], window, 10.0, input=keys[1]).accepted == 1
+    second.set_watermark(window + 1, input=keys[1])
+    cluster.run_for(cut_seconds)
+    cluster.network.unblock_routes(routes)
+    assert cluster.get_result(window) == ([], 0.0)
+
+
+@pytest.mark.parametrize(("cut_seconds", "first_window"), [(0.5, 1), (5.0, 2)])
+def test_a_silent_owner_costs_new_sources_at_most_the_windows_before_their_grant(cluster, cut_seconds, first_window):
+    silent, producer = cluster.open_producer(), cluster.open_producer()
+    cluster.run_until(1)
+    cluster.network.block_routes(routes := cluster.list_routes(silent, cluster.placers))
+    cluster.scheduler.call_later(cut_seconds, cluster.network.unblock_routes, routes)
+    for window in range(1, 4):
+        assert producer.send(ALL, window).accepted == 6
+    producer.set_watermark(4)
+    assert [window for window in range(1, 4) if cluster.get_result(window) == (ALL, 6.0)] == [*range(first_window, 4)]
+
+
+def test_a_successor_replays_the_open_window_of_a_producer_that_has_lost_power_and_is_still_registered(cluster):
+    open_owner(cluster).crash(loses_power=True)
+    second = cluster.open_producer()
+    for source in ALL:  # the first claim leaves the others unowned
+        assert second.send([source], 1.0).accepted == 1
     second.set_watermark(2)
-    assert cluster.get_result(1) in (([], 0.0), ([1], 11.0))
+    assert cluster.get_result(1) == (ALL, 6.0)
 
 
 @pytest.mark.parametrize(("input", "late_count"), [(SHARDED_HTTP, 1), (KAFKA, 0), (REDUNDANT_HTTP, 0)])

@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from ridethrough.client.producer.leaf_fences import LeafFencer
 from ridethrough.client.producer.source_claims import NO_INPUT, SourceClaims, SourceHolder
 from ridethrough.model.arrays import NO_INDICES, IntArray
+from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
-from ridethrough.model.epoch.owners import SHARDED_HTTP, Fence, Ownership
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, SHARDED_HTTP, Fence, OwnerGroup, Ownership
 from ridethrough.transport.messages import LeafFenceReply
 from ridethrough.transport.node import Instant
 
@@ -32,6 +33,16 @@ class ClaimFences:
                         fenced = np.append(others, self._holder.convert_to_own(fence.sources & listed))
                         self.require_confirmation(fenced, fence.unconfirmed_ns, now)
 
+    def inherit_group(self, group: OwnerGroup, sources: IntArray, now: Instant) -> None:
+        """An earlier process of this owner had `sources`, so this one's answers must also fence what that one did.
+
+        An HTTP sender does not repeat acknowledged readings, which can lead the clock by `group.max_lead_ms`.
+        """
+        now_ns = int(now.wall * 1e9)
+        self.require_confirmation(sources, now_ns + MAX_LEAD_MS * 10**6, now)
+        if group.input == EXCLUSIVE_HTTP:
+            self._table.rows["inherited_ns"][sources] = now_ns + group.max_lead_ms * 10**6
+
     def require_confirmation(self, sources: IntArray, unconfirmed_ns: int, now: Instant) -> None:
         if len(sources := sources[self._table.rows["unconfirmed_ns"][sources] < unconfirmed_ns]):
             self._table.rows["unconfirmed_ns"][sources], self.needs_leaf_requests = unconfirmed_ns, True
@@ -45,6 +56,11 @@ class ClaimFences:
             if len(unconfirmed := own[rows["unconfirmed_ns"] > rows["confirmed_ns"]]):
                 unconfirmed_ns = int(rows["unconfirmed_ns"].max())
                 fences.append(Fence(self._holder.convert_to_pipeline(unconfirmed), 0, 0, unconfirmed_ns, key))
+        inherited_times = self._table.rows["inherited_ns"][sources]
+        expiry_ns = self._holder.sealer.find_expiry_ns(now.wall)
+        if len(inherited := sources[inherited_times > expiry_ns]):
+            start_ns = int(inherited_times.max())
+            fences.append(Fence(self._holder.convert_to_pipeline(inherited), 0, start_ns, 0, EXCLUSIVE_HTTP))
         return tuple(fences)
 
     def defer_fence(self, sources: IntArray, until_ns: IntArray) -> None:

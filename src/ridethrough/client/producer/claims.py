@@ -23,7 +23,6 @@ from ridethrough.client.producer.source_claims import (
     mark_granted,
 )
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray
-from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, InputKey, Ownership, may_supersede
 from ridethrough.transport.messages import (
@@ -199,7 +198,7 @@ class ClaimTable:
             table["recorded"][sources] = self.table.get_input_index(group.input)
             table["is_member"][sources] = owner in group.owners or not group.owners
             if is_first_view and group.owners == (owner,) and not group.input.is_shared:  # of an earlier process
-                self.fences.require_confirmation(sources, int(now.wall * 1e9) + MAX_LEAD_MS * 10**6, now)
+                self.fences.inherit_group(group, sources, now)
         self._update_bindings()
         self._withdraw_moved_claims(now)
         is_granted = mark_granted(table)
@@ -248,8 +247,7 @@ class ClaimTable:
     def _mark_active(self, sources: IntArray, now: Instant) -> BoolArray:
         """Mark the `sources` that have accepted readings in an open window."""
         sealer = self._holder.sealer
-        expiry_ns = sealer.schedule.find_first_open_window(now.wall) * sealer.graph.window_ms * 10**6
-        return sealer.find_fence_times(sources)[1] > expiry_ns
+        return sealer.find_fence_times(sources)[1] > sealer.find_expiry_ns(now.wall)
 
     def _add_claims(self, sources: IntArray, index: int, now: Instant) -> None:
         table, rows = self.table.rows, self.table.select_rows(sources)

@@ -91,7 +91,7 @@ class StreamReducer:
         """
         tables = self.tables
         if graph.deadline_ms > self.graph.deadline_ms:  # readings of the expired windows have been refused
-            self.seal_until(np.arange(len(tables.sources)), self._find_expiry(wall_time))
+            self.seal_until(np.arange(len(tables.sources)), self.find_expiry_ns(wall_time))
         self._collected = [item.update_flags(catalog, pipeline_indices) for item in self.collect_sealed(wall_time)]
         if graph.metrics != self.graph.metrics or graph.angle_metrics != self.graph.angle_metrics:
             self._select_metrics(graph)
@@ -143,7 +143,7 @@ class StreamReducer:
             convert_input(timestamps, np.int64),
             convert_input(values, np.float64),
         )
-        now_ns, earliest = int(wall_time * 1e9), self._find_expiry(wall_time)
+        now_ns, earliest = int(wall_time * 1e9), self.find_expiry_ns(wall_time)
         # An adapter declares its input's gaps, so its late readings are observations, as far back as a replay starts.
         observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
@@ -232,9 +232,13 @@ class StreamReducer:
         """Return, by source, the time before which a reducer that replaces this one would lack readings."""
         return np.maximum(self._find_newest_times(np.arange(len(self.gap_ends))) + 1, self.gap_ends)
 
+    def find_expiry_ns(self, wall_time: float) -> int:
+        """Return the start of the first window that is not past its deadline."""
+        return self.schedule.find_first_open_window(wall_time) * self._window_ns
+
     def discard_expired(self, wall_time: float) -> None:
         """Close the windows that are due. `collect_sealed` then drops them."""
-        if (expiry_ns := self._find_expiry(wall_time)) != self._discarded_ns:
+        if (expiry_ns := self.find_expiry_ns(wall_time)) != self._discarded_ns:
             self._discarded_ns = expiry_ns
             sealing.seal_expired(self.tables.state, expiry_ns)
             self._refusals.discard_windows(expiry_ns // self._window_ns)
@@ -277,10 +281,6 @@ class StreamReducer:
         self.counters.unsealed += scalars.item(layout.UNSEALED_COUNT)
         self.counters.incomplete_source_windows += scalars.item(layout.INCOMPLETE_COUNT)
         scalars[layout.UNSEALED_COUNT] = scalars[layout.INCOMPLETE_COUNT] = 0
-
-    def _find_expiry(self, wall_time: float) -> int:
-        """Return the start of the first window that is not past its deadline, in nanoseconds."""
-        return self.schedule.find_first_open_window(wall_time) * self._window_ns
 
     def _check_sources(self, sources: IndexArray) -> IntArray:
         selected: IntArray = convert_input(sources, np.int64)

@@ -29,6 +29,7 @@ _DEFAULTS: dict[str, np.generic] = {
     "refused_ns": np.int64(0),  # readings before this time have been refused
     "unconfirmed_ns": np.int64(0),  # the greatest of its fences; the leaves are asked while it exceeds the next
     "confirmed_ns": np.int64(0),
+    "inherited_ns": np.int64(0),  # an earlier process of this owner may have acknowledged HTTP readings before it
     "deferred_ns": np.int64(0),  # the windows before it are closed once the source is claimed for SHARDED_HTTP
     "shard": np.int32(0),  # the ID of the connector shard through which this producer gets it, or 0
     "needs_binding": np.False_,  # its group in the epoch does not name that shard

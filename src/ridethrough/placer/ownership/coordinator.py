@@ -185,7 +185,7 @@ class ClaimCoordinator:
             draft.add_fences(release.fences, BitMap(range(graph.source_count)) - BitMap().union(*foreign))
             if not release.keeps_sources:
                 draft.release_sources(release.owner)
-        if fence_round and fence_round.decide_claims(draft, {item.owner for item in releases}):
+        if fence_round and fence_round.decide_claims(draft, self._registry, {item.owner for item in releases}):
             draft.prune_replicas(self._list_dead_owners(draft.ownership, now.monotonic))
         elif draft.ownership == ownership:
             return None

@@ -14,6 +14,9 @@ from ridethrough.transport.messages import Claim, ClaimRefusal, FenceReply, Fenc
 
 FENCE_TIMEOUT = 0.2  # seconds after which an owner counts as silent
 RETENTION_TIMEOUT = 1.0  # instead, for one whose answer could refuse the claim
+# Instead, if no source had an owner. Silence costs those their begun windows, and the claimants accept readings
+# meanwhile. It is shorter than the default deadline, since their rows are held until the grant.
+FIRST_GRANT_TIMEOUT = 0.8
 
 
 def get_version(epoch: Epoch, pipeline: str) -> tuple[bytes, int] | None:
@@ -40,6 +43,8 @@ class FenceRound:
         self._replies: list[tuple[FenceRequest, FenceReply]] = []
         self._asked: set[Registration] = set()
         self._timeouts: dict[int, float] = {}  # of the contested sources' owners
+        # A silent owner has lost these, and its successor must be able to replay their open windows without delay.
+        self._orphaned = BitMap().union(*(fence.sources for fence in ownership.fences if fence.unconfirmed_ns))
 
     def add_claim(self, claimant: Registration, claim: Claim) -> None:
         """Take the part of `claim` that no earlier entry conflicts with. The claimant repeats the rest."""
@@ -94,9 +99,11 @@ class FenceRound:
         for receiver, _ in self._unanswered.values():
             if receiver.link in registry.registrations:
                 silence_times[receiver.owner] = min(receiver.silence_time, start_time)
-        return all(now >= time + self._timeouts.get(key, FENCE_TIMEOUT) for key, time in silence_times.items())
+        has_successor = any(entry.contested or entry.unowned.intersect(self._orphaned) for entry in self.entries)
+        timeout = FENCE_TIMEOUT if has_successor else FIRST_GRANT_TIMEOUT
+        return all(now >= time + self._timeouts.get(key, timeout) for key, time in silence_times.items())
 
-    def decide_claims(self, draft: OwnershipDraft, released: set[int]) -> bool:
+    def decide_claims(self, draft: OwnershipDraft, registry: OwnerRegistry, released: set[int]) -> bool:
         """Grant what no owner retains, and refuse the rest. Return whether anything was granted."""
         answered = {item.owner for item in self._asked} - {item.owner for item, _ in self._unanswered.values()}
         silent = self._timeouts.keys() - answered - released
@@ -112,6 +119,10 @@ class FenceRound:
                 granted |= sources
         for request, reply in self._replies:
             draft.add_fences(reply.fences, request.sources & granted)
+        new = BitMap().union(*(entry.unowned for entry in self.entries)) & (granted - self._orphaned)
+        for receiver, request in self._unanswered.values():
+            if receiver.link in registry.registrations:  # it may have accepted them without a grant
+                draft.fence_begun_windows(request.sources & new)
         return bool(granted)
 
     def refuse_claims(self, reason: str) -> None:

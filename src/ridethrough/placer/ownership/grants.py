@@ -79,6 +79,9 @@ class OwnershipDraft:
             reported.append(Fence(fence.sources & sources, closed_ns, start_ns, unconfirmed_ns, fence.input))
         self._update(self.ownership.groups, reported)
 
+    def fence_begun_windows(self, sources: BitMap) -> None:
+        self._update(self.ownership.groups, [Fence(sources, 0, self._now_ns)])
+
     def release_sources(self, owner: int) -> None:
         groups = self.ownership.groups
         self._update(replace(item, owners=tuple(key for key in item.owners if key != owner)) for item in groups)
