@@ -46,6 +46,7 @@ class ReorderBuffer:
             if len(self._finished_peers) < self._peer_count and now < self.timeout_time:
                 return
             self._entries = deque(sorted(self._entries, key=lambda entry: _find_typical_time(entry[0])))
+            self._finished_peers.clear()
         self.timeout_time = math.inf
         while self._entries and is_ready(self._entries[0][0]):
             yield self._entries.popleft()
