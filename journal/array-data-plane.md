@@ -28,6 +28,10 @@ under 3% in numpy and the Numba kernels. Even a wake-up that does nothing took 1
 | Data frames, half of them with a request for an acknowledgement | 2,100 | 58% |
 | Acknowledgements | 590 | 9% |
 
+With 1,200 workers, TLS and classifiers, on the same busy machine, the first ten seconds took 10.9 cores: about 5.3 for data frames, 1.1 for heartbeats,
+1.0 for the relays' probes, 0.5 for spare links that were still opening, and 0.4 for acknowledgements. A wake-up that turns rows into a record took 360 µs,
+and one that only sends a heartbeat 283.
+
 So the tables are not the cost. A frame that completes nothing now runs no emission, expiry waits for the maintenance tick, and a worker
 without other kinds never enters their host. That landed together with a leaner driver, so it has no figure of its own.
 
@@ -48,9 +52,13 @@ of their inputs for the standbys, with the previous message as a dictionary. Flu
 | Zstandard 1 | 128,776; 63,923 | 441 | 162 |
 | **Zstandard 1 by byte column** | 88,420; 37,782 | 177 | 91 |
 
+With 16 metrics that is not enough. The classifiers' VM was 80% busy and sent 611 Mbit/s, and they covered 66 to 82%. Each level carries 1.4 MB of means per
+window, and the standbys get 2.3 MB. In memory the five classifiers and their standbys take 78 ms per window, of which over half is their own logic.
+
 The other operators also yield one iteration of the event loop to the tables' records, and encode about 20,000 sources per iteration.
 
-**Users' operators.** In memory, with a standby and a trivial method, a leaf of 15 sources takes about 0.55 ms per window in all. Over half is the replica
+**Users' operators.** `python -m benchmarks.operators.operator_overhead`, once on 4 busy cores: 0.97 ms of overhead per detector and window, of which 0.66 in the
+workers. The earlier 1.8 ms is from another run. In memory, with a standby and a trivial method, a leaf of 15 sources takes about 0.55 ms per window in all. Over half is the replica
 and its runner, and a quarter the decoding of its input, which happens three times. Locating raw readings by row index gained nothing measurable.
 
 **Activation** takes 0.9 ms for one of 1,200 workers and 2.5 ms for one of 60, with warm caches. It was 1.0 and 3.2 before the compiler iterated over groups
@@ -64,7 +72,7 @@ of the *latest* windows would have lost every new one. A state now counts by wha
 **Draining.** A draining table runs whole, which costs microseconds. Only the other operators are limited by capacity. Each epoch holds its own copy of the
 source means, which the old path shared.
 
-**The simulator** with `--fast` found only that a producer keeps reporting to an undeployed pipeline. The switch changed every seed's events, and so found
+**The simulator** with `--fast` found only that a producer kept reporting to an undeployed pipeline; 471 further schedules passed. The switch changed every seed's events, and so found
 [W140](bugs/W140-restore-reinstates-owners.md).
 
 ## The cores before the switch
