@@ -125,7 +125,7 @@ class TableDataflow:
         return {item for runner in self._runners.values() for item in runner.table.destinations if type(item) is str}
 
     def accept_rows(self, frame: RowFrame, now: Instant) -> None:
-        """The transport has checked that the sender may act as `frame.owner`."""
+        """`frame.owner` is not authenticated: any sender that may send rows can name any owner."""
         if (schema := self._schemas.get(frame.schema_digest)) is None:
             self._backlog.add_message(frame, now.monotonic)
             return
