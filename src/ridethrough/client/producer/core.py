@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from ridethrough.client.follower import EpochFollower
+from ridethrough.client.producer.batching import RowHold
 from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.defaults import DEFAULT_MAX_LEAD_MS
 from ridethrough.client.producer.leaf_fences import LeafFencer
@@ -67,7 +68,7 @@ class ProducerCore:
         self.source_indices: dict[str, int] = {}
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
         self._endpoint = Endpoint(network, self.handle_message, self._record_acknowledgement)
-        self._outbox = Outbox(self._endpoint)
+        self._outbox, self._hold = Outbox(self._endpoint), RowHold()
         self.owner = owner or network.keychain.incarnation
         self.format_version = 0  # grows when the open windows are given up, and `sealer`'s times may have fallen
         self.input = InputKey(InputKind.PRODUCER, is_redundant)  # of the calls that name none
@@ -170,6 +171,7 @@ class ProducerCore:
 
     def send_sealed(self, now: Instant) -> None:
         """Send the sealed windows without waiting for others to share their frames. Call `advance` afterwards."""
+        self._hold.end_time = math.inf
         while self._release_requests:
             self._send_frames(self._router.set_release_limits(*self._release_requests.pop(0), now.wall), now)
         for sealed in self.sealer.collect_sealed(now.wall):
@@ -283,8 +285,11 @@ class ProducerCore:
             sealer.advance_clock(now.wall)
         if sealer.has_sealed_windows and now.monotonic >= self._next_seal_time:
             self._next_seal_time = now.monotonic + schedule.batching_delay
-            self.send_sealed(now)
-        elif self._release_requests:
+            if self._hold.check_hold(sealer, self._router.is_owned, self._router.worker_count, schedule, now):
+                self._next_seal_time = min(self._next_seal_time, self._hold.end_time)
+            else:
+                self.send_sealed(now)
+        if self._release_requests:
             self.send_sealed(now)
         return min(
             self._next_seal_time if sealer.has_sealed_windows else math.inf,
@@ -301,7 +306,8 @@ class ProducerCore:
         window = math.floor((now.wall - schedule.slack / 2) * 1000 / schedule.window_ms + 1e-3) - 1
         if not window <= self._reported_window <= window + 1:  # the slack varies, and the clock may step back
             self._reported_window = window
-            self.send_sealed(now)
+            if self._hold.end_time == math.inf or (self.sealer.find_oldest_sealed_window(now.wall) or 0) <= window:
+                self.send_sealed(now)
             unsealed = self.sealer.report_unsealed(window, self._is_reported)
             self._send_frames(self._router.route_reports(unsealed, now.wall), now)
         return now.monotonic + schedule.get_report_time(self._reported_window + 1) - now.wall

@@ -83,6 +83,13 @@ class StreamReducer:
     def gap_ends(self) -> IntArray:
         return self.tables.sources[:, layout.GAP_END]
 
+    def find_oldest_sealed_window(self, wall_time: float) -> int | None:
+        """Of the latest sealed window of each source that `collect_sealed` would return, return the oldest open one."""
+        end_times = self.sealed_until[self.tables.sealed[: self.tables.scalars.item(layout.SEALED_LENGTH)]]
+        end_ns = int(end_times.min(initial=NEVER, where=end_times > self._find_expiry(wall_time)))
+        windows = [item.window for item in self._collected]
+        return min([*windows, end_ns // self._window_ns - 1] if end_ns < NEVER else windows, default=None)
+
     def set_sources(self, graph: CompiledGraph, catalog: Catalog, pipeline_indices: IntArray, wall_time: float) -> None:
         """Adopt a pipeline version with the same `window_ms`. `pipeline_indices` has -1 for a removed source.
 

@@ -39,6 +39,10 @@ class TableRouter:
         self._reported_window = -1
         self._release_limits: IntArray | None = None  # by source, in nanoseconds; for output commit
 
+    @property
+    def worker_count(self) -> int:
+        return len(self._table.addresses)
+
     def list_addresses(self) -> set[str]:
         return {address for _, table in (*self._draining, (0, self._table)) for address in table.addresses}
 

@@ -1,0 +1,49 @@
+"""Holds sealed rows until the rest of their window is sealed, so that a worker gets one frame. Performs no I/O.
+
+Devices seal a window over tens of milliseconds, and each send reaches most of the owner's workers. Rows therefore wait
+for the owned sources that are one window behind: until the schedule's next flush, and no longer than the CPU time that
+a further frame to every worker would take. So an owner with few workers holds nothing.
+"""
+
+import math
+
+import numpy as np
+
+from ridethrough.client.producer.reducer import StreamReducer
+from ridethrough.model.arrays import BoolArray
+from ridethrough.model.window_schedule import WindowSchedule
+from ridethrough.transport.node import Instant
+
+FRAME_SECONDS = 0.0003  # of the sender and the receiver
+
+
+class RowHold:
+    def __init__(self) -> None:
+        self.end_time = math.inf  # monotonic; of the present hold
+        self._window = self._flush_count = 0  # the latest window whose hold has timed out, and how often
+        self._straggler = 0  # a source that was one window behind; it usually spares a scan of all of them
+
+    def check_hold(
+        self, sealer: StreamReducer, is_owned: BoolArray, worker_count: int, schedule: WindowSchedule, now: Instant
+    ) -> bool:
+        """Return whether the sealed rows wait. The caller resets `end_time` whenever it sends them."""
+        if (max_seconds := worker_count * FRAME_SECONDS) <= schedule.batching_delay:
+            return False
+        window = sealer.find_oldest_sealed_window(now.wall)
+        if window is None or not self._has_straggler(sealer, is_owned, window * schedule.window_ms * 1_000_000):
+            return False
+        flush_count = self._flush_count if window == self._window else 0
+        delay = schedule.find_flush_time(window, now.wall, schedule.hop_count, flush_count) - now.wall
+        self.end_time = min(self.end_time, now.monotonic + min(delay, max_seconds))
+        if now.monotonic < self.end_time:
+            return True
+        self._window, self._flush_count = window, flush_count + 1
+        return False
+
+    def _has_straggler(self, sealer: StreamReducer, is_owned: BoolArray, start_ns: int) -> bool:
+        sealed_until, source = sealer.sealed_until, self._straggler
+        if source < len(is_owned) and is_owned[source] and sealed_until[source] == start_ns:
+            return True
+        stragglers = np.flatnonzero((sealed_until == start_ns) & is_owned)
+        self._straggler = stragglers.item(-1) if len(stragglers) else 0
+        return bool(len(stragglers))
