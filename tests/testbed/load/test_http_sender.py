@@ -63,3 +63,17 @@ async def test_requests_alternate_and_avoid_a_failed_gateway_until_it_is_healthy
         async with asyncio.timeout(10):
             while (b"first", False) not in await post_requests(2):
                 await asyncio.sleep(0.05)
+
+
+async def test_a_response_time_above_the_retry_timeout_repeats_only_the_first_request():
+    async def handle_request(request):
+        await asyncio.sleep(0.15)
+        return web.Response(text="answer")
+
+    application = web.Application()
+    application.router.add_post("/readings", handle_request)
+    async with TestServer(application) as server:
+        urls = [f"http://{server.host}:{server.port}", f"http://{server.host}:{server.port}/."]
+        async with open_balancer(CONFIG, urls, deadline_s=0.5) as balancer:
+            responses = [await balancer.post_request("/readings", b"", "text/plain") for _ in range(3)]
+    assert [response.is_retry for response in responses] == [True, False, False]

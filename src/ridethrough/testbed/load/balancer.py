@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import logging
+import time
+from collections import deque
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
@@ -16,6 +18,7 @@ logger = logging.getLogger(__name__)
 
 RETRY_DELAY_S = 0.02  # after an attempt has failed at every gateway
 HEALTH_CHECK_INTERVAL_S = 0.5
+_RESPONSE_TIME_COUNT = 16
 
 
 class Response(NamedTuple):
@@ -43,9 +46,15 @@ class Balancer:
     ) -> None:
         """With `is_proxied`, another balancer may have retried any request."""
         self._is_proxied = is_proxied
-        self._session, self._urls, self._retry_timeout_s = session, list(urls), retry_timeout_s
+        self._session, self._urls, self._min_retry_timeout_s = session, list(urls), retry_timeout_s
+        self._response_times: deque[float] = deque(maxlen=_RESPONSE_TIME_COUNT)
         self._unhealthy_urls: set[str] = set()
         self._request_indices = itertools.count()
+
+    @property
+    def _retry_timeout_s(self) -> float:
+        """An answer takes up to three round trips. The least recent time excludes the waits of a failover."""
+        return max(self._min_retry_timeout_s, 2 * min(self._response_times, default=0.0))
 
     async def post_request(self, path: str, body: bytes, content_type: str) -> Response:
         """Retry until a gateway answers with status 200."""
@@ -94,13 +103,16 @@ class Balancer:
         return None
 
     async def _post_attempt(self, url: str, path: str, body: bytes, content_type: str) -> bytes | None:
+        start_time = time.monotonic()
         try:
             async with self._session.post(url + path, data=body, headers={"Content-Type": content_type}) as response:
-                return await response.read()
+                reply = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             if url not in self._unhealthy_urls:
                 logger.warning("a request failed", extra={"url": url + path, "error": str(error)})
             return None
+        self._response_times.append(time.monotonic() - start_time)
+        return reply
 
 
 @asynccontextmanager

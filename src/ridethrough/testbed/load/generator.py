@@ -84,7 +84,8 @@ async def _open_senders(
         if is_proxied := config.ingest == "haproxy":
             urls = (await stack.enter_async_context(run_haproxy(urls, pipeline.deadline_ms)),)
         balancer = await stack.enter_async_context(open_balancer(config.client, urls, deadline_s, is_proxied))
-        return [HttpSender(balancer, pipeline, sources) for sources in groups]
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        return [HttpSender(balancer, pipeline, sources, tasks) for sources in groups]
     if config.ingest == "redundant-http":
         from ridethrough.testbed.load.redundant_sender import open_redundant_sender
 
@@ -175,7 +176,9 @@ class ShareSender:
         while window * self._window_seconds < self._end_time:
             await self._send_window(window, group_index, sources)
             # Preparing the next window at once would delay the transmission of the one just sealed.
-            await asyncio.sleep(min(self._model.profile.tick_ms / 1000, self._window_seconds / 2) / 2)
+            delay = min(self._model.profile.tick_ms / 1000, self._window_seconds / 2) / 2
+            end_time = (window + 1) * self._window_seconds + self._model.get_delay_ms(group_index) / 1000
+            await asyncio.sleep(max(end_time + delay - read_true_time(), 0))
             # After a pause of this process, the windows that are already due are skipped.
             window = max(window + 1, int((read_true_time() - deadline_seconds) / self._window_seconds))
 

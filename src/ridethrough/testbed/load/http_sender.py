@@ -43,7 +43,8 @@ def record_response(outcome: WindowOutcome, reading_count: int, response: Respon
 class HttpSender:
     """It gives up a window's requests at the window's deadline."""
 
-    def __init__(self, balancer: Balancer, pipeline: Pipeline, sources: IntArray) -> None:
+    def __init__(self, balancer: Balancer, pipeline: Pipeline, sources: IntArray, tasks: asyncio.TaskGroup) -> None:
+        self._tasks = tasks  # for the watermarks, whose replies no later request needs
         self._balancer, self._encoder = balancer, create_encoder(pipeline, sources)
         self._path, self._deadline_s = f"/v1/pipelines/{pipeline.name}", pipeline.deadline_ms / 1000
 
@@ -62,7 +63,8 @@ class HttpSender:
         return outcome
 
     async def seal_window(self, schedule: WindowSchedule) -> None:
-        await self._post_request(schedule, "watermark", self._encoder.encode_watermark(schedule), "application/json")
+        body = self._encoder.encode_watermark(schedule)
+        self._tasks.create_task(self._post_request(schedule, "watermark", body, "application/json"))
 
     async def _post_request(self, schedule: WindowSchedule, name: str, body: bytes, kind: str) -> Response | None:
         with suppress(TimeoutError):

@@ -94,3 +94,15 @@ def test_a_member_that_reads_no_probe_is_not_reported_while_it_sends_heartbeats(
             busy.forwarder.send_heartbeats()
         cluster.run_for(100)
     assert other.unreachable == (set() if sends_heartbeats else {busy.owner})
+
+
+@pytest.mark.parametrize(("step_ms", "has_http_readings"), [(20, True), (20, False), (300, True)])
+def test_a_member_reports_a_silent_peer_unless_it_is_slow_itself_or_forwards_nothing(
+    cluster, step_ms, has_http_readings
+):
+    silent, other = cluster.gateways
+    silent.is_running, other.forwarder._peers.has_http_readings = False, has_http_readings
+    for _ in range(1500 // step_ms):
+        cluster.time_ms += step_ms
+        cluster.deliver_events()
+    assert other.unreachable == ({silent.owner} if has_http_readings and step_ms == 20 else set())

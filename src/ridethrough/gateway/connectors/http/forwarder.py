@@ -239,7 +239,7 @@ class Forwarder:
         self, name: str, operation: Operation, now: Instant, on_done: Callable[[Completion], None]
     ) -> None:
         """Call `advance` afterwards, unless `on_done` has been called. `on_done` must not call back."""
-        pipeline = self._pipelines[name]
+        pipeline, self._peers.has_http_readings = self._pipelines[name], True
         pipeline.update_map(now)
         pipeline.dispatcher.submit_request(operation, now.monotonic, on_done)
         if not pipeline.map.peers:  # saves an iteration of the event loop

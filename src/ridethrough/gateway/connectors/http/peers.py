@@ -12,6 +12,7 @@ from ridethrough.gateway.connectors.http.tunnels import HUB_COUNT, TunnelTable, 
 from ridethrough.gateway.membership import LEASE, Membership
 from ridethrough.model.config import Role
 from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.epoch.owners import SHARDED_HTTP
 from ridethrough.model.window_schedule import MAX_SHORT_WAIT, WindowSchedule
 from ridethrough.transport.messages import GatewayProbe
 from ridethrough.transport.node import Instant, Link
@@ -20,6 +21,7 @@ from ridethrough.transport.pool import LinkPool
 REPORT_INTERVAL = 0.2  # aligned in fleet time, so that the placers get all reports of one partition together
 UNREACHABLE_TIMEOUT = 0.7  # seconds; a gateway that is itself cut off has noticed that by then
 TUNNEL_TIMEOUT = UNREACHABLE_TIMEOUT / (HUB_COUNT + 1)  # so that every hub is tried before a peer is unreachable
+MAX_TIMER_DELAY = 0.15  # seconds; after a longer one, this gateway is the slow one
 IDLE_TIMEOUT = 10.0  # seconds for which a peer without an address is probed after a request has needed it
 
 
@@ -41,6 +43,7 @@ class PeerLinks:
     def __init__(self, membership: Membership, on_close: Callable[[int, Link], None]) -> None:
         """`on_close` gets a gateway's incarnation, and the link to it that has closed or is no longer used."""
         self.unreachable: set[int] = set()
+        self.has_http_readings = False  # without them, a report would only cause epochs
         role = Role.GATEWAY if membership.is_enabled else Role.PRODUCER
         self.tunnels = TunnelTable(membership.network, role, membership.handle_message, membership.handle_close)
         self._membership = membership
@@ -104,6 +107,8 @@ class PeerLinks:
             self._adopt_record(record, now)
         next_time = min(self._pool.advance(now.monotonic), self.tunnels.advance(now))
         if self._peers and now.monotonic >= self._next_probe_time:
+            if now.monotonic > self._next_probe_time + MAX_TIMER_DELAY:  # answers may be waiting to be read
+                self._isolation_time = now.monotonic
             self._next_probe_time = now.find_next_multiple(self._probe_interval)
             self._find_unreachable(now)
             for owner, peer in self._peers.items():
@@ -165,7 +170,10 @@ class PeerLinks:
         for owner, peer in list(self._peers.items()):
             if peer.probe_time + UNREACHABLE_TIMEOUT < now.monotonic:
                 self.unreachable.add(owner)
-            if max(peer.probe_time, self._isolation_time) + UNREACHABLE_TIMEOUT < now.monotonic:
+            if (
+                self.has_http_readings
+                and max(peer.probe_time, self._isolation_time) + UNREACHABLE_TIMEOUT < now.monotonic
+            ):
                 self._membership.report_unreachable(owner, now.monotonic)
             if peer.used_time + IDLE_TIMEOUT < now.monotonic and owner not in self.unreachable:
                 self._remove_peer(owner)
@@ -179,6 +187,7 @@ class PeerLinks:
 
     def _adopt_record(self, record: EpochRecord, now: Instant) -> None:
         self._record, ownerships = record, record.epoch.ownerships
+        self.has_http_readings = any(group.input == SHARDED_HTTP for item in ownerships for group in item.groups)
         waits = (WindowSchedule.from_graph(graph).short_wait for graph in record.graphs.values())
         self._probe_interval = min(waits, default=MAX_SHORT_WAIT)
         if self._membership.is_enabled:
