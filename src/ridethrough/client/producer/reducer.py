@@ -86,7 +86,7 @@ class StreamReducer:
     def find_oldest_sealed_window(self, wall_time: float) -> int | None:
         """Of the latest sealed window of each source that `collect_sealed` would return, return the oldest open one."""
         end_times = self.sealed_until[self.tables.sealed[: self.tables.scalars.item(layout.SEALED_LENGTH)]]
-        end_ns = int(end_times.min(initial=NEVER, where=end_times > self._find_expiry(wall_time)))
+        end_ns = int(end_times.min(initial=NEVER, where=end_times > self.find_expiry_ns(wall_time)))
         windows = [item.window for item in self._collected]
         return min([*windows, end_ns // self._window_ns - 1] if end_ns < NEVER else windows, default=None)
 
