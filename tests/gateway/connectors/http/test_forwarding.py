@@ -144,8 +144,9 @@ def test_a_copy_of_a_partly_shed_request_needs_no_join_until_the_shed_sources_ch
     assert submit_copy(backup) == [REPLAYED, Outcome.ACCEPTED, REPLAYED, SHED]
 
 
-def test_both_owners_recognize_the_latest_digests_after_their_windows_are_due(cluster, monkeypatch):
-    monkeypatch.setattr(operation_log, "MAX_RECENT_DIGESTS", 2)
+def test_both_owners_recognize_the_latest_digests_after_their_windows_are_due(cluster):
+    for owner in cluster.list_owners(0):
+        owner.pipeline.primary.log.max_digest_count = owner.pipeline.backup.log.max_digest_count = 2
     operations = [make_operation([0], [time_ms]) for time_ms in (0, 100, 200)]
     for operation in operations:
         cluster.gateways[0].submit_request(operation)
