@@ -83,3 +83,8 @@ last outside input at about 65 and the root sent at 87: the upper tree was sprea
 
 The wide workload's classifiers had 66 to 82% on time, and the checker reported W131 for them: one alert on a deviation of 0.81 sigma, and 85% of the steps found.
 That was [the checker's error](bugs/W131-checker-ignores-source-metrics.md).
+
+## Run 3: through gateways
+
+**Question.** HTTP's forwarding and backup add round trips before a window can seal, and loopback hides them. Does the fast workload hold through gateways at full size, and does the
+reference workload still lose nothing?
