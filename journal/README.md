@@ -5,18 +5,24 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [What a worker may hold](access.md)
 - [Admin requests that arrive late, twice or together](admin-requests.md)
+- [Where an alarm's state lives](alarms.md)
+- [How an analytic becomes operators](analytics-expansion.md)
 - [The array data plane](array-data-plane.md)
+- [The array producer](array-producer.md)
 - [A classifier that ignores coverage](classifier.md)
 - [What the fixes of 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [A full-size update on two cores](cpu-starvation.md)
 - [Default standbys and planned moves](default-standbys.md)
 - [Deleting the reconciliation of copies](deleted-reconciliation.md)
+- [Delivery and the cost of a frame](delivery.md)
 - [Estimating demands](demand-estimation.md)
 - [Deployment, rotation and planned changes](deployment.md)
 - [A worker's descriptors and memory in the soak](descriptors.md)
 - [Design review](design-review.md)
+- [Timeouts that follow stalls, groups and deadlines](detection.md)
 - [Detours](detours.md)
 - [Loading and validating documents](document-loading.md)
+- [The estimate of a total](estimate.md)
 - [Evacuating slow groups](evacuation.md)
 - [Estimating failure probabilities](failure-probabilities.md)
 - [Fault tests on real processes](fault-tests.md)
@@ -28,21 +34,26 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Gateways as members, and their HTTP shards](gateway-membership.md)
 - [Gateway: overload by value](gateway-overload.md)
 - [Gateway redundancy and repeated input](gateway-redundancy.md)
+- [The cost of an HTTP request on the array data plane](gateway-request-costs.md)
+- [Tunnels between gateways](gateway-tunnels.md)
 - [Searching general DAGs](general-dags.md)
 - [The history checker](history-checker.md)
 - [Forwarding of HTTP readings](http-forwarding.md)
 - [The joint solver for a primary and a standby epoch](joint-solver.md)
 - [Mapped JSON](json-mapping.md)
 - [Binding Kafka sources to partitions](kafka-binding.md)
+- [Dividing a Kafka topic among gateways](kafka-shards.md)
 - [The lower bound](lower-bound.md)
 - [Machine identity](machine-identity.md)
 - [Named resources](machine-resources.md)
+- [Where the main job's time goes](main-job-phases.md)
 - [A placer's memory, and its stalls on deployment](memory.md)
 - [Observing results without stalling the placer](monitoring.md)
 - [Operator processes and state](operator-state.md)
 - [Coverage past saturation](overload.md)
 - [What ownership did to the main job](ownership-main-job.md)
 - [Testing source ownership](ownership-simulation.md)
+- [Placed connectors](placed-connectors.md)
 - [How do the placers change?](placer-membership.md)
 - [Where a placer's time goes at 12,000 workers](placer-profile.md)
 - [From a placer's restart to a repair](placer-restarts.md)

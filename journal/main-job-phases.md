@@ -88,3 +88,21 @@ That was [the checker's error](bugs/W131-checker-ignores-source-metrics.md).
 
 **Question.** HTTP's forwarding and backup add round trips before a window can seal, and loopback hides them. Does the fast workload hold through gateways at full size, and does the
 reference workload still lose nothing?
+
+70 VMs as in run 2, at 2980336; 37 core-hours.
+
+| Phase | Reference, producers: half, 90%, last | Fast, HTTP | Fast, C37.118 |
+|---|---|---|---|
+| Producers or gateways have sent their rows | 8, 10, 10 | 60, 70, 72 | 143, 207, 223 |
+| Workers with only leaves have sent | 22, 27, 50 | 75, 90, 101 | 187, 216, 255 |
+| The subscriber has the result | 142; 182 at 5ea35c4 | None | 224 |
+| Frames per window | 2,369 | 2,425 | 9,963 |
+| Workers' cores | 6.2; 13.7 at 5ea35c4 | 11.3 | 40.3 |
+| Outcome | LCS 0 in 3 of 3 faults | **No reading was confirmed** | **19% coverage, and 80 epochs** |
+
+Both gateway inputs had worked at 100/250 ms on one machine, with 60 workers.
+
+- **HTTP.** A post takes three round trips: to a gateway, to the shard's first owner, and to its second. The testbed's sender retried after 50 ms, and waited for each post before the next.
+  So it fell 250 ms behind and stayed there.
+- **C37.118.** Devices seal by event time, in many small groups. Each group sent a frame to each of its workers, which saturated the gateways. Then one on a slow VM
+  flapped, and each time its peers were reported as cut off.
