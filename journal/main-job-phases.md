@@ -106,3 +106,7 @@ Both gateway inputs had worked at 100/250 ms on one machine, with 60 workers.
   So it fell 250 ms behind and stayed there.
 - **C37.118.** Devices seal by event time, in many small groups. Each group sent a frame to each of its workers, which saturated the gateways. Then one on a slow VM
   flapped, and each time its peers were reported as cut off.
+
+## Run 4: after those fixes
+
+**Question.** Do the gateways now hold at full size, does a rebalance cost a window, and how soon is a repair sent? Each depends on real round trips.
