@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Partials, RecordFrame, Subscribe
@@ -107,3 +108,25 @@ def test_a_subscriber_closes_its_spare_link_when_its_output_is_shed():
     for seconds in (10, 10 + ACTIVATION_PERIOD):
         plane.run_at(seconds)
     assert plane.list_connected_slots(subscriber) == []
+
+
+def test_only_the_publishers_well_formed_record_becomes_a_result():
+    plane, subscriber, [subscription] = start_subscriber(["root"])
+    assign_outputs(plane, 1, fallback_slot=2)
+    handle_message, held = subscriber.handle_message, []
+    subscriber.handle_message = lambda link, message, now: (
+        held.append((link, message)) if type(message) is RecordFrame else handle_message(link, message, now)
+    )
+    send_window(plane)
+    (link, frame), epoch = held[-1], plane.record.epoch
+    other_link = subscriber._endpoint.get_direct_link(epoch.get_address(2))
+    forgeries = [
+        (other_link, frame),
+        (other_link, replace(frame, incarnation=epoch.incarnations.item(2))),
+        *((link, replace(frame, records=frame.records[:size])) for size in (0, 7, len(frame.records) - 1)),
+    ]
+    for sender, message in [*forgeries, (link, frame)]:
+        assert not subscription.results
+        handle_message(sender, message, plane.now)
+        subscriber.advance(plane.now)
+    assert list_results(subscription) == [("root", 1)]
