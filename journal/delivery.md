@@ -65,3 +65,53 @@ Zstandard level 1 after a transposition by byte column. The cells are the compre
 | 12,500 raw readings | 0.52; 589, 210 | 0.38; 199, 163 | The same |
 
 The last column would need the row's width in each frame. Records keep the delta against the link's previous one, which removes repeats.
+
+## Results
+
+An idle 32-core VM, one run per cell unless it has several figures. The commits also contain other changes to the worker and to the
+heartbeats, so the differences are not those of this entry alone. The ring above is the only measurement of single changes' CPU time.
+
+| `benchmarks.main_job fast --seed 11 -- --producers 8 --tls`, 1,200 workers | Workers' cores | Median, ms | Memory, GB |
+|---|---|---|---|
+| d409cd1: a request every 0.2 s, the event loop's TLS; three runs | 14 to 16 | 48 to 60 | 23.5 |
+| Direct advance, `TlsTransport`, a request every second; 10 s | 13.3 | 42 | 22.9 |
+| Also shared TLS libraries, and fewer heartbeats; 20 s | **10.8** | 37 | **18.0** |
+| Shortly before that, with `--no-trace --aggregates-only`; 20 s | **9.1** | | |
+
+**The targets of 8 cores and 13 GB are missed.** The 20 s run lost 0.13 coverage-seconds, all in its first three windows. Data frames take
+about 5.3 cores, and heartbeats and relays' probes 2.1. In a profile of 200 workers no function of the project has over 4% by itself,
+apart from the two that contain the system calls. Fewer, fuller workers are the remaining lever. A further run, in which the host withheld
+about half of the VM's CPU time, lost 74% of the coverage, and sent 3,371 frames per window instead of 2,435.
+
+| 60 workers, aggregates only, no TLS, two runs | This design | Prototype | Ratio |
+|---|---|---|---|
+| Workers' cores | 0.83, 0.96 | 0.25, 0.27 | **3.4, 3.5** |
+| Median latency, ms | 10.3, 11.7 | 4.5, 5.2 | 2.3, 2.3 |
+
+The producers send after 5 to 6 ms of that latency. Every one of these workers is also a relay, which the prototype lacks.
+With 20 ms windows and a 100 ms deadline, the same fleet covered 100% of 400 windows on 3.3 cores, with a median of 7.7 ms. On the starved
+VM it covered nothing.
+
+### Packet loss
+
+`benchmarks.faults.broken_links local --round-trip-ms 40 --window-ms 100 --deadline-ms 250 --sources 2000 --operators 150 --clusters 10
+--placers 1 --hosts-per-domain 1 --faults loss_everywhere`, with 1% loss and TLS. Without loss the median is 90 ms.
+
+| Variant | Workers | Windows | Coverage | Median, ms |
+|---|---|---|---|---|
+| Copies only, as on a kernel before 6.15; busy machine | 10 | 310 | 96.2% | 179 |
+| With a minimum retransmission timeout of 20 ms; busy machine | 10 | 210 | 98.8% | 141 |
+| The final code, with a request every second | 10 | 510 | **97.2%** | 146 |
+| The same | 50 | 510 | **99.3%** | 134 |
+
+With 50 workers a row frame has about 40 rows, as at full size. With 10 it has 200 rows in 8 packets, which is near CUBIC's window at
+this loss rate. Whether the fall from 98.8 to 97.2% is noise or the cost of rarer requests was not isolated. Full size was not run with loss.
+
+### Many pipelines and subscribers
+
+| One crash of the root's domain | Lost coverage-seconds |
+|---|---|
+| 1,000 subscribers in 20 processes (`benchmarks.faults.many_subscribers`) | 0, 0; the slowest results after 182 and 220 ms |
+| The same with one extension of a timeout that fires late (not adopted) | 0, 0; after 620 and 266 ms |
+| 1,000 subscribers in 8 processes, which the crash saturates | 0, 0.018, 0.112 |
+| 500 pipelines on 10 cores | **0.37**; see [H115](bugs/H115-many-pipelines.md) |

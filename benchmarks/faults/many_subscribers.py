@@ -75,6 +75,6 @@ if __name__ == "__main__":
     parser.add_argument("--workload", choices=WORKLOADS, default="reference")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--subscribers", type=int, default=1000)
-    parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--processes", type=int, default=20, help="each emulates many hosts")
     parser.add_argument("--tls", action="store_true")
     sys.exit(asyncio.run(run_benchmark(parser.parse_args())))
