@@ -33,6 +33,9 @@ previous epoch finishes the open windows meanwhile. A repair of any domain but t
 - **TLS took 10 GB in 1,200 workers because of the event loop's buffers.** The commit that added `TlsTransport` says so, and it is
   false: 23.5 GB became 22.9. The buffers were reserved but never touched. Each worker imported `cryptography.x509` (6.1 MB) and
   initialized OpenSSL (3.4 MB) after the fork. The testbed's fork server now does both, which leaves 1.4 MB. A real machine runs one worker and gains nothing.
+- **Penalize every needless envelope.** A paused receiver answers all of its copies and probes at once. That ran the debt to over twice the
+  budget, and a real cut 3 s later got no copy; the simulator found it in two schedules. Now only an outage's first copy is penalized,
+  probes delay only further probes, and the debt from penalties ends within 2 s.
 - **Compress every row frame above TCP's initial window.** It takes 46 µs for 17 kB with warm caches, but was 6.5% of the CPU time of
   60 workers. The threshold is 32 KiB.
 

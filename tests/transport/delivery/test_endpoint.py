@@ -255,6 +255,20 @@ def test_a_cut_between_two_requests_costs_no_short_window(offset):
     assert 9 in mesh.receiver.windows
 
 
+def test_the_late_answers_of_a_paused_receiver_do_not_delay_the_copies_for_a_later_cut():
+    mesh = Mesh()
+    for window in range(6):  # everything arrives when the pause ends, the direct link's frames first
+        for _ in range(100):
+            mesh.delays = {(node, 1): 4.55 + 0.01 * bool(node) - mesh.time for node in range(WORKER_COUNT)}
+            mesh.run_for(0.005)
+        mesh.send_window(window, 0)
+    mesh.delays.clear()
+    mesh.run_for(0.5)
+    mesh.delays[0, 1] = math.inf
+    mesh.send_window(9, 0.2)
+    assert 9 in mesh.receiver.windows
+
+
 def test_an_urgent_request_ignores_the_rate_limit():
     mesh = start_fast_mesh()
     while not mesh.sender.endpoint.has_unacknowledged_frames:

@@ -26,3 +26,9 @@ class RetryBudget:
         """A negative `cost` is a refund."""
         debt = max(self._debt - (now - self._time) * REFILL_RATE * (1 + self.peer_count), 0.0)
         self._debt, self._time = max(debt + cost, 0.0), now
+
+    def charge_penalty(self, envelope_count: int, max_share: float, now: float) -> None:
+        """Charge for needless envelopes, but raise the debt to at most `max_share` of the budget."""
+        self.charge_cost(0.0, now)
+        limit = max_share * BURST_SECONDS * REFILL_RATE * (1 + self.peer_count)
+        self._debt = max(self._debt, min(self._debt + NEEDLESS_COST * envelope_count, limit))

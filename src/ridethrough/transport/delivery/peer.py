@@ -41,7 +41,7 @@ class AlternateRoute:
     forwarder: str
     round_trip: RoundTrip = field(default_factory=RoundTrip)
     used_at: float = -math.inf
-    failed_at: float = -math.inf  # of its last timeout, unless an answer has followed
+    failed_at: float = -math.inf  # of its last timeout, unless a useful answer has followed
     is_proven: bool = False  # its last envelope was answered while the direct link was not
 
 
@@ -56,6 +56,7 @@ class Request:
     timeout_time: float  # infinite once it has timed out
     routes: tuple[AlternateRoute, ...] = ()
     cost: float = 0.0  # that the budget was charged
+    is_first_copy: bool = False  # of its outage
 
 
 @dataclass(slots=True, eq=False)
@@ -67,6 +68,7 @@ class Outage:
     probe_time: float
     is_probing: bool  # whether the receiver itself is suspected, so that alternate routes carry only empty envelopes
     uncopied: list[Frame]  # that have no envelope in transit
+    has_copy: bool = False  # whether an envelope has carried frames
     envelopes: list[Request] = field(default_factory=list)  # that have neither timed out nor been answered
 
 

@@ -10,7 +10,7 @@ A forwarder may drop an envelope, so each has its own request, which confirms on
 import math
 from collections import deque
 
-from ridethrough.transport.delivery.budget import BYTES_PER_UNIT, NEEDLESS_COST, RetryBudget
+from ridethrough.transport.delivery.budget import BYTES_PER_UNIT, RetryBudget
 from ridethrough.transport.delivery.envelope import create_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
 from ridethrough.transport.delivery.links import DataLinks
@@ -23,6 +23,9 @@ from ridethrough.transport.node import Signer
 # the interval of the probes.
 REPAIR_DELAY = 0.3
 PROBE_RESERVE = 0.5  # the share of the budget that probes leave for copies
+# The shares of the budget up to which needless envelopes are penalized. Probes thus delay only further probes, and
+# copies delay those for a later cut by at most 2 s.
+PROBE_PENALTY_LIMIT, COPY_PENALTY_LIMIT = 0.75, 1.5
 MAX_ENVELOPE_BYTES = 1 << 20  # unless it has a single frame
 LATE_ANSWER_TIMEOUT = 3.0  # seconds for which an envelope's request is remembered; a link is closed after as long
 
@@ -65,11 +68,16 @@ class Rerouter:
             outage.envelopes.remove(request)
         for route in request.routes:
             if route.forwarder == forwarder:
-                route.failed_at, route.is_proven = -math.inf, is_useful
+                route.failed_at, route.is_proven = -math.inf if is_useful else route.failed_at, is_useful
                 self._requests.record_round_trip(route.round_trip, request, now)
         if outage is not None and is_useful:
             outage.is_probing = False
-        self.budget.charge_cost(-request.cost if is_useful else NEEDLESS_COST * len(request.routes), now)
+        if is_useful:
+            self.budget.charge_cost(-request.cost, now)
+        elif not request.frames:
+            self.budget.charge_penalty(len(request.routes), PROBE_PENALTY_LIMIT, now)
+        elif request.is_first_copy:  # all copies for a paused receiver are answered at once, and are one mistake
+            self.budget.charge_penalty(len(request.routes), COPY_PENALTY_LIMIT, now)
         return is_useful
 
     def forget_requests(self, now: float) -> None:
@@ -138,7 +146,8 @@ class Rerouter:
     ) -> None:
         self.forget_requests(now)
         request = self._requests.add_request(peer, frames, now, routes)
-        request.cost = cost
+        request.cost, request.is_first_copy = cost, not outage.has_copy
+        outage.has_copy |= bool(frames)
         self.budget.charge_cost(cost, now)
         self.copy_count += len(frames) * len(routes)
         self._sent.append(request)
