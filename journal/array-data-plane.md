@@ -43,6 +43,12 @@ arrives before the next level's. In a test with six levels and inputs spread ove
 The price: with a slack under 400 ms, a subscriber with `min_coverage` below 1 gets a result that lacks an *owned* source only
 after half of the slack. A source without an owner counts as reported from the start, and delays no such result.
 
+**Owners need the same rule.** Devices seal a window over 33 ms, and a gateway sent what had sealed every 4 ms. With C37.118 at full size that was 9,963
+frames per window, 40 worker cores and 20% coverage. An owner now holds its rows while others of its sources are one window behind (`client/producer/batching.py`).
+In a test with 96 workers that takes 383 frames to 96, and with 480 real workers each gateway sent once per window and nothing was lost. **That is not enough.**
+Concentrators are grouped by frame rate and shards are dealt by load, so each gateway reached all 327 leaf workers. By calculation that leaves 5,600 frames at full
+size, and one run on a machine that was 99% busy still collapsed, with 7,025. Consecutive shards should get the same owners; that is not built.
+
 **Classifiers.** The root's worker also had all five, and took 12 ms in one wake-up before the root's record left. Most of it was compression
 of their inputs for the standbys, with the previous message as a dictionary. Flushes no longer repeat source means often, so that was replaced:
 
@@ -72,7 +78,8 @@ of the *latest* windows would have lost every new one. A state now counts by wha
 **Draining.** A draining table runs whole, which costs microseconds. Only the other operators are limited by capacity. Each epoch holds its own copy of the
 source means, which the old path shared.
 
-**The simulator** with `--fast` found only that a producer kept reporting to an undeployed pipeline; 471 further schedules passed. The switch changed every seed's events, and so found
+**The simulator** with `--fast` found only that a producer kept reporting to an undeployed pipeline; 471 further schedules passed. Later timeouts remove workers that stall for
+about a second, so coverage stays reduced for seconds after such an overload; that test is an expected failure. The switch changed every seed's events, and so found
 [W140](bugs/W140-restore-reinstates-owners.md).
 
 ## The cores before the switch
