@@ -42,7 +42,8 @@ Seeds are those of `python -m benchmarks.faults.simulate --ownership` at the tim
   to the other (seeds 411 and 421). The simulation reports those as violations.
 - **A placer majority and one gateway are cut off from most workers and the other gateways.** The placers fail those gateways over,
   while the relays keep renewing their leases. In one schedule the minority side refused a reading as late, and the other side covered
-  its window without it. No acknowledged reading was lost in 33 scripted schedules of this shape, but nothing in the lease excludes that.
+  its window without it. No acknowledged reading was lost in 33 scripted schedules of this shape, but a later one showed that both
+  sides can acknowledge a source. bugs/W142 has the fix and what remains.
 
 ## Open
 

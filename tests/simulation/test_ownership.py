@@ -1,15 +1,19 @@
 """Senders move, split and repeat readings among owners that crash, pause and are cut off."""
 
 from collections import Counter
+from itertools import product
 
 import pytest
 
+from ridethrough.testbed.history.report import Promise
 from tests.simulation import senders
 from tests.simulation.claimants import run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.link_faults import measure_lost_coverage
+from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import OWNERSHIP_MODES, RECEIVER_FAULTS, Fault, Schedule, draw_ownership_schedule
 from tests.simulation.test_schedules import check_schedule
+from tests.simulation.workload import MAIN_PIPELINE, compute_reading
 
 SEEDS_PER_TEST = 10
 WARMUP_SECONDS = 3.0  # for the first claims, and for the largest lead of a sender
@@ -84,6 +88,57 @@ def test_a_partition_between_two_members_loses_no_coverage_and_needs_no_epoch(mo
     for seed in range(2):
         fields = {"cluster_sizes": (1, 1, 1), "window_ms": 1000, "deadline_ms": 1000, "producer_mode": mode}
         check_schedule(Schedule(seed, **fields), cut_gateways)
+
+
+def post_next_reading(cluster, host, source):
+    """Return whether the gateway on `host` acknowledges the reading that the sender of `source` sends next."""
+    sender, responses = next(item for item in cluster.senders if source in item.source_names), []
+    timestamp_ns = (int((cluster.scheduler.wall_time + sender._lead) * 1e9) // sender.period_ns + 1) * sender.period_ns
+    rows = [senders.Row(source, "value", timestamp_ns, compute_reading(MAIN_PIPELINE, source, "value", timestamp_ns))]
+    cluster.monitor.acknowledgements.record_attempt(rows)
+    host.process.call_later(0, lambda: host.process.node.handle_request("", senders.Request(rows), responses.append))
+    cluster.scheduler.run_for(0.2)
+    return any(response.is_answered and not response.refused for response in responses)
+
+
+def find_source_without_owner(cluster, host):
+    shards = cluster.monitor.head.find_ownership(MAIN_PIPELINE).shards
+    shard = next(item for item in shards if host.process.node.membership.owner not in item.owners)
+    return f"sub-{shard.sources.min()}"
+
+
+def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_renew_its_former_owners_leases():
+    """In the lease after the cut, the former owners may cover a window of which the successor has refused a reading."""
+    start_times, acknowledgements = [], []
+
+    def isolate_placers(cluster):
+        cluster.scheduler.run_for(WARMUP_SECONDS)
+        successor, *former_owners = cluster.receivers
+        source = find_source_without_owner(cluster, successor)
+        minority = [*cluster.placers, *cluster.hosts_by_cluster["c0"]]
+        majority = [host for host in (*cluster.workers, *former_owners) if host not in minority]
+        cluster.network.block_routes(routes := [*product(minority, majority), *product(majority, minority)])
+        start_times.append(cluster.scheduler.wall_time)
+        cluster.scheduler.run_for(5.0)  # beyond the lease and `max_lead_ms`
+        acknowledgements.extend(post_next_reading(cluster, host, source) for host in cluster.receivers)
+        cluster.network.unblock_routes(routes)
+
+    outcome = run_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
+    assert acknowledgements == [True, False, False]
+    due_time = start_times[0] + 3.0  # of a window with a reading from that lease, with the senders' greatest lead
+    assert all(item.promise == Promise.EXACT_COVERAGE and item.time < due_time for item in outcome.violations)
+
+
+def test_members_that_reach_each_other_lose_no_coverage_without_placers():
+    def crash_placers(cluster):
+        cluster.scheduler.run_for(WARMUP_SECONDS)
+        for host in cluster.placers:
+            cluster.network.crash_process(host, loses_power=True)
+        assert measure_lost_coverage(cluster, 3.0) == 0
+        for host in cluster.placers:
+            cluster.network.start_process(host)
+
+    check_schedule(Schedule(0, cluster_sizes=(1, 1, 1), producer_mode="three_gateways"), crash_placers)
 
 
 def test_a_member_that_is_heard_but_has_no_lease_is_replaced():

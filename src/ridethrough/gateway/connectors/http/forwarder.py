@@ -50,8 +50,8 @@ class PipelineForwarder:
         # A member waits for an epoch to replace an unreachable owner. Any other gateway claims that owner's sources.
         self._replaced_owners = set[int]() if membership.is_enabled else peers.unreachable
         self.map = producer.create_map(self._replaced_owners)
-        awaited_owners = peers.unreachable if membership.is_enabled else set[int]()
-        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, awaited_owners)
+        self._awaited_owners = peers.unreachable if membership.is_enabled else set[int]()
+        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, self._awaited_owners)
         self.primary = Primary(producer, self.map, sequences)
         self.backup = Backup()
         self._producer = producer
@@ -85,6 +85,8 @@ class PipelineForwarder:
         record = self._membership.record
         if record is None or not self._membership.has_lease(now):
             return False
+        if self._awaited_owners and not self._membership.hears_placers(now):
+            return False  # the placers may have given its shards to that member, unknown to the relays
         if record.epoch.number <= self.map.epoch_number:
             return True
         if self._compared[0] is not record or self._compared[1] is not self.map:
