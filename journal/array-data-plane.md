@@ -18,6 +18,16 @@ the owner check within a frame, and an absent group with several members. The te
 
 ## The worker in the product
 
+One run each, with `python -m benchmarks.main_job` and its tracing, 60 workers without TLS, on 32 cores that other work kept at a load average of about 45.
+Every result was checked.
+
+| Run | Result | Target |
+|---|---|---|
+| `fast --aggregates-only` | 0.90 cores, median 10.3 ms. The prototype just before: 0.21 cores, 4.3 ms. | 3 times, then 2: **missed** for CPU time (4.3), and 2.4 for latency |
+| `20ms`, 12 s | Nothing lost; median 17 ms, slowest 1% 29 ms; 7.4 cores | 99.9% |
+| `reference`, a crash 50 ms before a window's end | Recovery 108 ms: agreed at 20, epoch sent at 62, activated at 82 | 86 ms: **missed** |
+| The same with a pause | 135 ms | 200 ms |
+
 **Wake-ups.** A hook around the driver charged each wake-up's CPU time to the messages that caused it. For 60 workers and aggregates only,
 on 4 cores of a busy machine, the workers took 1.08 cores and the prototype 0.21. `perf` put 62% in the interpreter, 22% in the kernel and
 under 3% in numpy and the Numba kernels. Even a wake-up that does nothing took 150 µs, because its caches are cold.
@@ -79,7 +89,7 @@ of the *latest* windows would have lost every new one. A state now counts by wha
 source means, which the old path shared.
 
 **The simulator** with `--fast` found only that a producer kept reporting to an undeployed pipeline; 471 further schedules passed. Later timeouts remove workers that stall for
-about a second, so coverage stays reduced for seconds after such an overload; that test is an expected failure. The switch changed every seed's events, and so found
+about a second, so coverage stays reduced for seconds after such an overload; that is [H140](bugs/H140-overload-removes-workers.md). The switch changed every seed's events, and so found
 [W140](bugs/W140-restore-reinstates-owners.md).
 
 ## The cores before the switch
