@@ -142,6 +142,8 @@ class Process:
         await sleep(generator.uniform(0.02, 0.15) if generator.random() < 0.02 else generator.uniform(0, 0.002))
         return function()
 
+    compute_urgently = compute
+
     async def sleep(self, seconds):
         await sleep(seconds)
 

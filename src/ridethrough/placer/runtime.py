@@ -18,6 +18,9 @@ class Runtime(Protocol):
     def compute(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
         """Run CPU-bound work outside the event loop."""
 
+    def compute_urgently(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
+        """Like `compute`, but the work has priority over the event loop. A repair may be waiting for it."""
+
     def sleep(self, seconds: float) -> Awaitable[None]: ...
 
     def check_refusals(self, addresses: Sequence[str]) -> Awaitable[bool]:

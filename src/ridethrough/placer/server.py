@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from typing import Any
 
@@ -35,6 +35,8 @@ from ridethrough.transport.tls import read_certificate_expiry
 logger = logging.getLogger(__name__)
 
 LOOP_SAMPLE_INTERVAL = 0.05
+PRIORITY_TIME_SLICE = 0.01  # between two iterations of the event loop; less than a tick
+MAX_PRIORITY_SLICE_COUNT = 50  # longer work is mostly in kernels, which do not hold the GIL
 
 
 class AsyncioRuntime:
@@ -50,6 +52,15 @@ class AsyncioRuntime:
 
     def compute(self, function: Callable[[], ResultT]) -> Awaitable[ResultT]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    async def compute_urgently(self, function: Callable[[], ResultT]) -> ResultT:
+        """NumPy releases the GIL in most calls, and a busy loop takes it each time. So the loop waits in slices."""
+        future = self._executor.submit(function)
+        for _ in range(MAX_PRIORITY_SLICE_COUNT):
+            if wait([future], PRIORITY_TIME_SLICE).done:
+                return future.result()
+            await asyncio.sleep(0)
+        return await asyncio.wrap_future(future)
 
     def sleep(self, seconds: float) -> Awaitable[None]:
         return asyncio.sleep(seconds)

@@ -205,10 +205,10 @@ class Controller:
 
     async def evict_workers(self, change: MembershipChange) -> bool:
         """Return False, and commit nothing, if `change` would shed more value than it saves."""
-        base = self.get_state()
-        proposal = await self._runtime.compute(partial(Proposal, base, base.specification, change, self.settings))
-        clusters = await self._runtime.compute(proposal.repair_placement)
-        if not await self._runtime.compute(partial(is_worthwhile, base, change, clusters)):
+        base, compute = self.get_state(), self._runtime.compute_urgently
+        proposal = await compute(partial(Proposal, base, base.specification, change, self.settings))
+        clusters = await compute(proposal.repair_placement)
+        if not await compute(partial(is_worthwhile, base, change, clusters)):
             return False
         await self.commit_placement(base, proposal, clusters)
         return True
@@ -294,7 +294,7 @@ class Controller:
             placement = proposal.repair_placement()
             return proposal.build_state(placement, number, self._runtime.read_clock().wall)
 
-        # A prepared repair blocks the event loop for milliseconds. In a thread, it would wait far longer for that loop.
+        # A prepared repair blocks the event loop for only milliseconds, so it needs no thread.
         await self._commit_state(base, build_repair, is_inline=change.is_prepared)
 
     async def commit_placement(
@@ -325,7 +325,9 @@ class Controller:
         if transaction.changes and self.evidence.may_follow_earlier_store:
             self.evidence.skip_numbers(self.highest_seen_epoch, self._runtime.read_clock().wall)
         number = max(base.epoch.number if base else 0, self.highest_seen_epoch, self.evidence.min_number) + 1
-        state, entry = build_state(number) if is_inline else await self._runtime.compute(partial(build_state, number))
+        start_time, build = self._runtime.read_clock().monotonic, partial(build_state, number)
+        state, entry = build() if is_inline else await self._runtime.compute_urgently(build)
+        built_time = self._runtime.read_clock().monotonic
         evidence, generation = self.evidence, self.evidence.report.generation
 
         def check_swap() -> bool:
@@ -345,10 +347,12 @@ class Controller:
             return None
         self.is_stored = True
         await self._wait_for_saved_documents(state, generation)
+        durations = {"build_seconds": built_time - start_time}
+        durations["store_seconds"] = self._runtime.read_clock().monotonic - built_time
         self._adopt_state(state)
         commit_seconds = None if entry.detected_ms is None else self.last_commit_seconds
         fields = {"epoch": number, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}
-        logger.info("committed an epoch", extra=fields | {"commit_seconds": commit_seconds})
+        logger.info("committed an epoch", extra=fields | durations | {"commit_seconds": commit_seconds})
         return state
 
     def _require_copies(self, base: State) -> None:
