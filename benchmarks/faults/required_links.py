@@ -28,11 +28,11 @@ def list_epoch_links(epoch: Epoch, graph: PipelineGraph) -> set[tuple[int, int]]
     consumers = np.repeat(np.arange(len(epoch.operator_slots)), np.diff(graph.input_offsets))
     standbys = ((operator, epoch.get_standby_slot(operator)) for operator in range(len(epoch.operator_slots)))
     links = {(epoch.operator_slots.item(operator), slot) for operator, slot in standbys if slot >= 0}
-    current, spare = (
+    current, *spares = (
         set(zip(slots[graph.input_operators].tolist(), slots[consumers].tolist(), strict=True))
-        for slots in (epoch.operator_slots, epoch.apply_fallback())
+        for slots in (epoch.operator_slots, *map(epoch.apply_moves, epoch.list_expected_moves()))
     )
-    return add_forwarder_links(epoch, _select_remote(current)) | _select_remote(links | spare)
+    return add_forwarder_links(epoch, _select_remote(current)) | _select_remote(links.union(*spares))
 
 
 def _select_remote(links: set[tuple[int, int]]) -> set[tuple[int, int]]:

@@ -1,8 +1,14 @@
 import numpy as np
 import pytest
 
+from benchmarks.main_job.workloads import keep_aggregates
 from ridethrough.client.producer.receivers import find_link_addresses
+from ridethrough.client.subscriber.subscription import Subscription
+from ridethrough.model.epoch import CauseKind
+from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange, MembershipPolicy
+from ridethrough.placer.epochs.planned import _plan_preparation
+from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.node import Instant
@@ -27,7 +33,8 @@ def count_failover_connections(state, successor):
             dataflow.expire_windows(Instant(time, time))
         network.links.clear()
         dataflow.activate_epoch(successor.record, slot, Instant(100, 100))
-        standby_addresses = {successor.epoch.get_address(slot) for slot in successor.epoch.standby_slots if slot >= 0}
+        standby_slots = () if successor.epoch.standby_slots is None else successor.epoch.standby_slots
+        standby_addresses = {successor.epoch.get_address(slot) for slot in standby_slots if slot >= 0}
         counts.append(len(network.links.keys() - standby_addresses))  # a new standby delays no result
     view, network = make_view(state), RecordingNetwork()
     endpoint = Endpoint(network, deliver=None)
@@ -52,6 +59,27 @@ def test_the_loss_of_the_main_domain_opens_no_link(seed, is_prepared):
 def test_without_fallback_links_it_opens_links_of_workers_and_producers():
     state = make_state(*make_workload(0, utilization=0.6), fallback_links=False)
     assert all(count_failover_connections(state, fail_main_domain(state, fallback_links=False)))
+
+
+def test_a_rebalance_after_a_return_takes_two_epochs_and_opens_its_links_in_the_first():
+    pipeline, inventory = make_grid_workload(source_count=1500, operator_count=1200, cluster_count=20, machines=15)
+    state = fail_main_domain(make_state(keep_aggregates(pipeline), inventory))
+    state = apply_change(state, MembershipChange((), list_identities(inventory)))
+    change, settings = MembershipChange(cause=CauseKind.REBALANCE), PlacerSettings(solve_time_limit_s=0.3)
+    proposal = Proposal(state, state.specification, change, settings)
+    solution, _, preparation = _plan_preparation(state, proposal, proposal.rebalance_placement(np.zeros(1, np.uint8)))
+    prepared, _ = preparation.build_state(preparation.previous_clusters, state.epoch.number + 1, 0)
+    proposal.rebase(prepared)
+    rebalanced, _ = proposal.build_state(solution, prepared.epoch.number + 1, 0)
+    assert np.array_equal(prepared.epoch.operator_slots, state.epoch.operator_slots)
+    assert not rebalanced.needs_rebalance(settings) and rebalanced.epoch.next_slots is None
+    assert count_failover_connections(prepared, rebalanced) == (0, 0)
+    assert count_failover_connections(prepared, fail_main_domain(prepared)) == (0, 0)
+    assert all(count_failover_connections(state, rebalanced))
+    subscription = Subscription("root", 1.0)
+    subscription.adopt_view(make_view(prepared), 0)
+    root_address = rebalanced.epoch.get_address(rebalanced.epoch.operator_slots[state.specification.main_output])
+    assert root_address in subscription.spare_addresses | subscription.list_publisher_addresses()
 
 
 def test_a_fallback_outlives_the_failure_of_its_worker_but_not_of_the_main_domain():

@@ -258,7 +258,7 @@ def test_a_domain_s_loss_and_return_take_at_most_six_epochs():
             solution, _, preparation = _plan_preparation(
                 state, proposal, proposal.rebalance_placement(np.zeros(1, np.uint8))
             )
-            epoch_count = 1 + (preparation is not None and preparation.changes_replicas())
+            epoch_count = 1 + (preparation is not None)
             state, _ = proposal.build_state(solution, state.epoch.number + epoch_count, 0)
     assert state.epoch.number <= first_number + 6 and state.epoch.learner_slots is None
 

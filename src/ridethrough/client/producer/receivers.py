@@ -20,11 +20,11 @@ def find_receivers(
 
 
 def find_link_addresses(view: PipelineView, sources: IntArray) -> tuple[set[str], set[str]]:
-    """Return the workers of `sources`, and those that would replace them after a failure."""
+    """Return the workers of `sources`, and those that would replace them after a failure or a rebalance."""
     epoch = view.record.epoch
     _, leaves, slots = find_receivers(epoch, view.deployment, view.graph, sources)
     operators = leaves + view.deployment.operator_offset
-    spare_slots = NO_INDICES if epoch.fallback_slots is None else epoch.fallback_slots[operators]
+    spare_slots = np.concatenate([NO_INDICES, *(moves[operators] for moves in epoch.list_expected_moves())])
     addresses, spare_addresses = (
         {epoch.get_address(slot) for slot in np.bincount(group[group != UNASSIGNED]).nonzero()[0].tolist()}
         for group in (slots, spare_slots)

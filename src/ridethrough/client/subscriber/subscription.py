@@ -59,10 +59,8 @@ class Subscription:
         elif (slot := epoch.operator_slots.item(view.deployment.operator_offset + operator)) != UNASSIGNED:
             publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
             self._publishers[view.record.placement_digest] = publisher
-            fallback_slots = epoch.operator_slots if epoch.fallback_slots is None else epoch.fallback_slots
-            fallback_slot = fallback_slots.item(view.deployment.operator_offset + operator)
-            if fallback_slot not in (slot, UNASSIGNED):
-                self.spare_addresses = {epoch.get_address(fallback_slot)}
+            spares = {moves.item(view.deployment.operator_offset + operator) for moves in epoch.list_expected_moves()}
+            self.spare_addresses = set(map(epoch.get_address, spares - {slot, UNASSIGNED}))
 
     def expire_publishers(self, now: float) -> float:
         """Remove the publishers of the epochs that have drained, and return the next expiry."""

@@ -73,7 +73,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     operator_slots: IndexArray  # UNASSIGNED if the operator is shed
     machine_indices: IndexArray | None = None  # of each slot; None if each is the slot's position in its cluster
     standby_slots: IndexArray | None = None
-    # With repair off or no worker left: where each operator returns. After a rebalance's first step: its second.
+    # With repair off or no worker left: where each operator returns.
     planned_clusters: IndexArray | None = None
     # While operators are shed: a valid placement of all of them with every machine up, if one is known.
     complete_clusters: IndexArray | None = None
@@ -81,6 +81,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     solve_seconds: float = 0.0
     # Where each operator moves if the main output's domain is lost, or UNASSIGNED. Its links are opened in advance.
     fallback_slots: IndexArray | None = None
+    next_slots: IndexArray | None = None  # likewise, for the rebalance that this epoch prepares
     cluster_domains: tuple[tuple[int, ...], ...] = ()  # for each cluster, the indices of its failure domains
     learner_slots: IndexArray | None = None
     # The fields of each operator's `Replica`. They are 0 for an aggregate, and None stands for all 0.
@@ -197,10 +198,13 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     def get_cluster_slots(self, cluster: int) -> slice:
         return slice(int(self.slot_offsets[cluster]), int(self.slot_offsets[cluster + 1]))
 
-    def apply_fallback(self) -> IndexArray:
-        """Return `operator_slots` with the moves of `fallback_slots`."""
-        fallback = self.operator_slots if self.fallback_slots is None else self.fallback_slots
-        return np.where(fallback == UNASSIGNED, self.operator_slots, fallback)
+    def list_expected_moves(self) -> list[IndexArray]:
+        """Return the tables of moves whose links the nodes open in advance. UNASSIGNED stands for no move."""
+        return [moves for moves in (self.fallback_slots, self.next_slots) if moves is not None]
+
+    def apply_moves(self, moves: IndexArray) -> IndexArray:
+        """Return `operator_slots` after one of `list_expected_moves`."""
+        return np.where(moves == UNASSIGNED, self.operator_slots, moves)
 
     def list_relay_addresses(self, cluster_name: str) -> tuple[str, ...]:
         if cluster_name not in self.cluster_names:

@@ -41,7 +41,7 @@ from ridethrough.store.base import Store
 logger = logging.getLogger(__name__)
 
 MAX_COMMIT_ATTEMPTS = 16
-MAX_PREVIEW_REBALANCES = 5  # a large problem is rebalanced in several epochs
+MAX_PREVIEW_REBALANCES = 3  # a large problem is rebalanced in several epochs
 
 
 @dataclass(eq=False)

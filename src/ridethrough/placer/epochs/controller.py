@@ -26,7 +26,7 @@ from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, decode_co
 from ridethrough.placer.epochs.evidence import StoreEvidence
 from ridethrough.placer.epochs.log import NO_TRANSACTION, EpochLog, Head, Transaction, decode_head
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, pack_moves
-from ridethrough.placer.epochs.planned import prepare_replicas
+from ridethrough.placer.epochs.planned import prepare_change
 from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.restoration import adopt_running_owners, adopt_running_workers
 from ridethrough.placer.epochs.specification import Blob, Specification, decode_pipeline, encode_document
@@ -248,11 +248,11 @@ class Controller:
     async def commit_planned(
         self, base: State, proposal: Proposal, placement: IntArray | Solution, transaction: Transaction = NO_TRANSACTION
     ) -> State | None:
-        """Commit `placement` once its new replicas are ready. Return None if another epoch intervenes."""
+        """Commit `placement` once its new replicas and links are ready. Return None if another epoch intervenes."""
         if transaction.changes:
             await self.require_confirmable_change(base)
-        if base.specification.operator_keys:
-            prepared = await prepare_replicas(self, self._runtime, base, proposal, placement, transaction)
+        if base.specification.operator_keys or proposal.is_background:
+            prepared = await prepare_change(self, self._runtime, base, proposal, placement, transaction)
             if prepared is None:
                 return None
             base, placement = prepared

@@ -1,12 +1,14 @@
-"""The steps before a planned epoch: start its new replicas, and wait until they are ready."""
+"""The steps before a planned epoch: start its new replicas, open a rebalance's links, and wait for both."""
 
 import logging
 from dataclasses import replace
 from functools import partial
 from typing import Protocol
 
-from ridethrough.model.arrays import IntArray
-from ridethrough.model.epoch import UNASSIGNED, CauseKind
+import numpy as np
+
+from ridethrough.model.arrays import IndexArray, IntArray
+from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch
 from ridethrough.model.errors import PlacementRefusedError, RidethroughError
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.log import Transaction
@@ -16,6 +18,9 @@ from ridethrough.placer.planning.measurements import ReportTable
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.placer.runtime import Runtime
 from ridethrough.solver.planner import Solution
+from ridethrough.transport.delivery.endpoint import LINK_UPDATE_SPREAD
+from ridethrough.transport.messages import ACTIVATION_PERIOD
+from ridethrough.transport.pool import SPARE_LINK_INTERVAL
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +29,8 @@ REQUEST_TIMEOUT = 100.0  # below the admin client's; the replicas keep loading, 
 PREPARATION_TIMEOUT = 300.0  # afterwards, the leader removes the learners and the staged pipelines
 MAX_PLANNING_ATTEMPTS = 4
 COMMIT_ALLOWANCE = 2.0  # from the readiness of a preparation's replicas to its planned epoch
+MAX_UNPREPARED_MOVES = 100  # their handshakes cost less than the replay that a preparation epoch causes
+MAX_AWAITED_LINKS = 150  # of one client, which opens its spare links one by one
 
 
 class Committer(Protocol):
@@ -39,18 +46,35 @@ class Committer(Protocol):
     ) -> State | None: ...
 
 
+def _find_next_slots(epoch: Epoch, target: Epoch) -> IndexArray | None:
+    """Return `Epoch.next_slots` for the preparation of `target`, or None if its links need none."""
+    if target.cause_kind is not CauseKind.REBALANCE or not np.array_equal(target.incarnations, epoch.incarnations):
+        return None
+    moves = np.where(target.operator_slots == epoch.operator_slots, UNASSIGNED, target.operator_slots)
+    return moves if np.count_nonzero(moves != UNASSIGNED) > MAX_UNPREPARED_MOVES else None
+
+
+def _estimate_connection_time(next_slots: IndexArray | None) -> float:
+    """Return the seconds from a preparation epoch until the links of `next_slots` are open. No node reports them."""
+    if next_slots is None:
+        return 0.0
+    link_count = min(len(np.unique(next_slots)), MAX_AWAITED_LINKS)
+    return ACTIVATION_PERIOD + LINK_UPDATE_SPREAD + link_count * SPARE_LINK_INTERVAL
+
+
 def _plan_preparation(
     base: State, proposal: Proposal, placement: IntArray | Solution
 ) -> tuple[IntArray | Solution, Handover, Proposal | None]:
     """Return the placement without the moves whose learners do not fit, its handover, and its preparation, if any."""
     for attempt in range(MAX_PLANNING_ATTEMPTS):
         target, _ = proposal.build_state(placement, base.epoch.number + 1, 0.0)
-        handover = plan_handover(base, target)
-        if not handover.conditions:
+        handover, next_slots = plan_handover(base, target), _find_next_slots(base.epoch, target.epoch)
+        if not handover.conditions and next_slots is None:
             return placement, handover, None
         staged = tuple(item for item in target.epoch.deployments if item.name in handover.staged_pipelines)
         specification = base.specification.replace_staged(staged, target.specification.blobs)
         preparation = proposal.create_alternative(specification, MembershipChange(cause=CauseKind.PREPARATION))
+        preparation.next_slots = next_slots
         is_omitted = preparation.add_replicas(handover)
         omitted = {
             (base.specification.operator_keys[operator], base.epoch.incarnations.item(handover.learner_slots[operator]))
@@ -79,7 +103,7 @@ def _plan_preparation(
 
 
 def preview_placement(base: State, proposal: Proposal, placement: IntArray | Solution) -> IntArray | Solution:
-    """Return the placement that `prepare_replicas` would return, or raise its refusal."""
+    """Return the placement that `prepare_change` would return, or raise its refusal."""
     return _plan_preparation(base, proposal, placement)[0] if base.specification.operator_keys else placement
 
 
@@ -95,7 +119,7 @@ async def _wait_for_other_change(controller: Committer, runtime: Runtime, deadli
         await runtime.sleep(POLL_INTERVAL)
 
 
-async def prepare_replicas(
+async def prepare_change(
     controller: Committer,
     runtime: Runtime,
     base: State,
@@ -108,8 +132,9 @@ async def prepare_replicas(
     if preparation is None:
         return base, placement
     state: State | None = base
+    connection_seconds = _estimate_connection_time(preparation.next_slots)
     # An earlier epoch may have prepared it, but after any other cause, the leader would soon remove the learners.
-    if preparation.changes_replicas() or (base.is_preparing and not base.retains_preparation):
+    if connection_seconds or preparation.changes_replicas() or (base.is_preparing and not base.retains_preparation):
         state = await controller.commit_placement(base, preparation, preparation.previous_clusters)
     timeout = PREPARATION_TIMEOUT if proposal.is_background else REQUEST_TIMEOUT
     start_time = runtime.read_clock().monotonic
@@ -117,10 +142,10 @@ async def prepare_replicas(
         while state and controller.state and controller.state.has_placement_of(state):
             elapsed_seconds = runtime.read_clock().monotonic - start_time
             pending = handover.find_pending(controller.reports, state.epoch.placement.number, elapsed_seconds)
-            if pending is None:
+            if pending is None and elapsed_seconds >= connection_seconds:
                 proposal.rebase(controller.state)
                 return controller.state, placement
-            if elapsed_seconds > timeout:
+            if pending is not None and elapsed_seconds > timeout:
                 raise RidethroughError(
                     f"nothing was changed: the new instance of {'/'.join(pending)} is not ready after {timeout:.0f} s; "
                     "it keeps loading, so repeat the command"

@@ -47,8 +47,8 @@ class State:
     @property
     def is_rebalanced(self) -> bool:
         """Whether this epoch ends a rebalance. A larger problem continues until no step is worth its moves."""
-        is_last_step = self.epoch.placement.cause_kind is CauseKind.REBALANCE and self.epoch.planned_clusters is None
-        return is_last_step and int(np.sum(~self.is_settled)) <= MAX_OPERATORS_FOR_ONE_REBALANCE
+        is_rebalance = self.epoch.placement.cause_kind is CauseKind.REBALANCE
+        return is_rebalance and int(np.sum(~self.is_settled)) <= MAX_OPERATORS_FOR_ONE_REBALANCE
 
     def needs_rebalance(self, settings: PlacerSettings) -> bool:
         """A planned change sheds nothing, so only a rebalance exchanges running operators for better shed ones."""
@@ -65,9 +65,8 @@ class State:
 
     @property
     def retains_preparation(self) -> bool:
-        """Whether a planned change, on any placer, or a rebalance's next step may be waiting for these replicas."""
-        cause = self.epoch.placement.cause_kind
-        return cause is CauseKind.PREPARATION or (cause is CauseKind.REBALANCE and self.is_preparing)
+        """Whether a planned change, on any placer, may be waiting for these replicas."""
+        return self.epoch.placement.cause_kind is CauseKind.PREPARATION
 
     @cached_property
     def is_settled(self) -> BoolArray:
@@ -171,8 +170,9 @@ class State:
 
     def select_repair_start(self, capacities: IntArray) -> IndexArray:
         """Return the slots from which the repair for `capacities` starts: the fallback once its domain is lost."""
-        is_lost = self.epoch.fallback_slots is not None and not capacities[self.main_domain].any()
-        return self.epoch.apply_fallback() if is_lost else self.epoch.operator_slots
+        if self.epoch.fallback_slots is None or capacities[self.main_domain].any():
+            return self.epoch.operator_slots
+        return self.epoch.apply_moves(self.epoch.fallback_slots)
 
 
 def load_graphs(specification: Specification, base: State | None) -> dict[bytes, CompiledGraph]:

@@ -33,7 +33,6 @@ from ridethrough.solver.repair.standbys import remove_exposed_standbys
 PROCESS_MOVE_WEIGHT = 3.0
 TARGET_TIME_FACTOR = 4  # on the time limit, if a pipeline has a `target_coverage`
 SUFFICIENT_GAIN = 0.02  # a share of the expected loss; packing may cost a rebalance all of its gain beyond this
-MAX_POSTPONED_MOVES = planner.STEP_MOVE_LIMIT // 20
 MAX_STANDBYS_IN_REPAIR = 32  # loading and copying more would delay the replay, so an adjustment adds them
 WARM_STANDBY_PREFERENCE = 2.0  # a cold standby replaces a warm one only if it avoids this many times the loss
 
@@ -182,17 +181,6 @@ class Allocator:
         if self.problem.resources is not None and not self._preserves_gain(previous, solution, clusters):
             return None
         return replace(solution, clusters=clusters), slots
-
-    def postpone_moves(self, slots: IntArray, next_slots: IntArray) -> tuple[IntArray, IntArray] | None:
-        """Return `slots` without the moves of operators with replicas, and the learners that `next_slots` needs."""
-        is_held = self._is_pinned & (self._start_slots == self._slots)
-        if np.count_nonzero(is_held & (slots != self._slots)) > MAX_POSTPONED_MOVES:
-            return None
-        adapted = self.cancel_moves(np.where(is_held, self._slots, slots), [])
-        if adapted is None or (adapted != self._slots)[is_held].any():
-            return None
-        needs_learner = is_held & (next_slots != self._slots) & (next_slots != self.replicas.slots[STANDBY])
-        return adapted, np.where(needs_learner, next_slots, UNASSIGNED)
 
     def assign_slots(self, clusters: IntArray) -> IntArray:
         """Give each operator a worker of its cluster. One that fits no machine there may get another, or none."""

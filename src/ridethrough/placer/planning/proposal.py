@@ -59,7 +59,7 @@ class Proposal:
         # By the bytes of a placement: the slots of its primaries, and the result of `Allocator.assign_replicas`.
         self._primary_slots: dict[bytes, IntArray] = {}
         self._replica_slots: dict[bytes, tuple[IntArray, BoolArray]] = {}
-        self._next_clusters: IntArray | None = None  # of a rebalance's second step
+        self.next_slots: IndexArray | None = None  # of a preparation; see `Epoch`
 
     def repair_placement(self) -> IntArray:
         base, slots = self._base, None
@@ -90,30 +90,21 @@ class Proposal:
         return solution
 
     def rebalance_placement(self, stop: NDArray[np.uint8]) -> planner.Solution | None:
-        """Return the next step, or None if it is not worth its moves.
-
-        Steps are planned in pairs. The first records the second in `Epoch.planned_clusters`. If it moves few operators
-        with replicas, it starts their learners instead, so that the pair needs no preparation epoch.
-        """
+        """Return the placement after two steps of the solver, or None if the first is not worth its moves."""
         assert self._base is not None
-        epoch, allocator = self._base.epoch, self._allocator
-        if epoch.placement.cause_kind is CauseKind.REBALANCE and epoch.planned_clusters is not None:
-            clusters = self.adapt_placement(allocator.planned)
-            return None if clusters is None else self._create_solution(clusters)
-        if (first := allocator.rebalance_slots(self.previous_clusters, epoch.number, stop)) is None:
+        number, allocator, settings = self._base.epoch.number, self._allocator, self._settings
+        if (step := allocator.rebalance_slots(self.previous_clusters, number, stop)) is None:
             return None
-        solution, slots = first
+        solution, slots = step
         self._record_slots(slots)
-        if len(slots) <= planner.STEP_MOVE_LIMIT or not self._settings.repair or self._settings.solver != "auto":
+        if len(slots) <= planner.STEP_MOVE_LIMIT or not settings.repair or settings.solver != "auto":
             return solution
-        if (second := allocator.rebalance_slots(solution.clusters, epoch.number + 1, stop)) is None:
+        second = allocator.rebalance_slots(solution.clusters, number + 1, stop)
+        # The adaptation leaves room for the former primaries that become standbys, which saves an adjustment epoch.
+        if second is None or (clusters := self.adapt_placement(second[0].clusters)) is None:
             return solution
-        self._next_clusters = second[0].clusters
-        if not self._specification.operator_keys or (postponed := allocator.postpone_moves(slots, second[1])) is None:
-            return solution
-        clusters = self._record_slots(postponed[0])
-        self._replica_slots[clusters.tobytes()] = allocator.assign_replicas(*postponed)
-        return self._create_solution(clusters)
+        expected_loss = compute_expected_loss(allocator.problem, clusters)
+        return planner.Solution(clusters, expected_loss, None, solution.solve_seconds + second[0].solve_seconds)
 
     def adjust_placement(self, checks_standbys: bool) -> IntArray | None:
         """Return the placement for the measured demands, or None if neither they nor the replicas would change."""
@@ -170,7 +161,7 @@ class Proposal:
         solution = placement if isinstance(placement, planner.Solution) else None
         clusters = placement.clusters if isinstance(placement, planner.Solution) else placement
         fleet, specification, base = self._fleet, self._specification, predecessor or self._base
-        planned = self._next_clusters
+        planned = None
         if not self._settings.repair or (self._change.failed and not fleet.incarnations.any()):
             planned = self._allocator.planned if self._allocator.keeps_plan else clusters
         slots, is_warm = self._assign_replicas(clusters)
@@ -205,6 +196,7 @@ class Proposal:
             lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
             solve_seconds=solution.solve_seconds if solution else 0.0,
             fallback_slots=self._inherit_fallback(clusters),
+            next_slots=self.next_slots,
             **build_ownership_fields(base, specification, self._change, number, wall_time, {}),
         )
         draft = EpochRecord(epoch, b"", b"", self._allocator.graphs, specification.blobs)
@@ -235,9 +227,6 @@ class Proposal:
             return None
         slots = self._allocator.translate_slots(base.epoch.fallback_slots)  # `workers_per_cluster` may have changed
         return np.where(self._fleet.schedulable[slots], slots, UNASSIGNED).astype(np.int32)
-
-    def _create_solution(self, clusters: IntArray) -> planner.Solution:
-        return planner.Solution(clusters, compute_expected_loss(self._allocator.problem, clusters), None, 0.0)
 
     def _record_slots(self, slots: IntArray) -> IntArray:
         clusters = self._allocator.find_clusters(slots)

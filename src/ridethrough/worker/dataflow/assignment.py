@@ -108,11 +108,10 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int, rou
     return Assignment(*header, graph, schedule, decoder, operators, consumers_by_input)
 
 
-def list_fallback_addresses(record: EpochRecord, slot: int | None) -> set[str]:
-    """Return the workers to which the one in `slot` would send under the epoch's fallback."""
+def list_spare_addresses(record: EpochRecord, slot: int | None) -> set[str]:
+    """Return the workers to which the one in `slot` would send after the epoch's expected moves."""
     epoch, targets = record.epoch, set[int]()
-    if slot is not None and epoch.fallback_slots is not None:
-        all_slots = epoch.apply_fallback()
+    for all_slots in map(epoch.apply_moves, [] if slot is None else epoch.list_expected_moves()):
         for deployment in epoch.deployments:
             graph, slots = record.graphs[deployment.graph_digest], all_slots[deployment.operators]
             if len(operators := (slots == slot).nonzero()[0]):

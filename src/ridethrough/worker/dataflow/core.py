@@ -24,7 +24,7 @@ from ridethrough.transport.messages import (
     Subscribe,
 )
 from ridethrough.transport.node import Instant, Link, Network
-from ridethrough.worker.dataflow.assignment import check_capacity, list_fallback_addresses
+from ridethrough.worker.dataflow.assignment import check_capacity, list_spare_addresses
 from ridethrough.worker.dataflow.hosted import HostedDataflow
 from ridethrough.worker.dataflow.subscribers import SubscriberTable
 from ridethrough.worker.dataflow.tables.compiler import OutputDestination
@@ -47,7 +47,7 @@ class Dataflow:
         self._epoch = 0
         self._placement_digest = b""
         self._addresses: set[str] = set()
-        self._fallback_addresses: set[str] = set()
+        self._spare_addresses: set[str] = set()
         self._fence_requests: Backlog[tuple[int, LeafFenceRequest]] = Backlog()  # with each sender's incarnation
         self._operators = operators
         operators.routes.endpoint = self.endpoint
@@ -114,7 +114,7 @@ class Dataflow:
 
     def _activate_placement(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         self._placement_digest = record.placement_digest
-        self._fallback_addresses = list_fallback_addresses(record, slot)
+        self._spare_addresses = list_spare_addresses(record, slot)
         self.endpoint.set_epoch(record.epoch, now.monotonic)
         self.endpoint.set_graphs(record.graphs.values())
         if slot is None or not record.epoch.schedulable[slot]:
@@ -135,7 +135,7 @@ class Dataflow:
 
     def _update_destinations(self, now: Instant) -> None:
         self._addresses = self._list_addresses()
-        self.endpoint.set_destinations(self._addresses, self._fallback_addresses, now.monotonic)
+        self.endpoint.set_destinations(self._addresses, self._spare_addresses, now.monotonic)
 
     def _add_subscriber(self, subscriber: int, subscription: Subscribe, now: Instant) -> None:
         """Send the open windows to this subscriber only, so that a thousand reconnections cost a thousand frames."""
