@@ -144,3 +144,15 @@ target needs 0.24, and twice the saturation rate leaves only whole clients to ch
 
 A shed request is still received, copied three times, digested and parsed, and its refused positions are reported. Only a sender that omits its shed
 sources can avoid that. An assumed `f` that is too low made the model oscillate, and one that is too high did not, so the constants err upwards.
+
+On real processes, with four HTTP clients on an idle VM, in single runs. The best possible coverage is 0.90 at twice the saturation rate, and 0.72 at four times.
+
+| Input | Saturation, million/s | Rate | Coverage | Share of the best | Windows with a loss after its end |
+|---|---|---|---|---|---|
+| JSON | 3 | Twice | 0.51 | 57% | 2 |
+| JSON | 3 | Four times | 0.25 | 34% | Over 6, while the clients sent their queues |
+| Arrow | 12 | 1.3 to 1.5 times | 0.45 to 0.50 | | Not measured |
+| Arrow | 12 | Twice, for 4 s at the end of a ramp | 0.25 | 28% | Not measured |
+
+No result was wrong. Just past saturation the controller still loses too much: Arrow at 14 million readings/s covered 0.38, and only 2.7 million of them. Its cost rises as
+the reducer's tables grow, and a start at 8 million lost 0.84 coverage-seconds too.

@@ -17,3 +17,30 @@ straight into one buffer would need another HTTP server, and was not tried.
 
 With 100 ms windows and a 250 ms deadline, three members covered 76 of 76 windows at 2 million readings/s, with a median latency of 31 ms and 1.1 cores
 together. That was one run on four cores, with five workers. An earlier run on the same cores with 60 workers saturated them, and lost nearly everything.
+
+## On an idle VM
+
+Single runs with four clients, whose columns of names repeat. No result was wrong.
+
+| Load | CPU time per reading | A bare receiver's | Ratio |
+|---|---|---|---|
+| Arrow, 2 million readings/s | 105 ns | 38 ns | 2.7 |
+| Arrow, 8 million | 78 ns | 38 ns | 2.1 |
+| A million sources with one reading a second | 722 ns, with all 12 windows covered | | |
+
+With eight such runs at once on a slower VM, the ratios were 3.4 and 3.0, and the million sources had no coverage. Their first claims take about 12 s, in which windows are lost.
+
+## The main job through HAProxy
+
+`python -m benchmarks.main_job.ride_through domain --ingest haproxy` with seeds 731 and 732, and `python -m benchmarks.ingestion.gateway_domains`, on that VM with 1,200 workers.
+
+| Faults | LCS 0 | Recovery, s |
+|---|---|---|
+| A domain with its gateway crashes, pauses or is cut off, and returns | 5 of 6 | 0.53 to 0.81 |
+| At 50% utilization, one domain and a second 10 s later, for each of the three | 6 of 6 | 0.53 to 0.67 |
+
+The other fault was a crash, which lost 0.72 over 7 windows. That is the pattern of a shard without a surviving owner, but its logs were not kept. A run has 19 epochs, as before.
+The recovery includes up to two of HAProxy's timeouts of 0.2 s.
+
+On separate machines with round trips of 20 ms and 100 ms windows, the generator at first had no request confirmed. An answer takes three round trips, which exceeded its retry timeout, and
+it waited for each watermark's reply. Both are changed.
