@@ -15,8 +15,7 @@ inputs, but each pays for its own last hop, standby and decoding. Without its ow
 
 **A further kind** is one row of `model.analytics.ANALYTIC_KINDS`, its keys in `Analytic`, and one module under `operators/analytics`
 with the classes `Scan` and `Merge`. `SourceValues` gives a scan one array with NaN for the missing sources. A kind whose merge needs
-more than its final payload, such as a sketch, can tell a partition by the colon in its name. `difference` has two trees and needs no
-means, so it will need a second form of expansion. `rate_of_change` narrows `covered`, which the host cannot do yet.
+more than its final payload reads the parameter `has_merge`. [The other kinds](analytic-kinds.md) added a second form of expansion, and narrowed coverage.
 
 **The loader expands, and the expanded document is stored.** Expanding in `build_graph` would have kept the document as written. But
 about 20 places read `pipeline.operators`, and a later version's expansion must not disagree with a stored graph. Every load drops

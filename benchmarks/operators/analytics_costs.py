@@ -1,7 +1,7 @@
 """Measures what an analytic adds to a running cluster, and checks every result of it.
 
-Run it as `python -m benchmarks.operators.analytics_costs`. The same pipeline runs without the analytic and with it, on
-three power domains. With it, a sixth of the sources then falls silent, and finally the analytic's domain crashes.
+Run it as `python -m benchmarks.operators.analytics_costs`. The same pipeline runs alone and with each of `--kinds`, on
+three power domains. Each time, a sixth of the sources then falls silent, and finally the analytic's domain crashes.
 """
 
 import argparse
@@ -17,6 +17,7 @@ from benchmarks.operators.operator_overhead import measure_usage
 from ridethrough.model.inventory import Cluster, FailureDomain, Inventory
 from ridethrough.model.pipeline import Analytic, Operator, Output, Pipeline, Source
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
+from tests.analytics import PayloadChecker
 
 DOMAINS = ("power-0", "power-1", "power-2")
 LEAVES_PER_AREA, SETTLING_SECONDS = 4, 5
@@ -29,6 +30,23 @@ INVENTORY = Inventory(
 )
 
 
+def build_analytics(first_area, second_area, low, high):
+    """Return one analytic of each kind, which is also its name."""
+    keys = {
+        "top_k": {"k": 10},
+        "bottom_k": {"k": 10, "divide_by": "nominal"},
+        "count_outside": {"min": low, "max": high},
+        "quantiles": {"quantiles": (0.05, 0.5, 0.95)},
+        "rate_of_change": {"span_ms": 1000},
+        "difference": {"over": (first_area, second_area)},
+        "estimate": {},
+    }
+    return {kind: Analytic(kind, kind, **{"over": "root", "metric": "value"} | item) for kind, item in keys.items()}
+
+
+ANALYTICS = build_analytics("area-0", "area-1", 0.1, 5)
+
+
 def build_pipeline(options, analytics):
     names = [f"s{index}" for index in range(options.sources)]
     parts = np.array_split(names, options.areas * LEAVES_PER_AREA)
@@ -39,7 +57,7 @@ def build_pipeline(options, analytics):
         name="grid",
         window_ms=options.window_ms,
         deadline_ms=options.deadline_ms,
-        sources=tuple(map(Source, names)),
+        sources=tuple(Source(name, attributes={"nominal": 1 + index % 4}) for index, name in enumerate(names)),
         operators=(*leaves, *areas, Operator("root", "aggregate", 1, inputs=tuple(area.name for area in areas))),
         outputs=(Output("root"),),
         analytics=analytics,
@@ -47,8 +65,8 @@ def build_pipeline(options, analytics):
 
 
 class Run:
-    def __init__(self, cluster, client, options):
-        self.cluster, self.client, self.options = cluster, client, options
+    def __init__(self, cluster, client, options, pipeline):
+        self.cluster, self.client, self.options, self.pipeline = cluster, client, options, pipeline
         self.sources, self.results = np.arange(options.sources), {}
         generator = np.random.default_rng(0)
         self._mixes = generator.dirichlet([0.5] * 4, options.sources).T * generator.lognormal(0, 1, options.sources)
@@ -71,7 +89,8 @@ class Run:
     async def collect_results(self, output):
         async for result in self.client.subscribe("grid", output):
             latency_ms = time.time() * 1000 - result.window_start_ms - self.options.window_ms
-            has_every_sender = len(result.covered) >= len(self.sources)
+            sender_count = result.scope.sources.range_cardinality(int(self.sources[0]), self.options.sources)
+            has_every_sender = len(result.covered) >= sender_count
             self.results[result.window_start_ms // self.options.window_ms] = result, latency_ms, has_every_sender
 
     async def measure_phase(self, name, workers):
@@ -94,11 +113,21 @@ class Run:
         rows = [self.results[window] for window in range(first, first + count) if window in self.results]
         text = f"{sum(row[2] and row[1] <= self.options.deadline_ms for row in rows)} of {count} windows on time with "
         text += f"every sender, median {np.median([row[1] for row in rows]):.0f} ms"
-        estimates = np.array([self.check_estimate(row[0]) for row in rows if row[0].payload])
+        estimates = np.array([self.check_estimate(row[0]) for row in rows if row[0].output == "estimate"])
         if len(estimates):
             error, hit_rate = estimates.mean(axis=0)
             text += f"; {len(estimates)} estimates, mean error {error:.3%}, {hit_rate:.0%} of intervals hold"
         return text
+
+    def check_payloads(self, analytic):
+        """This takes up to 100 ms for each result, so it follows the run."""
+        names = [source.name for source in self.pipeline.sources]
+        checker = PayloadChecker(
+            self.pipeline, analytic, lambda window: dict(zip(names, self.compute_values(window).tolist(), strict=True))
+        )
+        for window, (result, *_) in self.results.items():
+            checker.check_payload(window, [names[index] for index in result.covered], result.payload)
+        print(f"{len(self.results)} payloads equal the independent computation", flush=True)
 
     def check_estimate(self, result):
         values, payload = self.compute_values(result.window_start_ms // self.options.window_ms), result.payload
@@ -116,8 +145,8 @@ async def start_run(options, analytics):
     ):
         process_ids = (await cluster.get_process_status()).process_ids
         workers = [psutil.Process(value) for name, value in process_ids.items() if name.startswith("worker:")]
-        await client.admin.deploy(build_pipeline(options, analytics))
-        run = Run(cluster, client, options)
+        await client.admin.deploy(pipeline := build_pipeline(options, analytics))
+        run = Run(cluster, client, options, pipeline)
         async with client.producer("grid") as producer, asyncio.TaskGroup() as group:
             output = analytics[0].name if analytics else "root"
             tasks = [group.create_task(item) for item in (run.send_readings(producer), run.collect_results(output))]
@@ -129,18 +158,26 @@ async def start_run(options, analytics):
 async def run_benchmark(options):
     async with start_run(options, ()) as (run, workers):
         await run.measure_phase("aggregates alone", workers)
-    async with start_run(options, (Analytic("load", "estimate", "root"),)) as (run, workers):
-        await run.measure_phase("with an estimate", workers)
+    for kind in options.kinds:
+        await measure_analytic(options, ANALYTICS[kind])
+
+
+async def measure_analytic(options, analytic):
+    async with start_run(options, (analytic,)) as (run, workers):
+        await run.measure_phase(f"with {analytic.kind}", workers)
         run.sources = run.sources[options.sources // 6 :]
         await run.measure_phase("a sixth silent", workers)
         start_time = time.time()
         await run.cluster.inject_fault("crash", run.results[max(run.results)][0].cluster.removeprefix("on-"))
         await asyncio.sleep(options.seconds + options.deadline_ms / 1000)
         print(f"after its domain's crash: {run.describe_results(start_time, options.seconds)}")
+    if analytic.kind != "estimate":
+        run.check_payloads(analytic)
 
 
 def parse_options(description):
     parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--kinds", nargs="+", choices=ANALYTICS, default=list(ANALYTICS))
     parser.add_argument("--sources", type=int, default=40_000)
     parser.add_argument("--areas", type=int, default=12, help="the inputs of the root")
     parser.add_argument("--window-ms", type=int, default=100)

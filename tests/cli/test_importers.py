@@ -71,6 +71,15 @@ def test_metrics_come_from_the_table_unless_they_are_given():
     )
 
 
+def test_an_attribute_column_can_divide_an_analytic():
+    Path("buses.csv").write_text("name,Nominal kV,Owner\nnorth,138,West Co\nsouth,13.8,\n")
+    result = run_command("build-pipeline buses.csv --cost-model costs.yaml --attribute nominal_kv --attribute owner")
+    assert "Attributes: nominal_kv, owner" in result.stderr
+    analytic = "analytics: [{name: low, kind: bottom_k, over: root, k: 1, divide_by: nominal_kv}]\n"
+    Path("buses.yaml").write_text(result.stdout + analytic)
+    assert load_pipeline("buses.yaml").operators[-1].parameters["divisors"] == [138, 13.8]
+
+
 def test_saved_cost_model_makes_builds_reproducible():
     run_command("measure-costs -o measured.yaml")
     command = "build-pipeline substations.csv --cost-model measured.yaml"

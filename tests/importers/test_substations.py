@@ -191,3 +191,50 @@ def test_similar_group_names_conflict_only_within_one_parent(read_text):
     assert read_text(content).labels_by_level["district"] == ["san-jose", "hill", "san-jose", "coast"]
     with pytest.raises(InvalidInputError, match='line 6: district "San José" differs from "san jose" only in'):
         read_text(content + "e,West,San José\n")
+
+
+@pytest.mark.parametrize("form", SPREADSHEET_FORMS)
+def test_attributes_are_equal_in_every_spreadsheet_form(read_text, form):
+    sources = read_text(SPREADSHEET_FORMS[form], attribute_columns=["value", "rate"]).sources
+    assert [source.attributes for source in sources] == [
+        {"value": 1234.5, "rate": 30},
+        {"value": 0.25, "rate": 0.5},
+        {"value": 3},
+    ]
+
+
+def test_an_attribute_is_a_number_only_if_no_digit_is_lost(read_text):
+    cells = {"138": 138, "-13,8": -13.8, "\N{MINUS SIGN}2": -2, "0": 0, "1.000,5": 1000.5}
+    cells |= {text: text for text in ("007", "12345678901234567", "1e999", "n/a", "138 kV", "=A1")}
+    rows = "".join(f"s{index};{cell}\n" for index, cell in enumerate(cells))
+    table = read_text(f"name;Größe (kV)\n{rows}empty;\n", attribute_columns=["Größe (kV)"])
+    assert [source.attributes for source in table.sources] == [*({"grosse_kv": item} for item in cells.values()), None]
+    assert not table.ignored_headers
+
+
+def test_an_attribute_does_not_change_the_decimal_mark_of_the_values(read_text):
+    [source] = read_text('name,value,feeders\na,1.500,"1,2"\n', attribute_columns=["feeders"]).sources
+    assert source.value == 1.5
+
+
+def test_an_attribute_can_be_a_level_or_have_another_header(read_text):
+    options = {"attribute_columns": ["district", "Nominal"], "column_overrides": {"nominal": "U (kV)"}}
+    table = read_text("name,district,U (kV)\na,Old Town,20\n", **options)
+    assert (
+        table.sources[0].attributes == {"district": "Old Town", "Nominal": 20} and "district" in table.labels_by_level
+    )
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [
+        (["volts"], 'line 1: no column is named "volts"; the columns are "name", "kv"'),
+        (["kv"], 'line 2: kv "1.234" may have a decimal mark or a thousands separator'),
+        (["%"], '--attribute: "%" needs a letter or digit'),
+        (["é", "e"], "--attribute: name at most 64 columns, distinct without accents"),
+    ],
+)
+def test_an_unusable_attribute_column_is_refused(read_text, columns, message):
+    with pytest.raises(InvalidInputError) as error:
+        read_text("name;kv\na;1.234\n", attribute_columns=columns)
+    assert message in str(error.value)

@@ -70,8 +70,42 @@ def test_a_large_tree_is_partitioned_and_merged(monkeypatch, source_count, expec
     assert not compile_graph(build_graph(parse_document(make_document()))).needs_source_means[9:].any()
 
 
-def test_an_expanded_pipeline_loads_again_and_follows_its_entries(tmp_path):
-    pipeline = parse_document(make_document(divide_by="nominal_kv"))
+def test_a_long_span_shrinks_the_partitions_and_raises_the_memory_demand(monkeypatch):
+    monkeypatch.setattr(analytics, "MAX_HISTORY_VALUES", 4 * 3600)
+    monkeypatch.setattr(analytics, "HISTORY_VALUE_BYTES", 2**20)
+    [short] = list_generated(make_document({"memory_mib": 1}, kind="rate_of_change", span_ms=1000))
+    *scans, _ = list_generated(make_document({"memory_mib": 1}, kind="rate_of_change", span_ms=3_600_000))
+    assert len(scans) == 3 and scans[0].demand["memory_mib"] - short.demand["memory_mib"] == 4 * 3600 - 12
+
+
+@pytest.mark.parametrize(
+    ("window_ms", "deadline_ms", "min_span_ms"), [(100, 250, 300), (100, 1000, 900), (500, 3000, 3000)]
+)
+def test_a_span_must_reach_a_window_that_is_in_the_state(window_ms, deadline_ms, min_span_ms):
+    timing = {"window_ms": window_ms, "deadline_ms": deadline_ms}
+    assert list_generated(make_document(kind="rate_of_change", span_ms=min_span_ms) | timing)
+    with pytest.raises(InvalidInputError, match=f"span_ms: .* not final yet; use at least {min_span_ms},"):
+        parse_document(make_document(kind="rate_of_change", span_ms=min_span_ms - window_ms) | timing)
+
+
+def test_a_difference_needs_no_source_means_and_can_have_an_alarm():
+    document = make_document(kind="difference", over=["root", "zone-0"])
+    [merge] = list_generated(document)
+    assert (merge.name, merge.inputs) == ("load", ("root", "zone-0"))
+    document["alarms"] = [{"name": "high", "output": "load", "metric": "power", "statistic": "max", "above": 1}]
+    assert not compile_graph(build_graph(parse_document(document))).needs_source_means.any()
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"divide_by": "nominal_kv"},
+        {"kind": "quantiles", "quantiles": [0, 0.5]},
+        {"kind": "difference", "over": ["zone-1", "zone-0"]},
+    ],
+)
+def test_an_expanded_pipeline_loads_again_and_follows_its_entries(tmp_path, changes):
+    pipeline = parse_document(make_document(**changes))
     validate_pipeline(pipeline)
     for name in ("pipeline.yaml", "pipeline.json"):
         write_document(pipeline, tmp_path / name)
@@ -120,7 +154,7 @@ def test_units_of_unknown_size_give_the_largest_declared_demand():
     ("changes", "message"),
     [
         ({"kind": "estimat"}, 'kind: unknown kind "estimat"; did you mean "estimate"?'),
-        ({"kind": "aggregate"}, 'kind: unknown kind "aggregate"; use one of "estimate"'),
+        ({"kind": "aggregate"}, 'kind: unknown kind "aggregate"; use one of "top_k", "bottom_k"'),
         ({"metric": "powr"}, 'metric: unknown metric "powr"; did you mean "power"?'),
         ({"metric": None}, 'missing key "metric"; set it to one of power, angle'),
         ({"metric": "angle"}, 'metric: "angle" is an angle'),
@@ -130,6 +164,22 @@ def test_units_of_unknown_size_give_the_largest_declared_demand():
         ({"wieght": 1}, 'unknown key "wieght"; did you mean "weight"?'),
         ({"weight": -1}, "weight: expected a number >= 0"),
         ({"name": "root"}, "an operator has the same name"),
+        ({"kind": "topk"}, 'kind: unknown kind "topk"; did you mean "top_k"?'),
+        ({"kind": "top_k"}, 'missing key "k"; the kind "top_k" requires it'),
+        ({"kind": "top_k", "k": 0}, "k: expected an integer >= 1"),
+        ({"kind": "top_k", "k": 1001}, "k: expected an integer >= 1 and <= 1,000"),
+        ({"k": 3}, 'k: the kind "estimate" has no such key; remove it, or use one of "top_k", "bottom_k"'),
+        ({"over": ["root", "leaf-0"]}, 'over: the kind "estimate" reads one operator'),
+        ({"kind": "count_outside"}, 'missing key "min" or "max"'),
+        ({"kind": "count_outside", "min": 2, "max": 1}, "min 2 exceeds max 1; swap them"),
+        ({"kind": "quantiles", "quantiles": []}, "quantiles: "),
+        ({"kind": "quantiles", "quantiles": [0.5, 95]}, "quantiles[1]: expected a number >= 0 and <= 1, got 95"),
+        ({"kind": "difference"}, 'over: the kind "difference" compares two different operators'),
+        ({"kind": "difference", "over": ["root", "root"]}, 'over: the kind "difference" compares two different'),
+        ({"kind": "difference", "over": ["root", "zone0"]}, 'over: unknown operator "zone0"; did you mean "zone-0"?'),
+        ({"kind": "difference", "over": ["root", "zone-0"], "divide_by": "nominal_kv"}, "divide_by: the kind"),
+        ({"kind": "rate_of_change", "span_ms": 2500}, "span_ms: 2500 is not a multiple of window_ms 1000; use 2000 or"),
+        ({"kind": "rate_of_change", "span_ms": 3_601_000}, "span_ms: the limit is 3,600 windows; use at most 3600000"),
     ],
 )
 def test_an_invalid_entry_is_refused_with_its_location(changes, message):

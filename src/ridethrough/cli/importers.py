@@ -67,6 +67,10 @@ def build_pipeline_file(
         list[str] | None,
         typer.Option("--metric", help="Metric name; repeatable. Default: those of the metrics column, or value."),
     ] = None,
+    attribute_columns: Annotated[
+        list[str] | None,
+        typer.Option("--attribute", metavar="COLUMN", help="Keep a column as the sources' attribute; repeatable."),
+    ] = None,
     output_level: Annotated[str | None, typer.Option(help="Also publish each aggregate of this level.")] = None,
     anomaly_level: Annotated[str | None, typer.Option(help="Add a classifier over this level's aggregates.")] = None,
     max_leaf_sources: Annotated[int, typer.Option(help="Most substations in one leaf.")] = 16,
@@ -88,7 +92,8 @@ def build_pipeline_file(
 
     check_output_path(output_path, substations_path)
     level_names = None if levels is None else [level for level in levels.split(",") if level.strip()]
-    table = read_substations(substations_path, level_names, parse_column_overrides(columns), decimal_mark)
+    overrides = parse_column_overrides(columns)
+    table = read_substations(substations_path, level_names, overrides, decimal_mark, attribute_columns or ())
     options = BuildOptions(
         name=name,
         window_ms=window_ms,
@@ -268,6 +273,8 @@ def _report_import(table: "SubstationTable", pipeline: "Pipeline") -> None:
         f'Built "{pipeline.name}": {_summarize_pipeline(pipeline)}',
         f"Levels: {' > '.join(table.labels_by_level) or 'none'}",
     ]
+    if attribute_names := dict.fromkeys(name for source in table.sources for name in source.attributes or ()):
+        lines.append(f"Attributes: {', '.join(attribute_names)}")
     if table.ignored_headers:
         lines.append(f"Ignored columns (see --levels, --column): {', '.join(map(quote_value, table.ignored_headers))}")
     if table.renamed_sources:

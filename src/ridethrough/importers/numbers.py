@@ -9,7 +9,9 @@ from collections.abc import Sequence
 
 from ridethrough.importers.conventions import DecimalMark
 from ridethrough.importers.table import Table
+from ridethrough.model.fields import MAX_MAGNITUDE
 
+_IDENTIFIER_REGEX = re.compile(r"0\d+|\d{16,}")  # as a number, it would lose digits
 _NEUTRAL_SEPARATORS = " '\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}\N{RIGHT SINGLE QUOTATION MARK}"
 
 
@@ -39,6 +41,18 @@ def parse_numbers(table: Table, role: str, decimal_mark: DecimalMark, maximum: f
         if not 0 <= number <= maximum:
             table.reject_cell(role, cells.index(cell), f"is out of range; use a number from 0 to {maximum:g}")
     return list(map(numbers.get, cells))
+
+
+def parse_attributes(table: Table, role: str, decimal_mark: DecimalMark) -> list[int | float | str | None]:
+    """Return each cell of the column `role` as a number, or else as text, with None for an empty cell."""
+    values: dict[str, int | float | str] = {}
+    for cell in filter(None, dict.fromkeys(table.columns[role])):
+        number = _FORMATS[decimal_mark].parse_cell(cell.replace("\N{MINUS SIGN}", "-"))
+        if number is None or _IDENTIFIER_REGEX.fullmatch(cell) or not abs(number) <= MAX_MAGNITUDE:
+            values[cell] = cell
+        else:
+            values[cell] = int(number) if number.is_integer() and abs(number) < 2**53 else number
+    return list(map(values.get, table.columns[role]))
 
 
 def infer_decimal_mark(table: Table, roles: Sequence[str]) -> DecimalMark:

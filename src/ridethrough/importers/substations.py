@@ -10,15 +10,16 @@ from itertools import pairwise
 from pathlib import Path
 
 from anyascii import anyascii
+from msgspec.structs import replace
 
 from ridethrough.importers.conventions import DecimalMark
-from ridethrough.importers.numbers import infer_decimal_mark, parse_numbers
+from ridethrough.importers.numbers import infer_decimal_mark, parse_attributes, parse_numbers
 from ridethrough.importers.summary_rows import reject_placeholders, reject_summary_rows, reject_summed_values
 from ridethrough.importers.table import Table, normalize_header, read_table
 from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.fields import MAX_MAGNITUDE, MAX_NAME_LENGTH, NAME_PATTERN
-from ridethrough.model.pipeline import MAX_RATE, Source
+from ridethrough.model.pipeline import MAX_ATTRIBUTE_COUNT, MAX_RATE, Source
 
 DEFAULT_LEVELS = ("interconnection", "region", "area", "zone", "district")
 MAX_LEVEL_COUNT = 16
@@ -45,6 +46,7 @@ def read_substations(
     levels: Sequence[str] | None = None,
     column_overrides: Mapping[str, str] | None = None,
     decimal_mark: DecimalMark | None = None,
+    attribute_columns: Sequence[str] = (),
 ) -> SubstationTable:
     """Read `path`. `levels` names the hierarchy's columns, widest first; by default, those of `DEFAULT_LEVELS`."""
     level_roles = DEFAULT_LEVELS if levels is None else tuple(map(normalize_header, levels))
@@ -52,9 +54,11 @@ def read_substations(
         raise InvalidInputError(
             f"--levels: name at most {MAX_LEVEL_COUNT} distinct columns other than {', '.join(_HEADERS)}"
         )
-    headers = {**_HEADERS, **{role: (role,) for role in level_roles}}
+    attribute_names = _name_attributes(attribute_columns)
+    headers = {**_HEADERS, **{role: (role,) for role in (*level_roles, *attribute_names) if role not in _HEADERS}}
+    required = ["name", *(level_roles if levels else ()), *attribute_names]
     with prefix_errors(path):
-        table = read_table(path, headers, ["name", *(level_roles if levels else ())], column_overrides or {})
+        table = read_table(path, headers, required, column_overrides or {})
         if not table.line_numbers:
             raise InvalidInputError("the table has no rows below its header; add one row for each substation")
         found_levels = [role for role in level_roles if role in table.columns]
@@ -69,7 +73,7 @@ def read_substations(
         sources = _read_sources(table, names, decimal_mark or infer_decimal_mark(table, ("value", "rate")))
         reject_summed_values(table, list(labels_by_level.values()), [source.value for source in sources])
         return SubstationTable(
-            sources=sources,
+            sources=_add_attributes(table, sources, attribute_names, decimal_mark) if attribute_names else sources,
             labels_by_level=labels_by_level,
             cells_by_level={role: table.columns[role] for role in labels_by_level},
             ignored_headers=table.ignored_headers,
@@ -169,6 +173,32 @@ def _read_sources(table: Table, names: list[str], decimal_mark: DecimalMark) -> 
         rates = parse_numbers(table, "rate", decimal_mark, MAX_RATE)
     metrics = _read_metrics(table) if "metrics" in table.columns else [None] * len(names)
     return list(map(Source, names, values, rates, metrics))
+
+
+def _name_attributes(columns: Sequence[str]) -> dict[str, str]:
+    """Return the attribute's name for the role of each of `columns`."""
+    names = {}
+    for column in columns:
+        role = normalize_header(column)
+        names[role] = convert_to_name(column if _NAME_REGEX.fullmatch(column) else role)
+        if not 0 < len(names[role]) <= MAX_NAME_LENGTH:
+            cause = f"needs a letter or digit and at most {MAX_NAME_LENGTH} characters"
+            raise InvalidInputError(f"--attribute: {quote_value(column)} {cause}")
+    if len(names) > MAX_ATTRIBUTE_COUNT or len(set(names.values())) < len(names):
+        raise InvalidInputError(f"--attribute: name at most {MAX_ATTRIBUTE_COUNT} columns, distinct without accents")
+    return names
+
+
+def _add_attributes(
+    table: Table, sources: list[Source], names: dict[str, str], decimal_mark: DecimalMark | None
+) -> list[Source]:
+    """An attribute may be free text, so its cells never decide the decimal mark of another column."""
+    marks = {role: decimal_mark or infer_decimal_mark(table, ("value", "rate", role)) for role in names}
+    rows = zip(*(parse_attributes(table, role, mark) for role, mark in marks.items()), strict=True)
+    attributes = (
+        {name: cell for name, cell in zip(names.values(), row, strict=True) if cell is not None} for row in rows
+    )
+    return [replace(source, attributes=item or None) for source, item in zip(sources, attributes, strict=True)]
 
 
 def _read_metrics(table: Table) -> list[tuple[str, ...] | None]:

@@ -1,7 +1,8 @@
 """Expands a pipeline's `analytics` into operators and outputs. See journal/analytics-expansion.md.
 
 The tree below `over` is cut into *partitions*. Each has one *scan* operator, which receives its sources' means through
-the aggregates that exist anyway. A single scan is the output; several feed one *merge* operator.
+the aggregates that exist anyway. A single scan is the output; several feed one *merge* operator. A kind that
+compares operators needs no source means, so it has only a merge.
 """
 
 import math
@@ -11,7 +12,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from ridethrough.model.arrays import find_run_starts
+from ridethrough.model.arrays import IntArray, expand_ranges, find_run_starts
 from ridethrough.model.pipeline import (
     AGGREGATE_KIND,
     ANALYTIC_KIND_PREFIX,
@@ -24,10 +25,13 @@ from ridethrough.model.pipeline import (
 from ridethrough.model.resources import CPU, MEMORY, SCALE, UNITS, Resources, expand_resources
 
 MAX_PARTITION_VALUES = 2**17  # of sources times (metrics + 1): 1 MiB of source means per window
+MAX_HISTORY_VALUES = 2**23  # of a partition's sources times the windows of `span_ms`: 64 MiB of state
 # Up to this fan-in, a scan reads the inputs of `over`. That saves a hop, and it outlives the worker of `over`.
 MAX_BYPASSED_FAN_IN = 32
 # Of any analytic's operator, as `benchmarks.operators.analytics_costs` measures them.
 HOSTING_US, INPUT_US, VALUE_US, PROCESS_MIB = 1800.0, 80.0, 0.02, 32.0
+RANKED_SOURCE_US = 3.0  # for each of the `k` sources in a payload
+HISTORY_VALUE_BYTES = 32  # in the operator's process, in its worker's snapshot, and twice while it takes the next
 
 
 class AnalyticKind(NamedTuple):
@@ -36,10 +40,31 @@ class AnalyticKind(NamedTuple):
     fixed_us: float
     source_us: float
     source_bytes: int
-    accepts_angles: bool = False
+    required_keys: tuple[str, ...] = ()  # of `Analytic`, beyond those of every kind
+    optional_keys: tuple[str, ...] = ("divide_by",)
+    accepts_angles: bool = True
+    compares_operators: bool = False  # `over` names two, and it reads only their statistics
+    narrows_coverage: bool = False  # so its scan also tracks the sources without the metric
+
+    @property
+    def keys(self) -> tuple[str, ...]:
+        return self.required_keys + self.optional_keys
 
 
-ANALYTIC_KINDS = {"estimate": AnalyticKind(fixed_us=2500, source_us=0.1, source_bytes=600)}
+ANALYTIC_KINDS = {
+    "top_k": AnalyticKind(200, 0.02, 100, ("k",)),
+    "bottom_k": AnalyticKind(200, 0.02, 100, ("k",)),
+    "count_outside": AnalyticKind(200, 0.02, 100, optional_keys=("divide_by", "min", "max")),
+    "quantiles": AnalyticKind(200, 0.02, 100, ("quantiles",)),
+    "rate_of_change": AnalyticKind(600, 0.05, 100, ("span_ms",), narrows_coverage=True),
+    "difference": AnalyticKind(0, 0, 0, optional_keys=(), compares_operators=True),
+    "estimate": AnalyticKind(2500, 0.1, 600, accepts_angles=False),
+}
+KIND_SPECIFIC_KEYS = tuple(dict.fromkeys(key for kind in ANALYTIC_KINDS.values() for key in kind.keys))
+
+
+def count_span_windows(pipeline: Pipeline, analytic: Analytic) -> int:
+    return (analytic.span_ms or 0) // pipeline.window_ms
 
 
 def remove_generated(pipeline: Pipeline) -> Pipeline:
@@ -115,25 +140,41 @@ def get_metric(pipeline: Pipeline, analytic: Analytic) -> str:
 
 
 def _expand_analytic(tree: OperatorTree, analytic: Analytic) -> Iterator[Operator]:
-    pipeline, kind, allowed = tree.pipeline, ANALYTIC_KIND_PREFIX + analytic.kind, tree.operators[analytic.over].allowed
-    shared: dict[str, Any] = {"metric": get_metric(pipeline, analytic)}
-    if analytic.divide_by is not None:
-        shared["divide_by"] = analytic.divide_by
-    width = len(pipeline.metrics) + 1
-    partitions = tree.split_tree(analytic.over, MAX_PARTITION_VALUES // width)
-    # No declared name has a colon.
-    names = [f"{analytic.name}:{index + 1}" for index in range(len(partitions))] if partitions[1:] else [analytic.name]
-    for name, inputs in zip(names, partitions, strict=True):
+    kind, inputs = ANALYTIC_KINDS[analytic.kind], analytic.roots
+    parameters: dict[str, Any] = {"metric": get_metric(tree.pipeline, analytic)}
+    for key in kind.keys:
+        if (value := getattr(analytic, key)) is not None:
+            parameters[key] = list(value) if isinstance(value, tuple) else value
+    allowed, merge_kind = tree.operators[inputs[0]].allowed, ANALYTIC_KIND_PREFIX + analytic.kind + MERGE_KIND_SUFFIX
+    if kind.compares_operators:
+        shared_sources = set(tree.list_sources(inputs[0])).intersection(tree.list_sources(inputs[1]))
+        parameters |= {"over": list(inputs), "shared_runs": encode_runs(sorted(shared_sources))}
+    else:
+        scans = list(_build_scans(tree, analytic, parameters))
+        inputs = tuple(scan.name for scan in scans)
+        yield from scans
+    if len(inputs) > 1:
+        demand = _compute_demand(tree, analytic, len(inputs), len(inputs), 0)
+        yield Operator(analytic.name, merge_kind, demand, inputs=inputs, allowed=allowed, parameters=parameters)
+
+
+def _build_scans(tree: OperatorTree, analytic: Analytic, shared: dict[str, Any]) -> Iterator[Operator]:
+    pipeline, [root], kind = tree.pipeline, analytic.roots, ANALYTIC_KIND_PREFIX + analytic.kind
+    width, allowed = len(pipeline.metrics) + 1, tree.operators[root].allowed
+    max_history_count = MAX_HISTORY_VALUES // (count_span_windows(pipeline, analytic) or 1)
+    partitions = tree.split_tree(root, min(MAX_PARTITION_VALUES // width, max_history_count))
+    for number, inputs in enumerate(partitions, 1):
         upstream = tree.list_sources(*inputs)
-        sources = tree.select_sources(upstream, shared["metric"])
-        parameters = shared | {"source_runs": encode_runs(sources)}
+        measured = tree.select_sources(upstream, shared["metric"])
+        sources = upstream if ANALYTIC_KINDS[analytic.kind].narrows_coverage else measured
+        name, parameters = analytic.name, shared | {"source_runs": encode_runs(sources)}
+        if len(partitions) > 1:
+            name, parameters["has_merge"] = f"{name}:{number}", True  # no declared name has a colon
         if analytic.divide_by is not None:
-            parameters["divisors"] = [(pipeline.sources[item].attributes or {})[analytic.divide_by] for item in sources]
+            divisors = {index: (pipeline.sources[index].attributes or {})[analytic.divide_by] for index in measured}
+            parameters["divisors"] = [divisors.get(index, 1) for index in sources]
         demand = _compute_demand(tree, analytic, len(inputs), len(sources), len(upstream) * width)
         yield Operator(name, kind, demand, inputs=tuple(inputs), allowed=allowed, parameters=parameters)
-    if len(names) > 1:
-        demand, kind = _compute_demand(tree, analytic, len(names), len(names), 0), kind + MERGE_KIND_SUFFIX
-        yield Operator(analytic.name, kind, demand, inputs=tuple(names), allowed=allowed, parameters=shared)
 
 
 def encode_runs(sources: list[int]) -> list[int]:
@@ -144,6 +185,11 @@ def encode_runs(sources: list[int]) -> list[int]:
     return runs
 
 
+def decode_runs(runs: list[int]) -> IntArray:
+    starts, lengths = np.array(runs, np.int64).reshape(-1, 2).T
+    return expand_ranges(starts, lengths)
+
+
 def _compute_demand(
     tree: OperatorTree, analytic: Analytic, input_count: int, source_count: int, value_count: int
 ) -> Resources:
@@ -151,8 +197,9 @@ def _compute_demand(
         return analytic.demand
     kind = ANALYTIC_KINDS[analytic.kind]
     cost_us = HOSTING_US + INPUT_US * input_count + VALUE_US * value_count + kind.fixed_us
-    memory_mib = PROCESS_MIB + kind.source_bytes * source_count / 2**20
-    return convert_cost(tree, cost_us + kind.source_us * source_count, memory_mib)
+    cost_us += kind.source_us * source_count + RANKED_SOURCE_US * (analytic.k or 0)
+    source_bytes = kind.source_bytes + HISTORY_VALUE_BYTES * count_span_windows(tree.pipeline, analytic)
+    return convert_cost(tree, cost_us, PROCESS_MIB + source_bytes * source_count / 2**20)
 
 
 def convert_cost(tree: OperatorTree, cost_us: float, memory_mib: float) -> Resources:

@@ -21,6 +21,9 @@ MAX_OPERATOR_COUNT = 1_000_000
 MAX_METRIC_COUNT = 64
 MAX_ATTRIBUTE_COUNT = 64  # of one source
 MAX_ANALYTIC_COUNT = 1000
+MAX_RANKING_LENGTH = 1000
+MAX_QUANTILE_COUNT = 1001
+MAX_SPAN_WINDOWS = 3600
 MAX_ALARM_COUNT = 1000
 MAX_DIVISOR = 1e15
 MAX_RATE = 1e9
@@ -85,11 +88,21 @@ class Analytic(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 
     name: Name
     kind: str
-    over: str
+    over: str | tuple[str, ...]  # two operators for a `difference`
     metric: str | None = None  # None if the pipeline has only one
     divide_by: str | None = None  # an attribute of the sources
     weight: NonNegativeFloat = 1.0
     demand: Resources | None = None  # of each of its operators; None for the measured one
+    # `model.analytics.ANALYTIC_KINDS` says which kind takes which of these.
+    k: Annotated[int, Meta(ge=1, le=MAX_RANKING_LENGTH)] | None = None
+    min: Limit | None = None
+    max: Limit | None = None
+    quantiles: Annotated[tuple[Probability, ...], Meta(min_length=1, max_length=MAX_QUANTILE_COUNT)] | None = None
+    span_ms: Milliseconds | None = None
+
+    @property
+    def roots(self) -> tuple[str, ...]:
+        return (self.over,) if isinstance(self.over, str) else self.over
 
 
 class Alarm(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):

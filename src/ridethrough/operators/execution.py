@@ -12,12 +12,13 @@ import msgspec
 
 from ridethrough.model.compiled_graph import CompiledGraph, OperatorSpec
 from ridethrough.model.data.operator_state import OperatorOutput
+from ridethrough.model.data.summary import Annotation
 from ridethrough.model.encoding import compute_digest, decode_blob
 from ridethrough.model.pipeline import ANALYTIC_KIND_PREFIX, ANOMALY_KIND, OPERATOR_ENTRY_POINT_GROUP
 from ridethrough.operators.analytics.loading import load_analytic
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.inputs import decode_window
-from ridethrough.operators.interface import Classification, OperatorContext
+from ridethrough.operators.interface import Classification, NarrowedOutput, OperatorContext
 
 MAX_PAYLOAD_BYTES = 1 << 20
 MAX_PAYLOAD_DEPTH = 200  # far below the recursion limit, so that every process can encode and decode a payload
@@ -154,13 +155,16 @@ def _check_depth(payload: Any) -> None:
     raise ValueError(f"the payload's nesting exceeds the limit of {MAX_PAYLOAD_DEPTH} levels")
 
 
-def _convert_output(value: Any) -> OperatorOutput:
+def _convert_output(value: Any, source_count: int) -> OperatorOutput:
     result = value if isinstance(value, Classification) else Classification([], payload=value)
     encoded = msgspec.json.encode(result.payload, enc_hook=lambda array: array.tolist())
     if len(encoded) > MAX_PAYLOAD_BYTES:
         raise ValueError(f"the payload has {len(encoded)} bytes; the limit is {MAX_PAYLOAD_BYTES}")
+    exclusions = None
+    if isinstance(result, NarrowedOutput) and (excluded := result.excluded):
+        exclusions = excluded.serialize(), excluded.shift(Annotation.INCOMPLETE * source_count).serialize()
     # The round trip rejects here what the wire format or the JSON form of a result could not represent later.
-    fields = (msgspec.json.decode(encoded), result.anomalies, bool(result.warming_up))
+    fields = (msgspec.json.decode(encoded), result.anomalies, bool(result.warming_up), exclusions)
     if encoded.count(b"[") + encoded.count(b"{") > MAX_PAYLOAD_DEPTH:
         _check_depth(fields[0])
     return msgspec.msgpack.decode(msgspec.msgpack.encode(fields, enc_hook=float), type=OperatorOutput)
@@ -179,7 +183,9 @@ class Executor:
         self.is_stateful = not missing
 
     def evaluate_window(self, data: memoryview) -> OperatorOutput:
-        return _convert_output(self._evaluate_window(decode_window(data, self._context)))
+        return _convert_output(
+            self._evaluate_window(decode_window(data, self._context)), len(self._context.source_names)
+        )
 
     def commit_window(self, data: memoryview) -> None:
         self.operator.commit_window(decode_window(data, self._context))

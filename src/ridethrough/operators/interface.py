@@ -46,6 +46,13 @@ class Classification:
 
 
 @dataclass(frozen=True)
+class NarrowedOutput(Classification):
+    """An analytic's output that does not cover the sources `excluded`. If there are any, it has no statistics."""
+
+    excluded: FrozenBitMap = field(default_factory=FrozenBitMap)
+
+
+@dataclass(frozen=True)
 class InputResult:
     covered: FrozenBitMap
     metrics: dict[str, Statistics]

@@ -21,6 +21,8 @@ class OperatorOutput(msgspec.Struct, frozen=True, array_like=True):
     payload: Any = None
     anomalies: tuple[Anomaly, ...] = ()
     warming_up: bool = False
+    # Serialized bitmaps, if the output covers less than its input: the sources that it lacks, and their annotations.
+    exclusions: tuple[bytes, bytes] | None = None
 
 
 class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -14,8 +14,8 @@ def check_alarms(pipeline: Pipeline) -> None:
     if not pipeline.alarms:
         return
     tree, checked = OperatorTree(pipeline), set()
-    roots = {output.operator: output.operator for output in pipeline.outputs}
-    roots |= {analytic.name: analytic.over for analytic in pipeline.analytics or ()}
+    roots: dict[str, tuple[str, ...]] = {output.operator: (output.operator,) for output in pipeline.outputs}
+    roots |= {analytic.name: analytic.roots for analytic in pipeline.analytics or ()}
     for index, alarm in enumerate(pipeline.alarms):
         with prefix_errors(format_entry("alarms", index, alarm.name)):
             if alarm.output in tree.operators and alarm.output not in roots:

@@ -9,12 +9,12 @@
 import math
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 from pyroaring import FrozenBitMap
 
 from ridethrough.model.alarms import decode_parameters
-from ridethrough.model.arrays import FloatArray, expand_ranges
+from ridethrough.model.analytics import decode_runs
+from ridethrough.model.arrays import FloatArray
 from ridethrough.model.data.alarms import AlarmChange, AlarmReport, AlarmState
 from ridethrough.model.data.result import compute_coverage, convert_bitmap, convert_sources
 from ridethrough.model.pipeline import Alarm
@@ -63,8 +63,7 @@ class _State(msgspec.Struct, array_like=True):
 
 class _Scope:
     def __init__(self, source_runs: list[int], source_values: FloatArray) -> None:
-        starts, lengths = np.array(source_runs, np.int64).reshape(-1, 2).T
-        self._sources = FrozenBitMap(convert_sources(expand_ranges(starts, lengths).astype(np.int32)))
+        self._sources = FrozenBitMap(convert_sources(decode_runs(source_runs)))
         self._values = source_values
         self._total_value = float(source_values[convert_bitmap(self._sources)].sum())
 

@@ -2,28 +2,38 @@
 
 import numpy as np
 
-from ridethrough.model.arrays import FloatArray, IntArray, expand_ranges
+from ridethrough.model.analytics import decode_runs
+from ridethrough.model.arrays import FloatArray
 from ridethrough.operators.interface import OperatorContext, OperatorWindow
 
 
 class SourceValues:
-    """The sources of one partition that have the analytic's metric, in ascending order of their indices."""
+    """The sources of one partition that the analytic reads, in ascending order of their indices."""
 
     def __init__(self, context: OperatorContext) -> None:
-        starts, lengths = np.array(context.parameters["source_runs"], np.int64).reshape(-1, 2).T
-        self.sources: IntArray = expand_ranges(starts, lengths)
+        self.sources = decode_runs(context.parameters["source_runs"])
         self.names = [context.source_names[index] for index in self.sources.tolist()]
         self._metric = context.metrics.index(context.parameters["metric"])
-        self._divisors = np.array(context.parameters.get("divisors", 1.0), np.float64)
+        self.divisors = np.array(context.parameters.get("divisors", 1.0), np.float64)
         # By source index. The last position receives the sources without the metric.
         self._positions = np.full(len(context.source_names), len(self.sources), np.int32)
         self._positions[self.sources] = np.arange(len(self.sources))
 
     def read_window(self, window: OperatorWindow) -> FloatArray:
         """Return the value of each of `sources`, or NaN if the window does not cover it."""
-        values = np.full(len(self.sources) + 1, np.nan)
+        values = self.read_means(window)
+        values /= self.divisors
+        return values
+
+    def read_means(self, window: OperatorWindow, uncovered_value: float = np.nan) -> FloatArray:
+        """Return the mean of each of `sources`. It is NaN for a covered source without a reading of the metric."""
+        values = np.full(len(self.sources) + 1, uncovered_value)
         for result in window.inputs.values():
             if (means := result.source_means) is not None:
                 values[self._positions.take(means.sources)] = means.means[:, self._metric]
-        values[:-1] /= self._divisors
         return values[:-1]
+
+
+def wrap_angles(angles: FloatArray) -> FloatArray:
+    """Return the equivalent angles within ±π. One that is within that range keeps all of its digits."""
+    return angles - 2 * np.pi * np.rint(angles / (2 * np.pi))

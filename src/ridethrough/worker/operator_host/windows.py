@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from ridethrough.model.data.operator_state import OperatorOutput, Position
 from ridethrough.model.data.summary import Provenance, Summary, merge_provenances
@@ -44,6 +45,14 @@ class Submission:
                 is_provisional, (), position.start_window, last, position.last_window, position.missing_count
             )
             provenance = merge_provenances([provenance, own])
+        if output.exclusions is not None:  # the moments would include the excluded sources
+            excluded, annotations = map(BitMap.deserialize, output.exclusions)
+            summary = Summary(
+                summary.covered - excluded,
+                summary.annotations | annotations,
+                anomalies=summary.anomalies,
+                warming_up=summary.warming_up,
+            )
         by_subject = {(anomaly.input, anomaly.metric): anomaly for anomaly in (*summary.anomalies, *output.anomalies)}
         self.last_output = replace(
             summary,

@@ -1,0 +1,54 @@
+# Rankings, limits, quantiles, changes and differences
+
+Each kind follows [the expansion](analytics-expansion.md). These were the decisions.
+
+## Quantiles need no sketch library
+
+A scan holds all of its values, so only a merge of partitions needs a summary. For 65,536 values:
+
+| Option | Time | Rank error | Two evaluations |
+|---|---|---|---|
+| `datasketches` 5.2 KLL, k = 400 | 2.45 ms | 0.007, with a probability | 20 runs gave 20 medians |
+| Its t-digest, k = 200 | 5.12 ms | Not measured; it interpolates between values | Not measured |
+| **`numpy.sort`; for a merge, 501 order statistics** | 0.31 ms for the sort | 0 in one partition, and always below 0.002 in several | Equal |
+
+A sketch pays for merging to any depth, and there is only one level here. `OperatorHarness` also requires equal evaluations.
+
+## An output may cover less than its input
+
+`rate_of_change` covers the sources of both windows. `NarrowedOutput` names the others, and the host removes them and marks them `incomplete`. The moments cannot
+be recomputed from means, so such a result has none. A subscriber delivers no result that covers nothing, so the first span has no result.
+
+The state at a window's evaluation ends `deadline_ms` earlier, so `validate` refuses a shorter span. A cache of evaluated windows would allow one, but a
+standby would then answer differently. The state has undivided means, so that changing an attribute causes no false step.
+
+I first took `difference` to be trivial. With `[leaf, root]`, the root's input alone covers everything, so a subscriber would at once deliver a null, or a mean that lacks a
+covered source. So it excludes the shared sources while the two inputs disagree on them.
+
+## CPU time
+
+`analytics_overhead`: the fast workload's aggregates on 60 workers, on a machine with a load average of 36 to 117 from other work. The limit is half of the aggregates' cores.
+
+| Run | Workers' cores | Added |
+|---|---|---|
+| 8 s each: none | 0.87 | |
+| `top_k`, `bottom_k`, `count_outside`, `quantiles`, `difference` | 1.06, 0.98, 1.07, 1.14, 0.83 | 22, 13, 23, 31, -5% |
+| `rate_of_change` | 1.33 | **53%** |
+| All seven | 1.52 | 75% |
+| 16 s each, alternating: none | 0.87, 0.81, 0.80 | |
+| `rate_of_change` | 1.13, 1.03, 0.88 | 30, 27, 10% |
+| All seven | 1.12 | 40% |
+
+The 53% did not recur, and all seven together had just taken only 0.19 more, so I take it for noise. No idle machine has confirmed that. `rate_of_change` lacked 2 to 5 windows in runs of
+either length. That fits a load that starts less than a span before the first counted window; I did not list the windows. `analytics_costs`, which waits 5 s first, lacked none.
+
+The kinds' own code takes 0.5 to 1 ms for 40,000 sources, with decoding, and 3.6 ms for k = 1,000. The rest moves the means.
+
+## Several analytics, and the root's cluster
+
+The first scan makes the tree forward the means, unless a classifier already does. From the table, that and one scan are 0.1 to 0.3 cores, and each of the other five scans 0.05 to 0.1.
+
+On 70 VMs [the root's cluster is the bottleneck](main-job-phases.md). This is counted, not measured there: a scan beside the root reads the 12 areas, so each one on a worker of its own adds 12
+frames and 640 kB per window before compression, and 4 to 9 ms of CPU time. A stateful one sends as much again to its standby's cluster. Six such scans are 3.8 MB per window, or 300 Mbit/s, and about 0.45
+of that cluster's 4 cores. Each of them reads all metrics' means, so the wide workload has 1.4 MB for each. `difference` adds two small frames.
+One scan for all analytics of a tree would pay once, but they would be shed and fail together. It is not built; nor is forwarding only the metrics that are read.
