@@ -52,15 +52,25 @@ New links were the reason to commit the solver's two steps separately. They are 
 In 12 runs on four seeds, the final expected loss was from 1.3% below to 2.1% above that of the same seed with separate steps, and one run needed a further adjustment.
 Without the repair that leaves room for the former primaries as standbys, all four runs of one seed needed adjustments.
 
-Unit tests show that the switch opens no data link of a worker or a producer. A real cluster of 60 workers and 3,000 operators committed a
-failure, a join, a preparation and a rebalance. The loss of a prepared rebalance at 250 ms has not been measured on separate machines.
+## On 70 machines again
+
+One run with both changes. It includes other changes, and its machines were less loaded: the median latency was 75 ms instead of 100.
+
+| Measure | Before | After |
+|---|---|---|
+| LCS of a preparation; of a rebalance | 0.009; 0.129 for 861 moves | 0 and 0; 0.001 for 851 moves, and 0 for 638 |
+| Detection to commit, for a cluster's evacuation | 572 ms | 159 ms |
+| The same for a domain without a prepared repair | 0.24 to 0.7 s | 108 ms, of which 52 to build and 40 to store |
+| Half of the workers have the epoch: crash; pause | 326; 339 ms, both prepared | 227; 379 ms, the latter unprepared and agreed after 220 |
+
+The pause, its return and the rebalance took four epochs. The crash took six, because another cluster was evacuated during the outage.
 
 ## What is left
 
 - No node reports that its spare links are open. The placer waits 2.1 s and 20 ms for each destination, up to 5.1 s. Only another epoch cancels
   the switch. One client that sends to more than about 150 new workers has not opened all links by then.
 - A drain, an update, an adjustment and the command `rebalance` prepare their replicas, but no links.
-- Each epoch still replays the open windows, also a join or a preparation that moves nothing. Those cost 0.003 to 0.009 LCS each. Skipping that
+- Each epoch still replays the open windows, also a join or a preparation that moves nothing. Those cost up to 0.009 LCS each. Skipping that
   needs a boundary that all workers agree on, and is safe only if no term changes.
 - Prepared repairs are still computed again after each epoch, in a thread: 1.4 s on every placer at 12,000 workers.
 - A domain's crash is committed only when its last worker is agreed. The target of 140 ms until half of the workers have the epoch needs that wait removed.
