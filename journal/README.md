@@ -6,6 +6,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What a worker may hold](access.md)
 - [Admin requests that arrive late, twice or together](admin-requests.md)
 - [Where an alarm's state lives](alarms.md)
+- [Rankings, limits, quantiles, changes and differences](analytic-kinds.md)
 - [How an analytic becomes operators](analytics-expansion.md)
 - [The array data plane](array-data-plane.md)
 - [The array producer](array-producer.md)
@@ -63,6 +64,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Figures of frame protocol 1](protocol-1-figures.md)
 - [Recovery: from a fault to a full result](recovery.md)
 - [Reducing in the producer](reduced-batches.md)
+- [Unprepared repairs, and the cost of a rebalance](repair-latency.md)
 - [Replication: off by default](replication.md)
 - [Send reports that seemed inconsistent](send-reports.md)
 - [Separate machines, and ten times the size](separate-machines.md)

@@ -110,3 +110,43 @@ Both gateway inputs had worked at 100/250 ms on one machine, with 60 workers.
 ## Run 4: after those fixes
 
 **Question.** Do the gateways now hold at full size, does a rebalance cost a window, and how soon is a repair sent? Each depends on real round trips.
+
+70 VMs as in run 2, with another seed, at 8438d5a merged with the rebalance's preparation; 38 core-hours. The median VM lost no CPU time this time, and the worst 48%, so
+part of the gain over run 2 is the machines'.
+
+| Phase | Producers: half, 90%, last | C37.118 | Limit |
+|---|---|---|---|
+| Producers or gateways have sent their rows | 6, 13, 14 | 126, 201, 219 | 1 |
+| Workers have their rows | 21, 28, 33 | 207, 240, 260 | 11 |
+| Workers with only leaves have sent | 21, 28, 33 | 169, 207, 247 | 12 |
+| The other workers have sent, classifiers too | 31, 42, 78 | 189, 230, 264 | 33 |
+| The subscriber has the result; slowest 1% | **75; 110** | 225; 273 | 44 |
+| On-time coverage before the fault | 100% of 298 windows | **37%** | |
+| Frames per window | 2,472 | 10,717 | |
+| Workers' cores; waiting for a core | 12.5; 5.9 | 36; 39 | |
+
+| The root's power domain, producers: half, 90%, last | Crash | Pause | Limit |
+|---|---|---|---|
+| Placers agree | 49 | 220 | 40 |
+| Placers send the epoch | 200 | 354 | 60 |
+| Workers have activated it | 227, 245, 494 | 379, 398, 518 | 70 |
+| The subscriber has a full result | 514 | 576 | 114 |
+| LCS, until the next fault | 0.195 | 0.066 | |
+
+Two rebalances cost 0.001 and 0. The pause came 0.7 s after the first of them.
+
+**C37.118 still collapses.** All five gateways ran at 0.94 to 0.98 cores. Holding the sealed rows had given one send per window with 480 workers, but each gateway's shards
+have sources in every leaf, so it sends at least 835 frames per window, where a producer sends 120. Once it is late, its holds expire and it sends more. The next step is to give
+a gateway shards whose sources share workers.
+
+**HTTP still confirmed no reading,** with gateways at 0.4 cores. The testbed's sender starts a window only after the previous one's replies, and gives a request up at the deadline.
+Every window ended that way, from the first on. Probably a cancelled request closes its connection, so the next needs five round trips in the 100 ms that remain. That was not
+confirmed, and so it is unknown whether the gateways could meet this deadline. A test needs delayed links on one machine, which the testbed lacks.
+
+## What stands in the way
+
+| Gap | Measurement |
+|---|---|
+| Workers take 12.5 cores, not 8 | A wake-up that sends costs about 280 µs with cold caches, and a window has 2,400 frames. Workers are already filled to their declared capacity. |
+| 75 ms against the limit of 44 | 8 ms are the slowest producer's clock and seal. From the last leaf to the subscriber there are three one-way trips, and 12 ms in the root's cluster. |
+| A repair reaches the workers in 227 to 379 ms, not 140 | Silence takes 220 ms to agree on, and the epoch 135 to 150 ms more. |

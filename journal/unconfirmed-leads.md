@@ -65,3 +65,12 @@ gateways (W71). These observations were not traced:
   33 runs, but nothing is known to exclude it.
 - `test_rotation_of_every_credential...`, `test_a_full_size_solve...`, `test_fleet_applies_faults...` and `test_three_empty_disks...` each failed on cores that other runs
   saturated, and passed on an idle machine.
+
+## After the array data plane
+
+- With C37.118 at 100/250 ms on 480 workers, the checker reported two alerts on a deviation of 0.84 sigma, 2.4 s after the start. That is not W131, because that workload has one metric.
+- Behind HAProxy at 1,200 workers, one of six domain faults lost 0.72 coverage-seconds over 7 windows.
+- `test_members_cover_no_window_that_lacks_an_early_reading_from_before_a_redeployment` failed once on saturated cores, before the old data plane was deleted.
+- One early run with saturated cores had a violation whose text was not kept.
+- With a million sources, an HTTP gateway that got its full load 1 s after its start collapsed in three of four runs.
+- On 70 VMs, the epoch number jumped to a clock-derived one in most runs, at the start or after a placer's restart. Numbers only increased.
