@@ -39,7 +39,9 @@ With eight such runs at once on a slower VM, the ratios were 3.4 and 3.0, and th
 | A domain with its gateway crashes, pauses or is cut off, and returns | 5 of 6 | 0.53 to 0.81 |
 | At 50% utilization, one domain and a second 10 s later, for each of the three | 6 of 6 | 0.53 to 0.67 |
 
-The other fault was a crash, which lost 0.72 over 7 windows. That is the pattern of a shard without a surviving owner, but its logs were not kept. A run has 19 epochs, as before.
+The other fault was a crash with seed 732, which lost 0.72 over 7 windows, and 0.87 in a second run. A shard's step was due 0.14 s after the crash. The leader had already voted for the
+gateway's failure, which it took as decided, and committed the step before the majority agreed. A swap then makes the dead gateway a first owner, and the former one discards its log. No shard now
+moves for a second after such a vote. One further run of that seed, on a busy machine, had LCS 0 for all three faults, with the step after the failover. A run has 18 to 20 epochs, as before.
 The recovery includes up to two of HAProxy's timeouts of 0.2 s.
 
 On separate machines with round trips of 20 ms and 100 ms windows, the generator at first had no request confirmed. An answer takes three round trips, which exceeded its retry timeout, and

@@ -52,6 +52,16 @@ def test_a_gateway_that_loads_a_catalog_may_be_silent_for_the_announced_time(sil
     assert placer.causes == causes
 
 
+def test_no_shard_moves_while_the_other_placers_may_still_agree_on_a_failure():
+    placer = Placer()
+    placer.detector.handle_close(placer.links[0])
+    for delay, is_undecided in ((0.0, True), (MAX_TIMEOUT / 2, True), (MAX_TIMEOUT + TICK, False)):
+        now = placer.now + delay
+        placer.detector.record_heartbeat(placer.links[1], GatewayHeartbeat(placer.members[1]), now)
+        assert placer.detector.add_votes(Votes(), now).failed_gateways == {placer.members[0].incarnation}
+        assert placer.detector.is_undecided == is_undecided
+
+
 def test_a_closed_link_is_a_failure_at_once_and_a_restart_joins_under_the_same_name():
     placer = Placer()
     placer.detector.handle_close(placer.links[0])

@@ -38,6 +38,10 @@ class _Process:
     refusal_time: float = -math.inf
     peak_gap: DecayingValue = field(default_factory=lambda: DecayingValue(GAP_HALF_LIFE))
 
+    def find_failure_time(self, now: float) -> float:
+        """For a process that has failed: the latest time at which that became apparent."""
+        return now if self.heard_time == -math.inf else min(now, self.heard_time + MAX_TIMEOUT + self.expected_gap)
+
     def has_timed_out(self, now: float) -> bool:
         timeout = min(max(GAP_FACTOR * self.peak_gap.get_value(self.heard_time), MIN_TIMEOUT), MAX_TIMEOUT)
         return now >= self.heard_time + timeout + self.expected_gap
@@ -55,12 +59,17 @@ class GatewayDetector:
         self._owners: set[int] = set()  # of shards
         self._failure_counts: dict[str, DecayingValue] = {}  # by name
         self._failed = self._joined = frozenset[int]()
+        self._failure_times: dict[int, float] = {}  # of each of `_failed`
+        self._has_recent_failure = False
         self._merged_votes = (Votes(), Votes())  # the workers' votes, and those with the gateways'
 
     @property
     def is_undecided(self) -> bool:
-        """Whether a member has missed heartbeats, but has not failed yet."""
-        return not self.suspects <= self._failed
+        """Whether a member has missed heartbeats, and the placers may still agree on its failure.
+
+        A step that made a dead gateway a shard's first owner would leave no owner with the open windows.
+        """
+        return not self.suspects <= self._failed or self._has_recent_failure
 
     def list_new_reports(self, now: float, includes_relayed: bool = False) -> tuple[GatewayMember, ...]:
         """Return the latest heartbeats' content, where it differs from the epoch. Those heard directly prevail."""
@@ -123,6 +132,10 @@ class GatewayDetector:
                 ):
                     failed.add(incarnation)
         self.suspects = frozenset(suspects)
+        self._failure_times = {
+            key: self._failure_times.get(key, self._processes[key].find_failure_time(now)) for key in failed
+        }
+        self._has_recent_failure = any(now < time + MAX_TIMEOUT for time in self._failure_times.values())
         joined = {key for key, item in self._processes.items() if key not in self.members and self._may_join(item, now)}
         if worker_votes is not self._merged_votes[0] or failed != self._failed or joined != self._joined:
             self._failed, self._joined = frozenset(failed), frozenset(joined)
