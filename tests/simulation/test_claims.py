@@ -245,6 +245,20 @@ def test_a_blocked_event_loop_makes_no_claim_overdue(cluster):
     assert cluster.get_result(4) == (ALL, 6.0)
 
 
+def test_a_producer_with_the_same_id_covers_no_window_that_its_predecessor_left_open_when_it_closed(cluster):
+    first = open_owner(cluster, ALL[:1], owner=77)
+    for source in ALL[1:5]:  # uses up the burst of epochs, so that the release waits for a batch
+        assert first.send([source], 1.0).accepted == 1
+        cluster.wait_until(lambda source=source: source in cluster.list_owned_sources(first))
+    assert first.send([0], 3.0).accepted == 1
+    first.close(keeps_sources=True)
+    second = cluster.open_producer(owner=77)
+    second.set_watermark(3, [0])
+    assert second.send([0], 3.5, 10.0).accepted == 1
+    second.set_watermark(4, [0])
+    assert cluster.get_result(3) == ([], 0.0)
+
+
 def test_a_producer_with_the_same_id_needs_no_commit(cluster):
     open_owner(cluster, owner=77).close(keeps_sources=True)
     cluster.run_for(0.5)

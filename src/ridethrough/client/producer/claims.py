@@ -48,7 +48,7 @@ class ClaimTable:
     def __init__(self, holder: SourceHolder, placers: LinkPool, leaves: LeafFencer, registration: Claim) -> None:
         """`registration` is the claim without sources, which names the owner and the pipeline."""
         self.registration = registration
-        self.is_release_acknowledged = False
+        self._is_release_received = False
         # Set by a shard's owner, to apply what it has from the shard's previous owner. It is silent until then.
         self.prepare_answer: Callable[[Instant], None] | None = None
         self.table = SourceClaims()
@@ -62,6 +62,7 @@ class ClaimTable:
         self._is_optimistic = self._has_superseded_sources = False
         self._release: Release | None = None
         self._active_time = math.inf
+        self._expiry_ns = 0  # while the release is pending: the start of the first window that is not due
         self._last_send_time = self._next_send_time = -math.inf
 
     def set_view(self, view: PipelineView, source_count: int, now: Instant) -> None:
@@ -133,7 +134,7 @@ class ClaimTable:
         own, owner = self.table.list_own_sources(np.arange(len(self.table.accepted))), self.registration
         fences = self.fences.describe_fences(own, now)
         self._release = Release(owner.owner, owner.pipeline, owner.catalog_digest, fences, keeps_sources)
-        self.is_release_acknowledged = not (fences or (len(own) and not keeps_sources))
+        self._is_release_received = not (fences or (len(own) and not keeps_sources))
         self._update_acceptance(own, now)
         self._next_send_time = -math.inf
 
@@ -142,7 +143,7 @@ class ClaimTable:
     ) -> None:
         match message:
             case ClaimAcknowledgement():
-                self.is_release_acknowledged |= message.is_release
+                self._is_release_received |= message.is_release
                 self._registration_epoch = min(self._registration_epoch, message.epoch)
                 self._update_optimism(now)
             case ClaimRefusal() if message.catalog_digest == self.registration.catalog_digest:
@@ -169,6 +170,23 @@ class ClaimTable:
             self._last_send_time = now.monotonic if has_sent else self._last_send_time
             self._next_send_time = now.monotonic + RETRY_INTERVAL if has_sent else math.inf
         return min(self._next_send_time, self.fences.leaves.send_requests(now.monotonic))
+
+    @property
+    def is_release_acknowledged(self) -> bool:
+        """A process with the same ID needs no grant, so the fences of the open windows must already be in its epoch."""
+        release, ownership = self._release, self._ownership
+        if release is None or not self._is_release_received:
+            return False
+        if not release.keeps_sources or release.catalog_digest != self.registration.catalog_digest:
+            return True
+        kept = ownership.find_sources(release.owner)
+        return not any(
+            (fence.sources & kept).difference(
+                BitMap().union(*(item.sources for item in ownership.fences if item.start_ns >= fence.start_ns))
+            )
+            for fence in release.fences
+            if fence.start_ns > max(fence.closed_ns, self._expiry_ns)
+        )
 
     @property
     def is_optimistic(self) -> bool:
@@ -335,6 +353,7 @@ class ClaimTable:
     def _send_claims(self, now: Instant) -> bool:
         """Return whether a message awaits an answer."""
         if self._release is not None:
+            self._expiry_ns = self._holder.sealer.find_expiry_ns(now.wall)
             if not self.is_release_acknowledged:
                 self._placers.broadcast(self._release)
             return not self.is_release_acknowledged

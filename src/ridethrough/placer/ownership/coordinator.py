@@ -109,7 +109,7 @@ class ClaimCoordinator:
             item for item, start in self._rounds.values() if item.is_complete(self._registry, start, now.monotonic)
         ]
         pipelines = {item.pipeline for item in rounds}
-        if is_batch_due or pipelines:
+        if is_batch_due or pipelines or any(map(_is_release_awaited, self._releases.values())):
             pipelines.update(pipeline for pipeline, _ in self._releases if pipeline not in self._rounds)
         if pipelines:
             self._commit_rounds(state, sorted(pipelines), now)
@@ -209,6 +209,11 @@ class ClaimCoordinator:
             for key, release in releases.items():
                 if key[0] in updated and get_version(epoch, key[0]) == get_version(state.epoch, key[0]):
                     self._releases.setdefault(key, release)
+
+
+def _is_release_awaited(release: Release) -> bool:
+    """Whether its sender stays open until an epoch has the fences of its unsealed readings."""
+    return release.keeps_sources and any(fence.start_ns > fence.closed_ns for fence in release.fences)
 
 
 def _is_awaited(claimant: Registration, ownership: Ownership) -> bool:
