@@ -150,3 +150,16 @@ confirmed, and so it is unknown whether the gateways could meet this deadline. A
 | Workers take 12.5 cores, not 8 | A wake-up that sends costs about 280 µs with cold caches, and a window has 2,400 frames. Workers are already filled to their declared capacity. |
 | 75 ms against the limit of 44 | 8 ms are the slowest producer's clock and seal. From the last leaf to the subscriber there are three one-way trips, and 12 ms in the root's cluster. |
 | A repair reaches the workers in 227 to 379 ms, not 140 | Silence takes 220 ms to agree on, and the epoch 135 to 150 ms more. |
+
+## The reference workload, against the previous data plane
+
+`ride_through domain --seeds 843`, 1,200 workers on an idle 32-core VM, three alternating runs. All 18 faults had LCS 0.
+
+| | 88dc907 | aa3ccc9 |
+|---|---|---|
+| Median latency, ms | 83 to 101 | 41 to 45 |
+| Workers' cores; placers' cores | 4.7 to 9.7; 1.4 to 2.4 | 3.8; 0.7 |
+| Recovery from a crash, s | 0.40 to 0.47 | 0.42 to 0.45 |
+| From a pause | 0.32 to 0.37 | 0.38 to 0.39 |
+
+Recovery did not improve, and a pause's is slower. The older commit's load generator sends its last readings at the window's end, which adds to its latency.

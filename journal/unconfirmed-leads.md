@@ -69,7 +69,8 @@ gateways (W71). These observations were not traced:
 ## After the array data plane
 
 - With C37.118 at 100/250 ms on 480 workers, the checker reported two alerts on a deviation of 0.84 sigma, 2.4 s after the start. That is not W131, because that workload has one metric.
-- Behind HAProxy at 1,200 workers, one of six domain faults lost 0.72 coverage-seconds over 7 windows.
+- Of about 5,000 simulated schedules, a few had more epochs than the idle limit, from shard moves, and `--ownership` seeds 10061 and 91170 lost 0.8 and 1.7 coverage-seconds in a partial partition.
+- Changing a Kafka connector's `shards` lost 0.2 to 1.5 s of windows.
 - `test_members_cover_no_window_that_lacks_an_early_reading_from_before_a_redeployment` failed once on saturated cores, before the old data plane was deleted.
 - One early run with saturated cores had a violation whose text was not kept.
 - With a million sources, an HTTP gateway that got its full load 1 s after its start collapsed in three of four runs.

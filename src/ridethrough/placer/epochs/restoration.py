@@ -56,15 +56,19 @@ def adopt_running_owners(state: State, running: EpochRecord | None) -> State:
         gateways=epoch.gateways if epoch else (),
         connector_shards=(epoch if has_same_connectors and epoch else state.epoch).connector_shards,
         ownerships=_select_ownerships(state.epoch, epoch) if epoch else (),
+        undeployed_shards=epoch.undeployed_shards if epoch else (),
     )
     return state.replace_record(dataclasses.replace(state.record, epoch=merged))
 
 
 def _select_ownerships(backup: Epoch, running: Epoch) -> tuple[Ownership, ...]:
-    """The store lacks the other catalogs of `running`, so their sources cannot be mapped. Owners claim them again."""
-    catalogs = [{(item.name, item.catalog_digest) for item in epoch.deployments} for epoch in (backup, running)]
-    pipelines = {name for name, _ in catalogs[0] & catalogs[1]}
-    return tuple(item for item in running.ownerships if item.pipeline in pipelines)
+    """The store lacks the other catalogs of `running`, so their sources cannot be mapped. Owners claim them again.
+
+    A pipeline that `backup` lacks keeps its owners, so that the next epoch undeploys it like any other.
+    """
+    catalogs = {item.name: item.catalog_digest for item in backup.deployments}
+    changed = {item.name for item in running.deployments if catalogs.get(item.name) not in (None, item.catalog_digest)}
+    return tuple(item for item in running.ownerships if item.pipeline not in changed)
 
 
 def _map_operators(backup: EpochRecord, running: EpochRecord | None) -> IntArray:
