@@ -70,7 +70,7 @@ gateways (W71). These observations were not traced:
 
 - With C37.118 at 100/250 ms on 480 workers, the checker reported two alerts on a deviation of 0.84 sigma, 2.4 s after the start. That is not W131, because that workload has one metric.
 - Of about 5,000 simulated schedules, a few had more epochs than the idle limit, from shard moves, and `--ownership` seeds 10061 and 91170 lost 0.8 and 1.7 coverage-seconds in a partial partition.
-- Changing a Kafka connector's `shards` lost 0.2 to 1.5 s of windows.
+- An independent promise check found no wrong result in about 84,000. Two of its runs lost one source-window each, unexplained, and one on overloaded cores took 31 s for a repair during placer faults.
 - `test_members_cover_no_window_that_lacks_an_early_reading_from_before_a_redeployment` failed once on saturated cores, before the old data plane was deleted.
 - One early run with saturated cores had a violation whose text was not kept.
 - With a million sources, an HTTP gateway that got its full load 1 s after its start collapsed in three of four runs.

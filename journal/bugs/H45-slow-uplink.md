@@ -48,3 +48,10 @@ With a 1 s deadline, the set-up already lost windows before the drain, on shared
 
 **The port on 2e1f414:** That release sends user-defined leaves 16 bytes per reading instead of about 8, which saturated the uplink
 before the drain. The port now gives it twice the uplink, for the same 57%. It then lost 44.5 of 60 windows, with 8 evictions.
+
+## It returned with the array data plane (open)
+
+With raw readings, a deadline of 10 s and an uplink that is 57% utilized, one drain lost 37 and 40 of 60 windows in two runs; the control lost none. After the rebalance the uplink stayed
+saturated, and in the traced run no later window arrived. The uplink had 11.3 Mbit/s instead of 6, because raw frames are no longer packed on loopback.
+
+The cause is unknown, and no fix was tried. The delivery, the pacing of replays and TCP's minimum retransmission timeout have all changed since the fix.
