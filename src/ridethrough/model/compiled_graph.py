@@ -147,14 +147,22 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
 
     def find_upstream(self, operator: int | IntArray, is_included: BoolArray) -> BoolArray:
         """Mark the operators that have a path to `operator`, or to one of several, through included operators only."""
-        offsets = self.input_offsets.astype(np.int64)
-        is_upstream = np.zeros(len(is_included), dtype=np.bool_)
-        frontier = np.atleast_1d(operator)
-        while len(frontier := frontier[is_included[frontier] & ~is_upstream[frontier]]):
-            is_upstream[frontier] = True
-            edges = expand_ranges(offsets[frontier], offsets[frontier + 1] - offsets[frontier])
-            frontier = np.unique(self.input_operators[edges])
-        return is_upstream
+        return _find_reachable(self.input_offsets, self.input_operators, np.atleast_1d(operator), is_included)
+
+    def find_downstream(self, operators: IntArray, is_included: BoolArray) -> BoolArray:
+        """Mark the operators that have a path from one of `operators`, through included operators only."""
+        return _find_reachable(self.consumer_offsets, self.consumer_operators, operators, is_included)
+
+
+def _find_reachable(
+    offsets: IndexArray, neighbors: IndexArray, frontier: IndexArray, is_included: BoolArray
+) -> BoolArray:
+    """Mark what a breadth-first search from `frontier` visits in a CSR adjacency list."""
+    starts, is_reached = offsets.astype(np.int64), np.zeros(len(is_included), dtype=np.bool_)
+    while len(frontier := frontier[is_included[frontier] & ~is_reached[frontier]]):
+        is_reached[frontier] = True
+        frontier = np.unique(neighbors[expand_ranges(starts[frontier], starts[frontier + 1] - starts[frontier])])
+    return is_reached
 
 
 class Catalog(msgspec.Struct, frozen=True, eq=False):

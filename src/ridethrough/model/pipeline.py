@@ -131,6 +131,7 @@ class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     target_coverage: Annotated[float, Meta(gt=0, le=1)] | None = None  # of the first output
     # An unset key is not encoded, so a document without it keeps the digest that earlier versions stored.
     units_per_core: ResourceUnits | msgspec.UnsetType = msgspec.UNSET
+    standby_epoch: Literal["auto", "always", "never"] | msgspec.UnsetType = msgspec.UNSET  # unset means `auto`
     sources: Annotated[tuple[Source, ...], Meta(min_length=1, max_length=MAX_SOURCE_COUNT)]
     operators: Annotated[tuple[Operator, ...], Meta(min_length=1, max_length=MAX_OPERATOR_COUNT)]
     outputs: Annotated[tuple[Output, ...], Meta(min_length=1)]

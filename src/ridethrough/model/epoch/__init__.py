@@ -2,7 +2,7 @@
 
 from ridethrough.model.epoch.membership import CauseKind, Evacuation, Symptom
 from ridethrough.model.epoch.placement import FORMAT_VERSION, UNASSIGNED, Deployment, Epoch
-from ridethrough.model.epoch.record import EpochRecord, decode_epoch, decode_record
+from ridethrough.model.epoch.record import EpochRecord, decode_epoch, decode_record, find_copied_operators
 from ridethrough.model.epoch.replicas import Replica, RunningReplicas
 
 __all__ = [
@@ -18,4 +18,5 @@ __all__ = [
     "Symptom",
     "decode_epoch",
     "decode_record",
+    "find_copied_operators",
 ]

@@ -3,6 +3,10 @@
 A *slot* is a machine's position in the fleet, from `slot_offsets[cluster]` on. The machine keeps its *index*, which is
 part of its name, while others are retired. An *incarnation* is the random positive identifier of one worker process.
 Operator indices run through all deployments in order.
+
+One record describes one commit. With `secondary_slots`, that commit creates two epochs: the *primary epoch*, which has
+the record's number, and the *standby epoch*, whose number is one lower. `standby_slots` is something else: the workers
+that hold the operators' states.
 """
 
 import msgspec
@@ -115,6 +119,17 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     connector_shards: tuple[ConnectorShard, ...] = ()
     inherited_placement: PlacementOrigin | None = None  # of an ownership epoch
     inherited_digest: bytes = b""  # of the epoch that `inherited_placement` names
+    # The standby epoch's `operator_slots`. A pipeline without a standby epoch has the same slots in both.
+    secondary_slots: IndexArray | None = None
+
+    @property
+    def first_number(self) -> int:
+        """The lowest number that this commit creates. The previous commit's `number` is below it."""
+        return self.number - (self.secondary_slots is not None)
+
+    def get_operator_slots(self, is_secondary: bool) -> IndexArray:
+        """Return the assignment of the standby epoch or of the primary. They are equal without a standby epoch."""
+        return self.secondary_slots if is_secondary and self.secondary_slots is not None else self.operator_slots
 
     @property
     def placement(self) -> PlacementOrigin:

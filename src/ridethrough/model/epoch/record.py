@@ -9,7 +9,7 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.encoding import compute_digest, decode_blob, make_decoder
-from ridethrough.model.epoch.placement import FORMAT_VERSION, Epoch
+from ridethrough.model.epoch.placement import FORMAT_VERSION, UNASSIGNED, Epoch
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.resources import select_memory
 
@@ -18,6 +18,15 @@ def _add_loads(loads: IntArray, slot_range: slice, slots: IndexArray | None, dem
     if slots is not None:
         operators = ((slots >= slot_range.start) & (slots < slot_range.stop)).nonzero()[0]
         np.add.at(loads, slots[operators] - slot_range.start, demands[operators])
+
+
+def find_copied_operators(graph: CompiledGraph, slots: IndexArray, secondary_slots: IndexArray) -> BoolArray:
+    """Mark the operators of `graph` that the two epochs of a commit compute separately.
+
+    Any other is *shared*: it has the same worker and only shared inputs in both, and is computed once.
+    """
+    is_assigned = (slots != UNASSIGNED) | (secondary_slots != UNASSIGNED)
+    return graph.find_downstream((slots != secondary_slots).nonzero()[0], is_assigned)
 
 
 _EPOCH_DECODER = make_decoder(Epoch, accepts_runs=True)
@@ -52,23 +61,50 @@ class EpochRecord:
             is_aggregate[deployment.operators][list(self.graphs[deployment.graph_digest].specs)] = False
         return is_aggregate
 
+    @cached_property
+    def is_copied(self) -> BoolArray:
+        """See `find_copied_operators`."""
+        epoch = self.epoch
+        is_copied = np.zeros(len(epoch.operator_slots), np.bool_)
+        if epoch.secondary_slots is not None:
+            for deployment in epoch.deployments:
+                graph, operators = self.graphs[deployment.graph_digest], deployment.operators
+                slots = epoch.operator_slots[operators], epoch.secondary_slots[operators]
+                is_copied[operators] = find_copied_operators(graph, *slots)
+        return is_copied
+
+    @cached_property
+    def copy_slots(self) -> IndexArray | None:
+        """`Epoch.secondary_slots`, with UNASSIGNED for the shared operators."""
+        slots = self.epoch.secondary_slots
+        return None if slots is None else np.where(self.is_copied, slots, UNASSIGNED)
+
+    def _select_idle_standbys(self) -> IndexArray | None:
+        """Return `Epoch.standby_slots` without the workers that also run the operator's copy, which count once."""
+        slots = self.epoch.standby_slots
+        if slots is None or self.copy_slots is None:
+            return slots
+        return np.where(slots == self.copy_slots, UNASSIGNED, slots)
+
     def compute_slot_loads(self, slot_range: slice) -> IntArray:
-        """Return the `units` assigned to each slot of `slot_range`: those of primaries, and of aggregates' standbys."""
+        """Return the `units` on each slot of `slot_range`: of both epochs' operators, and of aggregates' standbys."""
         epoch, demands = self.epoch, self.get_demands()
         loads = np.zeros(slot_range.stop - slot_range.start, dtype=np.int64)
         _add_loads(loads, slot_range, epoch.operator_slots, demands)
-        _add_loads(loads, slot_range, epoch.standby_slots, demands * self.is_aggregate)
+        _add_loads(loads, slot_range, self.copy_slots, demands)
+        _add_loads(loads, slot_range, self._select_idle_standbys(), demands * self.is_aggregate)
         return loads
 
     def compute_machine_loads(self, slot_range: slice | None = None) -> IntArray:
-        """Return the machine resources of all replicas, with one row for each slot of `slot_range`."""
+        """Return the machine resources of all replicas and copies, with one row for each slot of `slot_range`."""
         epoch, count = self.epoch, len(self.epoch.operator_slots)
         slot_range = slot_range or slice(0, len(epoch.incarnations))
         warm, cold = (epoch.unflatten_resources(amounts, count) for amounts in (epoch.warm_demands, epoch.cold_demands))
         standby_demands = cold if epoch.warm_standbys is None else np.where(epoch.warm_standbys[:, None], warm, cold)
         loads = np.zeros((slot_range.stop - slot_range.start, len(epoch.resource_names)), dtype=np.int64)
         _add_loads(loads, slot_range, epoch.operator_slots, self.get_machine_demands())
-        _add_loads(loads, slot_range, epoch.standby_slots, standby_demands)
+        _add_loads(loads, slot_range, self.copy_slots, self.get_machine_demands())
+        _add_loads(loads, slot_range, self._select_idle_standbys(), standby_demands)
         _add_loads(loads, slot_range, epoch.learner_slots, select_memory(warm, epoch.resource_names))
         return loads
 

@@ -54,8 +54,9 @@ def check_capacity(record: EpochRecord, slot: int) -> str | None:
     if cluster_load > capacity:
         return f"cluster load {cluster_load} exceeds capacity {capacity}"
     is_local = epoch.operator_slots == slot
-    if epoch.standby_slots is not None:
-        is_local |= epoch.standby_slots == slot
+    for other_slots in (epoch.standby_slots, epoch.secondary_slots):
+        if other_slots is not None:
+            is_local |= other_slots == slot
     load, share = int(loads[slot - slots.start]), compute_capacity_share(record, slot)
     if not epoch.resource_names and load - demands[is_local].max(initial=0) > share:
         return f"worker load {load} exceeds its share {share:.0f} by more than one operator"
