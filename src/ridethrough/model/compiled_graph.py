@@ -61,6 +61,10 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
         return np.array([metric in self.angle_metrics for metric in self.metrics])
 
     @cached_property
+    def output_names(self) -> dict[int, str]:
+        return {index: name for name, index in self.outputs.items()}
+
+    @cached_property
     def needs_raw_readings(self) -> BoolArray:
         """Whether each operator is a leaf of a user-defined kind."""
         is_custom = np.zeros(len(self.levels), dtype=np.bool_)
@@ -93,7 +97,7 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     def fusible_consumers(self) -> IndexArray:
         """The only consumer of each operator if both are aggregates and the operator is not an output, or -1."""
         is_fusible = (np.diff(self.consumer_offsets) == 1) & ~np.isin(self.first_consumers, list(self.specs))
-        is_fusible[[*self.specs, *self.outputs.values()]] = False
+        is_fusible[[*self.specs, *self.output_names]] = False
         return np.where(is_fusible, self.first_consumers, np.int32(-1))
 
     @cached_property

@@ -13,7 +13,7 @@ import numpy as np
 
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray, expand_ranges
 from ridethrough.model.compiled_graph import CompiledGraph
-from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.epoch import UNASSIGNED, InstanceGraph
 
 NO_GROUP = -1
 
@@ -54,11 +54,14 @@ def _sum_upstream(graph: CompiledGraph, own_values: IndexArray, is_included: Boo
 
 def get_topology(graph: CompiledGraph) -> Topology:
     if (topology := _topologies.get(graph)) is None:
-        is_included, has_spec = np.ones(len(graph.levels), np.bool_), np.zeros(len(graph.levels), np.int64)
-        has_spec[list(graph.specs)] = 1
-        is_tabular = _sum_upstream(graph, has_spec, is_included) == 0
+        if isinstance(graph, InstanceGraph):  # each commit has a new one, so it skips the loops over the operators
+            is_tabular, source_counts, _ = get_topology(graph.original)
+            is_tabular, source_counts = is_tabular[graph.operators], source_counts[graph.operators]
+        else:
+            is_included = np.ones(len(graph.levels), np.bool_)
+            is_tabular = ~graph.find_downstream(np.array(list(graph.specs), np.int64), is_included)
+            source_counts = _sum_upstream(graph, graph.leaf_sizes, is_included)
         consumers = np.where(is_tabular[graph.fusible_consumers], graph.fusible_consumers, -1).astype(np.int64)
-        source_counts = _sum_upstream(graph, graph.leaf_sizes, is_included)
         topology = _topologies[graph] = Topology(is_tabular, source_counts, consumers)
     return topology
 

@@ -9,7 +9,8 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.encoding import compute_digest, decode_blob, make_decoder
-from ridethrough.model.epoch.placement import FORMAT_VERSION, UNASSIGNED, Epoch
+from ridethrough.model.epoch.instances import Instances, add_copies, find_copied_operators
+from ridethrough.model.epoch.placement import FORMAT_VERSION, UNASSIGNED, Deployment, Epoch
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.resources import select_memory
 
@@ -18,15 +19,6 @@ def _add_loads(loads: IntArray, slot_range: slice, slots: IndexArray | None, dem
     if slots is not None:
         operators = ((slots >= slot_range.start) & (slots < slot_range.stop)).nonzero()[0]
         np.add.at(loads, slots[operators] - slot_range.start, demands[operators])
-
-
-def find_copied_operators(graph: CompiledGraph, slots: IndexArray, secondary_slots: IndexArray) -> BoolArray:
-    """Mark the operators of `graph` that the two epochs of a commit compute separately.
-
-    Any other is *shared*: it has the same worker and only shared inputs in both, and is computed once.
-    """
-    is_assigned = (slots != UNASSIGNED) | (secondary_slots != UNASSIGNED)
-    return graph.find_downstream((slots != secondary_slots).nonzero()[0], is_assigned)
 
 
 _EPOCH_DECODER = make_decoder(Epoch, accepts_runs=True)
@@ -78,6 +70,22 @@ class EpochRecord:
         """`Epoch.secondary_slots`, with UNASSIGNED for the shared operators."""
         slots = self.epoch.secondary_slots
         return None if slots is None else np.where(self.is_copied, slots, UNASSIGNED)
+
+    @cached_property
+    def _instances(self) -> dict[str, Instances]:
+        return {}
+
+    def get_instances(self, deployment: Deployment) -> Instances:
+        """Return what both epochs compute for `deployment`."""
+        if (instances := self._instances.get(deployment.name)) is None:
+            epoch, graph, operators = self.epoch, self.graphs[deployment.graph_digest], deployment.operators
+            slots, offset = epoch.operator_slots[operators], deployment.operator_offset
+            if epoch.secondary_slots is not None:
+                secondary_slots, offset = epoch.secondary_slots[operators], 2 * offset
+                if (is_copied := find_copied_operators(graph, slots, secondary_slots)).any():
+                    graph, slots = add_copies(graph, is_copied), np.concatenate([slots, secondary_slots[is_copied]])
+            instances = self._instances[deployment.name] = Instances(graph, slots, offset)
+        return instances
 
     def _select_idle_standbys(self) -> IndexArray | None:
         """Return `Epoch.standby_slots` without the workers that also run the operator's copy, which count once."""
