@@ -50,6 +50,7 @@ KafkaTopicOption = Annotated[
 ]
 IngestOption = Annotated[IngestKind, typer.Option(help="How the load enters. All but producer need --gateway.")]
 TraceOption = Annotated[bool, typer.Option("--trace", help="Report the phases of a window and of each repair.")]
+RoundTripOption = Annotated[float, typer.Option(min=0, max=1000, help="Delay added between clusters, and to clients.")]
 MinCoverageOption = Annotated[float, typer.Option(min=0, max=1, help="Coverage at which a window is delivered.")]
 
 
@@ -194,6 +195,7 @@ def run_scenario_file(
     ] = None,
     is_live: Annotated[bool, typer.Option("--live", help="Show each window's coverage on standard error.")] = False,
     trace: TraceOption = False,
+    round_trip_ms: RoundTripOption = 0.0,
     as_json: JsonOption = False,
 ) -> None:
     """Start a cluster, deploy, send load, inject the scenario's faults, and check every result."""
@@ -210,6 +212,7 @@ def run_scenario_file(
             producer_clusters=tuple(producer_clusters or ()),
             gateway_clusters=tuple(gateways or ()),
             trace=trace,
+            round_trip_ms=round_trip_ms,
         ),
         load=parse_assignments("--load", load, LoadProfile),
         ingest=ingest,

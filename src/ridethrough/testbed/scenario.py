@@ -269,6 +269,7 @@ class ScenarioRun:
                 gateway_urls=tuple(map(self.cluster.get_gateway_url, range(len(options.cluster.gateway_clusters)))),
                 device_address=self.cluster.topology.get_address(node, "devices"),
                 kafka_topic=options.kafka_topic,
+                round_trip_ms=options.cluster.round_trip_ms,
             )
             await self.cluster.launch_node(node, run_generator, generator_config)
         if self._fleet is None:

@@ -1,11 +1,13 @@
 import asyncio
 import math
+import time
 from types import SimpleNamespace
 
 import pytest
 
 from ridethrough.model.config import Role, ServerConfig, hash_token
 from ridethrough.model.scenario import Direction, Traffic
+from ridethrough.testbed.faults.latency import create_delayed_link_type
 from ridethrough.testbed.faults.link import create_link_type
 from ridethrough.testbed.faults.table import FaultState, FaultTable, Partition
 from ridethrough.transport.messages import Heartbeat, Ping, Pong, RowFrame, Watch
@@ -13,6 +15,7 @@ from ridethrough.transport.tcp import TcpLink, TcpNetwork
 
 SERVER_ID, CLIENT_ID = 0, 1
 SILENCE_SECONDS = 0.2
+ROUND_TRIP = 0.1
 
 
 class RecordingNode:
@@ -46,6 +49,9 @@ async def pair(request, tmp_path):
     server_network, client_network = TcpNetwork(config), TcpNetwork(config)
     server_network.link_type = create_link_type(table, SERVER_ID, node_ids)
     client_network.link_type = TcpLink if is_external else create_link_type(table, CLIENT_ID, node_ids)
+    if getattr(request, "param", None) == "delayed":
+        for network in (server_network, client_network):
+            network.link_type = create_delayed_link_type(network.link_type, ROUND_TRIP, ())
     address = f"127.0.0.1:{await server_network.listen('127.0.0.1:0')}"
     node_ids[address] = SERVER_ID
     server, client = RecordingNode(), RecordingNode()
@@ -72,7 +78,7 @@ async def pair(request, tmp_path):
         network.stop()
 
 
-@pytest.mark.parametrize("pair", ["node", "external"], indirect=True)
+@pytest.mark.parametrize("pair", ["node", "external", "delayed"], indirect=True)
 async def test_messages_are_held_in_both_directions_and_arrive_in_order_after_the_heal(pair):
     pair.start_partition()
     for epoch in range(3):
@@ -142,3 +148,15 @@ async def test_traffic_class_is_held_alone(pair, traffic, held_index):
     await pair.server.assert_silence()
     pair.heal_partition()
     assert await pair.server.receive_event() == messages[held_index]
+
+
+@pytest.mark.parametrize("pair", ["delayed"], indirect=True)
+async def test_a_delayed_link_takes_the_round_trip_and_closes_after_its_messages(pair):
+    start_time = time.monotonic()
+    pair.link.send(Watch(1))
+    assert await pair.server.receive_event() == Watch(1)
+    pair.server.link.send(Pong())
+    pair.server.link.close()
+    assert await pair.client.receive_event() == Pong()
+    assert time.monotonic() - start_time > 0.95 * ROUND_TRIP
+    assert await pair.client.receive_event() == "closed"

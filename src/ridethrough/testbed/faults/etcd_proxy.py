@@ -11,6 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from ridethrough.model.config import split_address
+from ridethrough.testbed.faults.latency import DelayQueue, write_if_open
 from ridethrough.testbed.faults.table import FaultTable
 
 _READ_SIZE = 1 << 18
@@ -24,9 +25,11 @@ class Route(NamedTuple):
     destination_address: str
 
 
-async def serve_routes(table: FaultTable, routes: Iterable[Route], shutdown: asyncio.Event) -> None:
+async def serve_routes(table: FaultTable, routes: Iterable[Route], delay: float, shutdown: asyncio.Event) -> None:
+    """`delay` is the one-way time in seconds."""
+    queue = DelayQueue(delay)
     servers = [
-        await asyncio.start_unix_server(partial(_forward_connection, table, route), route.socket_path)
+        await asyncio.start_unix_server(partial(_forward_connection, table, queue, route), route.socket_path)
         for route in routes
     ]
     await shutdown.wait()
@@ -35,7 +38,7 @@ async def serve_routes(table: FaultTable, routes: Iterable[Route], shutdown: asy
 
 
 async def _forward_connection(
-    table: FaultTable, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    table: FaultTable, queue: DelayQueue, route: Route, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:
     with contextlib.closing(writer):
         try:
@@ -46,13 +49,18 @@ async def _forward_connection(
         except OSError:
             return
         await asyncio.gather(
-            _copy_stream(table, route.source_id, route.destination_id, reader, peer_writer),
-            _copy_stream(table, route.destination_id, route.source_id, peer_reader, writer),
+            _copy_stream(table, queue, route.source_id, route.destination_id, reader, peer_writer),
+            _copy_stream(table, queue, route.destination_id, route.source_id, peer_reader, writer),
         )
 
 
 async def _copy_stream(
-    table: FaultTable, source_id: int, destination_id: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    table: FaultTable,
+    queue: DelayQueue,
+    source_id: int,
+    destination_id: int,
+    reader: asyncio.StreamReader,
+    writer: asyncio.StreamWriter,
 ) -> None:
     with contextlib.closing(writer):
         with contextlib.suppress(OSError):
@@ -60,6 +68,6 @@ async def _copy_stream(
                 await table.wait_until_reachable(source_id, destination_id)
                 if writer.is_closing():
                     return
-                writer.write(data)
+                queue.add_callback(partial(write_if_open, writer, data))
                 await writer.drain()
         await table.wait_until_reachable(source_id, destination_id)

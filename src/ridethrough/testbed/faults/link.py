@@ -47,7 +47,7 @@ class PartitionableLink(TcpLink):
     node_ids: ClassVar[dict[str, int]]  # by address
 
     def __init__(self, network: TcpNetwork, address: str | None) -> None:
-        self._peer_id = self.node_ids.get(address or "", EXTERNAL_CLIENT_ID)
+        self.peer_id = self.node_ids.get(address or "", EXTERNAL_CLIENT_ID)
         self._preamble: bytes | None = b"" if address is None else None  # None once the peer is identified
         self._held_input: list[bytes] = []
         self._held_messages: list[messages.Message] = []
@@ -59,7 +59,7 @@ class PartitionableLink(TcpLink):
             self._output[:0] = _PREAMBLE.pack(_PREAMBLE_MARKER, self.node_id)
 
     async def connect_socket(self, host: str, port: int) -> socket.socket:
-        await self.table.wait_until_reachable(self.node_id, self._peer_id)
+        await self.table.wait_until_reachable(self.node_id, self.peer_id)
         return await super().connect_socket(host, port)
 
     def send(self, message: messages.Message) -> None:
@@ -71,7 +71,7 @@ class PartitionableLink(TcpLink):
 
     def measure_progress_age(self) -> float | None:
         """A network that drops packets in either direction lets no acknowledgement of TCP arrive."""
-        ends = (self.node_id, self._peer_id), (self._peer_id, self.node_id)
+        ends = (self.node_id, self.peer_id), (self.peer_id, self.node_id)
         if self.table.has_partitions() and any(
             {Traffic.ALL, Traffic.DATA}.intersection(self.table.find_dropped_traffic(*pair)) for pair in ends
         ):
@@ -79,7 +79,7 @@ class PartitionableLink(TcpLink):
         return super().measure_progress_age()
 
     def flush(self) -> None:
-        if not (self.table.has_partitions() and self._is_cut(self.node_id, self._peer_id)):
+        if not (self.table.has_partitions() and self._is_cut(self.node_id, self.peer_id)):
             super().flush()
         elif self.transport is not None and (self._output or self.is_closed):
             self._schedule_poll()
@@ -91,8 +91,8 @@ class PartitionableLink(TcpLink):
                 return
             self._preamble = None
             if data.startswith(_PREAMBLE_MARKER):
-                self._peer_id, data = _PREAMBLE.unpack_from(data)[1], data[_PREAMBLE.size :]
-        if self._held_input or (self.table.has_partitions() and self._is_cut(self._peer_id, self.node_id)):
+                self.peer_id, data = _PREAMBLE.unpack_from(data)[1], data[_PREAMBLE.size :]
+        if self._held_input or (self.table.has_partitions() and self._is_cut(self.peer_id, self.node_id)):
             self._held_input.append(data)
             self._schedule_poll()
         else:
@@ -100,7 +100,7 @@ class PartitionableLink(TcpLink):
 
     def connection_lost(self, exc: Exception | None) -> None:
         is_local_event = self.is_closed or isinstance(exc, TimeoutError)
-        if not is_local_event and (self._held_input or self._is_cut(self._peer_id, self.node_id)):
+        if not is_local_event and (self._held_input or self._is_cut(self.peer_id, self.node_id)):
             self._is_close_held = True
             self._schedule_poll()
         else:
@@ -111,10 +111,10 @@ class PartitionableLink(TcpLink):
         if not self.table.has_partitions():
             return False
         traffic = self.table.find_dropped_traffic(source, destination)
-        return Traffic.ALL in traffic or (Traffic.DATA in traffic and self._peer_id == EXTERNAL_CLIENT_ID)
+        return Traffic.ALL in traffic or (Traffic.DATA in traffic and self.peer_id == EXTERNAL_CLIENT_ID)
 
     def _release_messages(self) -> None:
-        dropped = self.table.find_dropped_traffic(self.node_id, self._peer_id)
+        dropped = self.table.find_dropped_traffic(self.node_id, self.peer_id)
         pending, self._held_messages = self._held_messages, []
         for message in pending:
             if _classify_message(message) in dropped:

@@ -58,6 +58,7 @@ class ClusterOptions:
     # Records the phases of windows and repairs. It is off because it adds to every frame's CPU time. Turn it on to
     # find where latency arises. See journal/main-job-phases.md.
     trace: bool = False
+    round_trip_ms: float = 0.0  # added between clusters, and to every node outside the clusters
 
     @property
     def host_index(self) -> int:
@@ -107,7 +108,9 @@ def write_configuration(directory: DataDirectory, topology: Topology, options: C
     builder = _ConfigBuilder(directory, topology, options, credentials)
     placers = {node.index: builder.create_placer_config(node) for node in local_placers}
     worker_template = builder.create_worker_template()
-    host_config = HostConfig(options.host_index, builder.listen_host, worker_template, placers, options.trace)
+    host_config = HostConfig(
+        options.host_index, builder.listen_host, worker_template, placers, options.trace, options.round_trip_ms
+    )
     if options.trace:
         directory.events_path.mkdir(exist_ok=True)
     write_private_file(directory.inventory_path, msgspec.json.encode(topology.inventory))

@@ -38,6 +38,7 @@ class HostConfig(msgspec.Struct, frozen=True):
     worker_template: WorkerConfig
     placers: dict[int, PlacerConfig]  # of this host, by index
     is_traced: bool = False
+    round_trip_ms: float = 0.0
 
 
 class ActionRequest(msgspec.Struct, frozen=True, tag=True):

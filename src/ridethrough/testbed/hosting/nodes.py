@@ -15,6 +15,7 @@ from ridethrough.model.config import load_config
 from ridethrough.process.children import fork_process
 from ridethrough.process.setup import run_process
 from ridethrough.testbed.faults.etcd_proxy import Route, serve_routes
+from ridethrough.testbed.faults.latency import create_delayed_link_type
 from ridethrough.testbed.faults.link import create_link_type
 from ridethrough.testbed.faults.table import FaultTable
 from ridethrough.testbed.faults.timing import TimingFaults
@@ -58,6 +59,9 @@ class NodeRunner:
     def run_node(self, node: NodeSpec) -> None:
         self.table.on_change = TimingFaults(node.id).apply_state
         TcpNetwork.link_type = create_link_type(self.table, node.id, self._node_ids)
+        if round_trip := self.config.round_trip_ms / 1000:
+            local_ids = {item.id for item in self.topology.nodes if node.cluster and item.cluster == node.cluster}
+            TcpNetwork.link_type = create_delayed_link_type(TcpNetwork.link_type, round_trip, local_ids)
         if self.config.is_traced:
             event_log = EventLog(self.directory.get_event_log_path(node))
             TcpNetwork.link_type = create_traced_link_type(TcpNetwork.link_type, event_log)
@@ -79,7 +83,7 @@ class NodeRunner:
 
     def run_etcd_proxy(self) -> None:
         os.chdir(self.directory.sockets_path)
-        run_process("etcd-proxy", partial(serve_routes, self.table, self.etcd_routes))
+        run_process("etcd-proxy", partial(serve_routes, self.table, self.etcd_routes, self.config.round_trip_ms / 2000))
 
     def _capture_incarnation(self, node_id: int, record: logging.LogRecord) -> bool:
         self.incarnations[node_id] = getattr(record, "incarnation", self.incarnations[node_id])

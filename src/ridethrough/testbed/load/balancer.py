@@ -5,7 +5,7 @@ import itertools
 import logging
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
@@ -26,8 +26,21 @@ class Response(NamedTuple):
     is_retry: bool  # another attempt may have been applied before this one
 
 
-def open_session(config: ClientConfig, timeout_s: float) -> aiohttp.ClientSession:
+def _create_delays(round_trip: float, has_tls: bool) -> aiohttp.TraceConfig:
+    def create_delay(seconds: float) -> Callable[..., Awaitable[None]]:
+        return lambda *_: asyncio.sleep(seconds)
+
+    delays = aiohttp.TraceConfig()
+    delays.on_connection_create_start.append(create_delay(round_trip * (1 + has_tls)))
+    delays.on_request_start.append(create_delay(round_trip / 2))
+    delays.on_request_end.append(create_delay(round_trip / 2))
+    return delays
+
+
+def open_session(config: ClientConfig, timeout_s: float, round_trip: float = 0.0) -> aiohttp.ClientSession:
+    """`round_trip` is added to each request, and to each handshake of a connection."""
     return aiohttp.ClientSession(
+        trace_configs=[_create_delays(round_trip, config.tls is not None)] if round_trip else None,
         connector=aiohttp.TCPConnector(ssl=create_client_context(config) or True, limit=0),
         headers={"Authorization": f"Bearer {config.token}"},
         timeout=aiohttp.ClientTimeout(timeout_s),
@@ -117,9 +130,9 @@ class Balancer:
 
 @asynccontextmanager
 async def open_balancer(
-    config: ClientConfig, urls: Sequence[str], deadline_s: float, is_proxied: bool = False
+    config: ClientConfig, urls: Sequence[str], deadline_s: float, is_proxied: bool = False, round_trip: float = 0.0
 ) -> AsyncIterator[Balancer]:
-    async with open_session(config, 2 * deadline_s) as session, asyncio.TaskGroup() as group:
+    async with open_session(config, 2 * deadline_s, round_trip) as session, asyncio.TaskGroup() as group:
         balancer = Balancer(session, urls, deadline_s / 5, is_proxied)
         monitors = [group.create_task(balancer.monitor_health(url)) for url in urls]
         yield balancer

@@ -18,6 +18,7 @@ from ridethrough.gateway.connectors.c37118.frames import HEADER, Command, FrameT
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.config import split_address
 from ridethrough.model.connectors import PmuChannel, PmuConnector
+from ridethrough.testbed.faults.latency import DelayQueue
 from ridethrough.testbed.load.model import RAMP_SLOPE, LoadModel
 from ridethrough.testbed.load.schedule import WindowSchedule
 from ridethrough.testbed.load.sender import WindowOutcome, read_true_time, sleep_until_due
@@ -106,8 +107,8 @@ def plan_concentrators(model: LoadModel, share_index: int, share_count: int) -> 
 class ConcentratorSender:
     """A stream has no acknowledgements, so a result that covers a source must have its whole window."""
 
-    def __init__(self, concentrators: Sequence[Concentrator]) -> None:
-        self._concentrators = concentrators
+    def __init__(self, concentrators: Sequence[Concentrator], queue: DelayQueue) -> None:
+        self._concentrators, self._queue = concentrators, queue
         self._pending_frames: dict[Concentrator, bytes] = {}
 
     async def send_window(self, schedule: WindowSchedule, first_tick: int) -> WindowOutcome:
@@ -122,7 +123,7 @@ class ConcentratorSender:
         """The last tick's frames complete the window."""
         while self._pending_frames:
             concentrator, frames = self._pending_frames.popitem()
-            concentrator.send_frames(frames)
+            self._queue.add_callback(partial(concentrator.send_frames, frames))
 
 
 async def _serve_connection(

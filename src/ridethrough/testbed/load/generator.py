@@ -17,6 +17,7 @@ from ridethrough.model.documents.loading import load_pipeline
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.process.setup import run_process
+from ridethrough.testbed.faults.latency import DelayQueue
 from ridethrough.testbed.history.files import HistoryWriter
 from ridethrough.testbed.history.observation import describe_pipeline
 from ridethrough.testbed.history.records import LoadStarted, WindowSent
@@ -46,6 +47,7 @@ class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     gateway_urls: tuple[str, ...] = ()  # for `http` and `redundant-http`
     device_address: str = ""  # for `c37118`: the HOST:PORT to listen on
     kafka_topic: str = ""  # for `kafka`: HOST:PORT/TOPIC
+    round_trip_ms: float = 0.0  # added to HTTP requests; half of it to the frames of devices
 
 
 class LoadTotals(msgspec.Struct):
@@ -83,7 +85,9 @@ async def _open_senders(
         urls = config.gateway_urls
         if is_proxied := config.ingest == "haproxy":
             urls = (await stack.enter_async_context(run_haproxy(urls, pipeline.deadline_ms)),)
-        balancer = await stack.enter_async_context(open_balancer(config.client, urls, deadline_s, is_proxied))
+        balancer = await stack.enter_async_context(
+            open_balancer(config.client, urls, deadline_s, is_proxied, config.round_trip_ms / 1000)
+        )
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         return [HttpSender(balancer, pipeline, sources, tasks) for sources in groups]
     if config.ingest == "redundant-http":
@@ -96,7 +100,11 @@ async def _open_senders(
 
         devices = plan_concentrators(model, config.share_index, config.share_count)
         await stack.enter_async_context(serve_concentrators(model, devices, config.device_address))
-        return [ConcentratorSender([item for item in devices if item.group_index == key]) for key in range(len(groups))]
+        queue = DelayQueue(config.round_trip_ms / 2000)
+        return [
+            ConcentratorSender([item for item in devices if item.group_index == key], queue)
+            for key in range(len(groups))
+        ]
     if config.ingest == "kafka":
         from ridethrough.testbed.load.kafka_sender import open_kafka_senders
 

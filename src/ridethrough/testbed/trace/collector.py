@@ -8,7 +8,7 @@ from typing import Self
 from ridethrough.testbed.cluster import LocalCluster
 from ridethrough.testbed.cpu_usage import HostUsage, measure_memory
 from ridethrough.testbed.hosting.topology import NodeKind
-from ridethrough.testbed.trace.clock_offsets import measure_clock, serve_time
+from ridethrough.testbed.trace.clock_offsets import ClockSample, measure_clock, serve_time
 from ridethrough.testbed.trace.files import TRACE_SUFFIX, HostTrace, read_event_deltas, write_trace
 
 
@@ -29,7 +29,9 @@ class TraceCollector:
 
     async def save_trace(self, path_stem: Path, usage: HostUsage | None) -> None:
         cluster, host_index = self._cluster, self._cluster.options.host_index
-        clock = await measure_clock(self._fleet.hosts[-1], self._fleet.base_port) if self._fleet else None
+        clock: ClockSample | None = ClockSample(cluster.options.round_trip_ms / 1000, 0.0)
+        if self._fleet:
+            clock = await measure_clock(self._fleet.hosts[-1], self._fleet.base_port)
         memory_bytes = await asyncio.to_thread(measure_memory, (await cluster.get_process_status()).process_ids)
         nodes = [node for node in cluster.topology.nodes if node.host_index == host_index]
         deltas = read_event_deltas({node.name: cluster.directory.get_event_log_path(node) for node in nodes})

@@ -205,7 +205,8 @@ def compute_phases(
 ) -> Phases:
     """`faults` has each fault with the epoch that repaired it, and the time of the scenario's next step."""
     table, window_ms = _EventTable(traces), pipeline.window_ms
-    round_trips = [trace.clock.round_trip for trace in traces if trace.clock and not trace.has_subscriber]
+    senders = [trace for trace in traces if not trace.has_subscriber] or traces
+    round_trips = [trace.clock.round_trip for trace in senders if trace.clock]
     round_trip_ms = statistics.median(round_trips or [0.0]) * 1000
     offsets = [_get_offset_ms(trace) - table.reference_offset_ms for trace in traces]
     subscriber_offset = next((item for item, trace in zip(offsets, traces, strict=True) if trace.has_subscriber), 0.0)
