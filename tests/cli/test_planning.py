@@ -1,5 +1,6 @@
 import json
 import sys
+from functools import partial
 
 import msgspec
 import pytest
@@ -150,3 +151,53 @@ def test_evaluate_counts_no_placer_or_gateway_of_a_failed_domain(run_command):
 def test_evaluate_refuses_an_unknown_failed_name(run_command):
     status, _, error = run_command("evaluate", "placement.json", "--failed", "c9")
     assert status == 2 and '--failed "c9"' in error
+
+
+def run_with_two_pipelines(tmp_path, monkeypatch, capsys, command, *arguments, names=("first", "second"), **documents):
+    for name in names:
+        documents[name] = msgspec.structs.replace(make_star([5, 5], [3, 1]), name=name)
+    for name, document in ({"inventory": make_clusters([12, 12, 6], 3)} | documents).items():
+        (tmp_path / f"{name}.json").write_bytes(msgspec.json.encode(document))
+    monkeypatch.chdir(tmp_path)
+    paths = [f"{name}.json" for name in (*names, "inventory")]
+    monkeypatch.setattr(sys, "argv", ["ridethrough", command, *paths, *arguments])
+    with pytest.raises(SystemExit) as exit_info:
+        main()
+    return exit_info.value.code, *capsys.readouterr()
+
+
+@pytest.fixture
+def run_shared(tmp_path, monkeypatch, capsys):
+    return partial(run_with_two_pipelines, tmp_path, monkeypatch, capsys)
+
+
+def test_several_pipelines_share_the_capacity(run_shared):
+    placement = json.loads(run_shared("plan", "--json")[1])
+    assert len(placement["assignments"]) == 6 and placement["assignments"].keys() >= {"first/root", "second/leaf-1"}
+    assert placement["expected_loss"] == pytest.approx(sum(placement["expected_losses"].values()) / 2)
+    status, output, _ = run_shared("evaluate", "placement.json", "--json", placement=placement)
+    report = json.loads(output)
+    assert status == 0 and report["expected_loss"] == pytest.approx(placement["expected_loss"])
+    assert {name: item["expected_loss"] for name, item in report["pipelines"].items()} == placement["expected_losses"]
+    # Either pipeline alone would fit on the other two clusters.
+    repair = json.loads(run_shared("plan", "--previous", "placement.json", "--failed", "c0", "--json")[1])
+    row = next(row for row in report["what_if"] if row["name"] == "c0")
+    assert len(repair["shed"]) == row["shed_operator_count"] == 1
+    assert run_shared("plan", "--failed", "c0")[0] == 3
+    assert "second: Expected loss" in run_shared("plan")[1]
+    assert "second: Expected loss" in run_shared("evaluate", "placement.json")[1]
+    assert 'have the name "first"' in run_shared("plan", names=("first", "first"))[2]
+
+
+def test_a_status_counts_its_drained_clusters_and_needs_every_pipeline(run_shared):
+    pipelines = {
+        name: {"assignments": dict.fromkeys(ASSIGNMENTS, cluster)}
+        for name, cluster in (("second", "c1"), ("first", "c0"))
+    }
+    for state, expected_count in (("up", 1), ("drained", 2)):
+        document = {"epoch": 7, "pipelines": pipelines, "clusters": {"c0": {"state": "up"}, "c2": {"state": state}}}
+        report = json.loads(run_shared("evaluate", "status.json", "--json", status=document)[1])
+        row = next(row for row in report["what_if"] if row["name"] == "c0")
+        assert (row["operator_count"], row["shed_operator_count"]) == (3, expected_count)
+    status, _, error = run_shared("evaluate", "status.json", names=("first",))
+    assert status == 2 and "name one file for each deployed pipeline" in error

@@ -3,6 +3,7 @@
 import enum
 import gc
 import math
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -11,7 +12,6 @@ import typer
 from ridethrough.cli.options import (
     PLANNING_PANEL,
     InventoryArgument,
-    PipelineArgument,
 )
 from ridethrough.cli.views.formatting import print_json
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -22,6 +22,9 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 
+_PipelinesArgument = Annotated[
+    list[Path], typer.Argument(metavar="PIPELINE...", help="Pipeline files, YAML or JSON, that share the inventory.")
+]
 _FailedOption = Annotated[
     list[str] | None, typer.Option(metavar="NAME", help="A cluster or failure domain that is down. Repeatable.")
 ]
@@ -35,15 +38,16 @@ class Solver(enum.StrEnum):
     SPREAD = "spread"
 
 
-def _load_deployment(pipeline_path: Path, inventory_path: Path) -> tuple["Pipeline", "Inventory"]:
+def _load_deployment(pipeline_paths: list[Path], inventory_path: Path) -> tuple[Sequence["Pipeline"], "Inventory"]:
     from ridethrough.model.documents.loading import load_inventory, load_pipeline
     from ridethrough.model.documents.messages import prefix_errors
     from ridethrough.model.documents.validation import validate_deployment
 
-    pipeline, inventory = load_pipeline(pipeline_path), load_inventory(inventory_path)
-    with prefix_errors(pipeline_path):
-        validate_deployment(pipeline, inventory)
-    return pipeline, inventory
+    pipelines, inventory = list(map(load_pipeline, pipeline_paths)), load_inventory(inventory_path)
+    for path, pipeline in zip(pipeline_paths, pipelines, strict=True):
+        with prefix_errors(path):
+            validate_deployment(pipeline, inventory)
+    return pipelines, inventory
 
 
 def _parse_startup(text: str) -> tuple[str, float]:
@@ -56,7 +60,7 @@ def _parse_startup(text: str) -> tuple[str, float]:
 
 @app.command("plan", rich_help_panel=PLANNING_PANEL)
 def plan_placement(
-    pipeline_path: PipelineArgument,
+    pipeline_paths: _PipelinesArgument,
     inventory_path: InventoryArgument,
     solver: Annotated[Solver, typer.Option(help="Placement algorithm.")] = Solver.AUTO,
     time_limit: Annotated[float, typer.Option(metavar="S", help="Seconds for the placement and its bound.")] = 1.0,
@@ -70,7 +74,7 @@ def plan_placement(
     failed: _FailedOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the placement as JSON.")] = False,
 ) -> None:
-    """Place a pipeline's operators on clusters so that the expected loss of output quality is least."""
+    """Place the pipelines' operators on clusters so that the expected loss of output quality is least."""
     if not (math.isfinite(time_limit) and time_limit >= 0):
         raise InvalidInputError(f"--time-limit is {time_limit}; expected a finite number of seconds that is at least 0")
     if previous is not None and solver is not Solver.AUTO:
@@ -80,8 +84,11 @@ def plan_placement(
     from ridethrough.cli.views.terminal import error_console
     from ridethrough.model.documents.placement import load_placement
 
-    pipeline, inventory = _load_deployment(pipeline_path, inventory_path)
-    previous_placement = None if previous is None else load_placement(previous, pipeline, inventory)
+    pipelines, inventory = _load_deployment(pipeline_paths, inventory_path)
+    previous_placement = None
+    if previous is not None:
+        previous_placement, pipelines, down = load_placement(previous, pipelines, inventory)
+        failed = [*(failed or ()), *down]
     with error_console.status("Solving; the first run compiles the solver"):
         from ridethrough.solver import library
 
@@ -89,7 +96,7 @@ def plan_placement(
         try:
             if previous_placement is None:
                 placement = library.plan_placement(
-                    pipeline,
+                    pipelines,
                     inventory,
                     solver=solver.value,
                     time_limit=time_limit,
@@ -98,20 +105,22 @@ def plan_placement(
                     failed=failed or (),
                 )
             else:
-                placement = library.repair_placement(pipeline, inventory, previous_placement, failed or ())
+                placement = library.repair_placement(pipelines, inventory, previous_placement, failed or ())
         finally:
             gc.enable()
     if as_json:
         print_json(placement)
     else:
-        planning_views.print_plan(pipeline, inventory, placement, failed or (), previous_placement)
+        planning_views.print_plan(pipelines, inventory, placement, failed or (), previous_placement)
 
 
 @app.command("evaluate", rich_help_panel=PLANNING_PANEL)
 def evaluate_placement(
-    pipeline_path: PipelineArgument,
+    pipeline_paths: _PipelinesArgument,
     inventory_path: InventoryArgument,
-    placement_path: Annotated[Path, typer.Argument(metavar="PLACEMENT", help="The output of plan --json.")],
+    placement_path: Annotated[
+        Path, typer.Argument(metavar="PLACEMENT", help="The output of plan --json or status --json.")
+    ],
     failed: _FailedOption = None,
     failures: Annotated[int, typer.Option(min=1, max=2, help="With 2, also fail each pair of domains.")] = 1,
     placers: Annotated[
@@ -132,16 +141,16 @@ def evaluate_placement(
     from ridethrough.cli.views.terminal import error_console
     from ridethrough.model.documents.placement import load_placement
 
-    pipeline, inventory = _load_deployment(pipeline_path, inventory_path)
-    placement = load_placement(placement_path, pipeline, inventory)
+    pipelines, inventory = _load_deployment(pipeline_paths, inventory_path)
+    placement, pipelines, down = load_placement(placement_path, pipelines, inventory)
     with error_console.status("Evaluating"):
         from ridethrough.solver import library
 
         evaluation = library.evaluate_placement(
-            pipeline,
+            pipelines,
             inventory,
             placement,
-            failed=failed or (),
+            failed=[*(failed or ()), *down],
             failures=failures,
             placers=placers or (),
             gateways=[shard.split(",") for shard in gateways or ()],
@@ -159,7 +168,7 @@ def evaluate_placement(
 
 @app.command("plan-capacity", rich_help_panel=PLANNING_PANEL)
 def plan_capacity(
-    pipeline_path: PipelineArgument,
+    pipeline_paths: _PipelinesArgument,
     inventory_path: InventoryArgument,
     survive: Annotated[int, typer.Option(metavar="N", min=0, help="Number of domains that fail together.")],
     kind: Annotated[str, typer.Option(help="Their kind, or cluster.")],
@@ -171,11 +180,11 @@ def plan_capacity(
     from ridethrough.cli.views.terminal import error_console
     from ridethrough.model.documents.writing import write_document
 
-    pipeline, inventory = _load_deployment(pipeline_path, inventory_path)
+    pipelines, inventory = _load_deployment(pipeline_paths, inventory_path)
     with error_console.status("Solving, and running every repair"):
         from ridethrough.solver import library
 
-        plan = library.plan_capacity(pipeline, inventory, survive=survive, kind=kind)
+        plan = library.plan_capacity(pipelines, inventory, survive=survive, kind=kind)
     if output_path is not None:
         write_document(plan.inventory, output_path)
     if as_json:

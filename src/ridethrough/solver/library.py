@@ -2,14 +2,22 @@
 
 import math
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext
 
 import msgspec
 import numpy as np
 
 from ridethrough.model.arrays import IntArray
-from ridethrough.model.documents.messages import quote_value
-from ridethrough.model.documents.placement import Placement, RepairState, find_violations, index_placement
+from ridethrough.model.documents.messages import prefix_errors, quote_value
+from ridethrough.model.documents.placement import (
+    Placement,
+    RepairState,
+    find_violations,
+    index_placement,
+    list_operator_names,
+)
 from ridethrough.model.documents.validation import validate_deployment
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.graph import build_graph
@@ -20,26 +28,47 @@ from ridethrough.solver.analysis.capacity import CapacityPlan, compute_capacity_
 from ridethrough.solver.analysis.gateways import create_equal_shards
 from ridethrough.solver.analysis.marginal import MachineGain, estimate_machine_gains
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
-from ridethrough.solver.objective import compute_expected_loss, compute_live_value
+from ridethrough.solver.objective import compute_expected_loss, compute_live_value, compute_pipeline_losses
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.repair.context import FailureRepair, RepairContext
 from ridethrough.solver.what_if import StartupTimes, WhatIfRow, compute_what_if, count_placer_hosts
+
+Pipelines = Pipeline | Sequence[Pipeline]  # several share the inventory, as on a placer
+
+
+class PipelineEvaluation(msgspec.Struct, frozen=True):
+    expected_loss: float
+    target_coverage: float
+    shortfall_probability: ShortfallProbability
 
 
 class Evaluation(msgspec.Struct, frozen=True):
     expected_loss: float
     expected_loss_is_estimate: bool
-    target_coverage: float
+    target_coverage: float  # of the first pipeline, as is the next field
     shortfall_probability: ShortfallProbability
     violations: list[str]
     what_if: list[WhatIfRow]
     machine_gains: list[MachineGain]
     repaired_operator_count: int = 0  # on the clusters of `failed`; the other fields describe the repaired placement
+    pipelines: dict[str, PipelineEvaluation] = {}
 
 
-def _build_problem(pipeline: Pipeline, inventory: Inventory) -> Problem:
-    validate_deployment(pipeline, inventory)
-    return Problem([build_graph(pipeline)], inventory)
+def _list_pipelines(pipeline: Pipelines) -> list[Pipeline]:
+    pipelines = [pipeline] if isinstance(pipeline, Pipeline) else list(pipeline)
+    if not pipelines:
+        raise InvalidInputError("the list of pipelines is empty; expected at least one")
+    [(name, count)] = Counter(item.name for item in pipelines).most_common(1)
+    if count > 1:
+        raise InvalidInputError(f'{count} pipelines have the name "{name}"; give each once, with a distinct name')
+    return pipelines
+
+
+def _build_problem(pipelines: Sequence[Pipeline], inventory: Inventory) -> Problem:
+    for pipeline in pipelines:
+        with prefix_errors(f"pipeline {pipeline.name}") if len(pipelines) > 1 else nullcontext():
+            validate_deployment(pipeline, inventory)
+    return Problem([build_graph(pipeline) for pipeline in pipelines], inventory)
 
 
 def compute_live_capacities(problem: Problem, failed: Sequence[str]) -> IntArray:
@@ -54,16 +83,17 @@ def compute_live_capacities(problem: Problem, failed: Sequence[str]) -> IntArray
 
 def _read_repair_context(problem: Problem, placement: Placement, clusters: IntArray) -> RepairContext:
     """Ignore the names that the pipeline or inventory lacks, as a placer does after an update."""
-    operators, state = problem.graphs[0].pipeline.operators, placement.repair_state or RepairState()
+    pipelines, state = [graph.pipeline for graph in problem.graphs], placement.repair_state or RepairState()
+    operator_names = list_operator_names(pipelines)
     indices = {cluster.name: index for index, cluster in enumerate(problem.inventory.clusters)}
 
     def index_clusters(names: Mapping[str, str], default: IntArray | int = SHED) -> IntArray:
-        named = np.array([indices.get(names.get(operator.name, ""), SHED) for operator in operators], np.int64)
+        named = np.array([indices.get(names.get(name, ""), SHED) for name in operator_names], np.int64)
         return np.where(named == SHED, default, named)
 
     standbys, cold_names = index_clusters(placement.standbys), set(placement.cold_standbys)
-    is_aggregate = np.array([operator.kind == AGGREGATE_KIND for operator in operators])
-    is_cold = np.array([operator.name in cold_names for operator in operators])
+    is_aggregate = np.array([operator.kind == AGGREGATE_KIND for item in pipelines for operator in item.operators])
+    is_cold = np.array([name in cold_names for name in operator_names])
     return RepairContext(
         is_aggregate=is_aggregate,
         standbys=standbys,
@@ -83,15 +113,22 @@ def _compute_degraded_capacities(problem: Problem, placement: Placement) -> IntA
     return np.array([capacity * min(live_count, count) // count for capacity, (live_count, count) in pairs], np.int64)
 
 
+def _compute_losses(problem: Problem, clusters: IntArray) -> dict[str, float]:
+    names = (graph.pipeline.name for graph in problem.graphs)
+    return dict(zip(names, compute_pipeline_losses(problem, clusters), strict=True))
+
+
 def _describe_placement(problem: Problem, solution: planner.Solution, start_time: float) -> Placement:
     solve_seconds, clusters = time.perf_counter() - start_time, problem.inventory.clusters
-    pairs = list(zip(problem.graphs[0].pipeline.operators, solution.clusters.tolist(), strict=True))
-    shed = tuple(operator.name for operator, cluster in pairs if cluster == SHED)
+    pipelines = [graph.pipeline for graph in problem.graphs]
+    pairs = list(zip(list_operator_names(pipelines), solution.clusters.tolist(), strict=True))
+    shed = tuple(name for name, cluster in pairs if cluster == SHED)
     return Placement(
-        assignments={operator.name: clusters[cluster].name for operator, cluster in pairs if cluster != SHED},
+        assignments={name: clusters[cluster].name for name, cluster in pairs if cluster != SHED},
         shed=shed,
         shed_share=max(0.0, 1 - compute_live_value(problem, solution.clusters != SHED)) if shed else 0.0,
         expected_loss=solution.expected_loss,
+        expected_losses=_compute_losses(problem, solution.clusters) if len(pipelines) > 1 else msgspec.UNSET,
         lower_bound=solution.lower_bound,
         solve_seconds=solve_seconds,
         expected_loss_is_estimate=not problem.is_loss_exact,
@@ -99,7 +136,7 @@ def _describe_placement(problem: Problem, solution: planner.Solution, start_time
 
 
 def plan_placement(
-    pipeline: Pipeline,
+    pipeline: Pipelines,
     inventory: Inventory,
     *,
     solver: str = "auto",
@@ -113,7 +150,7 @@ def plan_placement(
         raise InvalidInputError(f"time_limit is {time_limit}; expected a finite number of seconds that is at least 0")
     planner.warm_up((solver,))
     start_time = time.perf_counter()
-    problem = _build_problem(pipeline, inventory)
+    problem = _build_problem(_list_pipelines(pipeline), inventory)
     remaining = max(0.0, time_limit - (time.perf_counter() - start_time))
     capacities = compute_live_capacities(problem, failed)
     solution = planner.plan(
@@ -123,13 +160,14 @@ def plan_placement(
 
 
 def repair_placement(
-    pipeline: Pipeline, inventory: Inventory, previous: Placement, failed: Sequence[str] = ()
+    pipeline: Pipelines, inventory: Inventory, previous: Placement, failed: Sequence[str] = ()
 ) -> Placement:
     """Return the repair that a placer would commit with `failed` down. It sheds what does not fit."""
-    previous_clusters = np.array(index_placement(previous, pipeline, inventory))
+    pipelines = _list_pipelines(pipeline)
+    previous_clusters = np.array(index_placement(previous, pipelines, inventory))
     planner.warm_up(())
     start_time = time.perf_counter()
-    problem = _build_problem(pipeline, inventory)
+    problem = _build_problem(pipelines, inventory)
     capacities = np.minimum(compute_live_capacities(problem, failed), _compute_degraded_capacities(problem, previous))
     context = _read_repair_context(problem, previous, previous_clusters)
     clusters = FailureRepair(problem, previous_clusters, capacities, context).compute_clusters()
@@ -138,7 +176,7 @@ def repair_placement(
 
 
 def evaluate_placement(
-    pipeline: Pipeline,
+    pipeline: Pipelines,
     inventory: Inventory,
     placement: Placement,
     *,
@@ -156,20 +194,20 @@ def evaluate_placement(
     """
     if failures not in (1, 2):
         raise InvalidInputError(f"failures is {failures}; expected 1 or 2")
-    problem, indices = _build_problem(pipeline, inventory), index_placement(placement, pipeline, inventory)
+    pipelines = _list_pipelines(pipeline)
+    problem, indices = _build_problem(pipelines, inventory), index_placement(placement, pipelines, inventory)
     for role, names in (("placer", placers), *(("gateway", shard) for shard in gateways)):
         if isinstance(names, str):
             raise InvalidInputError(f"{role}s has the string {quote_value(names)} where a list of clusters is expected")
         if unknown := set(names).difference(cluster.name for cluster in inventory.clusters):
             raise InvalidInputError(f"{role} {quote_value(min(unknown))}: the inventory has no such cluster")
-    kinds, startup_seconds = [operator.kind for operator in pipeline.operators], startup_seconds or {}
+    kinds, startup_seconds = [operator.kind for item in pipelines for operator in item.operators], startup_seconds or {}
     for kind, seconds in startup_seconds.items():
         if kind not in kinds:
             raise InvalidInputError(f"start-up time of {quote_value(kind)}: the pipeline has no operator of that kind")
         if not (math.isfinite(seconds) and seconds >= 0):
             raise InvalidInputError(f"start-up time of {quote_value(kind)} is {seconds}; expected at least 0 seconds")
-    clusters, target = np.array(indices), pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
-    live_capacities = compute_live_capacities(problem, failed)
+    clusters, live_capacities = np.array(indices), compute_live_capacities(problem, failed)
     capacities = np.minimum(live_capacities, _compute_degraded_capacities(problem, placement))
     context = _read_repair_context(problem, placement, clusters)
     down = {index for name in failed for index in inventory.find_clusters(name)}
@@ -178,14 +216,21 @@ def evaluate_placement(
     down_names = {inventory.clusters[index].name for index in down}
     running_placers = [name for name in placers if name not in down_names]
     hosts = count_placer_hosts(inventory, running_placers, len(placers)) if placers else None
-    shards = create_equal_shards([[name for name in shard if name not in down_names] for shard in gateways])
+    shards = create_equal_shards(
+        [[name for name in shard if name not in down_names] for shard in gateways], len(pipelines)
+    )
     startup = StartupTimes(np.array([startup_seconds.get(kind, 0.0) for kind in kinds]), np.full_like(clusters, SHED))
+    losses, evaluations = _compute_losses(problem, clusters), {}
+    for index, item in enumerate(pipelines):
+        target = item.target_coverage or DEFAULT_TARGET_COVERAGE
+        shortfall = estimate_shortfall(problem, clusters, capacities, target, hosts, index, shards)
+        evaluations[item.name] = PipelineEvaluation(losses[item.name], target, shortfall)
     return Evaluation(
-        expected_loss=compute_expected_loss(problem, clusters),
+        expected_loss=float((problem.pipeline_weights * list(losses.values())).sum()),
         expected_loss_is_estimate=not problem.is_loss_exact,
-        target_coverage=target,
-        shortfall_probability=estimate_shortfall(problem, clusters, capacities, target, hosts, gateways=shards),
-        violations=find_violations(pipeline, inventory, indices),
+        target_coverage=evaluations[pipelines[0].name].target_coverage,
+        shortfall_probability=evaluations[pipelines[0].name].shortfall_probability,
+        violations=find_violations(pipelines, inventory, indices),
         what_if=compute_what_if(
             problem,
             clusters,
@@ -198,9 +243,10 @@ def evaluate_placement(
         ),
         machine_gains=estimate_machine_gains(problem, clusters, live_capacities),
         repaired_operator_count=repaired_count,
+        pipelines=evaluations,
     )
 
 
-def plan_capacity(pipeline: Pipeline, inventory: Inventory, *, survive: int, kind: str) -> CapacityPlan:
+def plan_capacity(pipeline: Pipelines, inventory: Inventory, *, survive: int, kind: str) -> CapacityPlan:
     """Return the least capacity to add so that any `survive` domains of `kind` can fail without shedding."""
-    return compute_capacity_plan(_build_problem(pipeline, inventory), survive, kind)
+    return compute_capacity_plan(_build_problem(_list_pipelines(pipeline), inventory), survive, kind)

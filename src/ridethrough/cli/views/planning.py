@@ -35,17 +35,21 @@ def _print_table(labels: list[str], measures: list[str], rows: list[list[str]], 
 
 
 def print_plan(
-    pipeline: Pipeline, inventory: Inventory, placement: Placement, failed: Sequence[str], repaired: Placement | None
+    pipelines: Sequence[Pipeline],
+    inventory: Inventory,
+    placement: Placement,
+    failed: Sequence[str],
+    repaired: Placement | None,
 ) -> None:
     from ridethrough.solver.library import compute_live_capacities
     from ridethrough.solver.problem import Problem
 
-    problem = Problem([build_graph(pipeline)], inventory)
+    problem = Problem([build_graph(pipeline) for pipeline in pipelines], inventory)
     clusters, capacities = (
-        np.array(index_placement(placement, pipeline, inventory)),
+        np.array(index_placement(placement, pipelines, inventory)),
         compute_live_capacities(problem, failed),
     )
-    previous = None if repaired is None else index_placement(repaired, pipeline, inventory)
+    previous = None if repaired is None else index_placement(repaired, pipelines, inventory)
     loads, is_placed, loss = problem.compute_loads(clusters), clusters >= 0, placement.expected_loss or 0.0
     console.print(
         f"Placed {len(placement.assignments):,} operators on {np.count_nonzero(loads)} of {len(loads)} clusters in "
@@ -57,6 +61,8 @@ def print_plan(
     if placement.lower_bound:
         summary += f": at most {loss / placement.lower_bound:.3f} times the optimum"
     console.print(summary, style="bold")
+    for name, pipeline_loss in (placement.expected_losses or {}).items():
+        console.print(f"{name}: {_format_loss(pipeline_loss, False)}")
     if previous is not None:
         is_moved = is_placed & (clusters != previous)
         survivor_count = np.count_nonzero(is_moved & problem.find_runnable(np.array(previous), capacities))
@@ -92,11 +98,14 @@ def print_capacity_plan(plan: CapacityPlan) -> None:
 
 
 def print_evaluation(inventory: Inventory, evaluation: Evaluation) -> None:
-    what_if, shortfall = evaluation.what_if, evaluation.shortfall_probability
+    what_if = evaluation.what_if
     if count := evaluation.repaired_operator_count:
         console.print(f"After the repair of {count:,} operator(s) on failed clusters:")
     console.print(_format_loss(evaluation.expected_loss, evaluation.expected_loss_is_estimate), style="bold")
-    console.print(format_shortfall(evaluation.target_coverage, shortfall.until_repair, shortfall.after_repair))
+    for name, item in evaluation.pipelines.items():
+        prefix = f"{name}: {_format_loss(item.expected_loss, False)}. " * (len(evaluation.pipelines) > 1)
+        shortfall = item.shortfall_probability
+        console.print(prefix + format_shortfall(item.target_coverage, shortfall.until_repair, shortfall.after_repair))
     cluster_names = {cluster.name for cluster in inventory.clusters}
     omitted = set([row for row in what_if if row.name in cluster_names][MAX_LISTED_CLUSTERS:])
     has_startup = any(row.startup_seconds for row in what_if)

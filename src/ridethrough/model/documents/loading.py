@@ -53,9 +53,13 @@ def load_connectors(path: Path | str) -> ConnectorDocument:
 def load_document(path: Path | str, document_type: type[DocumentT]) -> DocumentT:
     """Read a file as `document_type`: as JSON if its name ends in `.json`, and otherwise as YAML."""
     with prefix_errors(path):
-        data = read_file(path)
-        content = _decode_json(data) if is_json_path(path) else decode_yaml(data, document_type)
-        return convert_document(content, document_type)
+        return convert_document(decode_file(path, document_type), document_type)
+
+
+def decode_file(path: Path | str, document_type: type) -> object:
+    """Return the content of a file before its conversion. `document_type` says which YAML scalars are text."""
+    data = read_file(path)
+    return _decode_json(data) if is_json_path(path) else decode_yaml(data, document_type)
 
 
 def parse_pipeline(data: bytes, origin: str) -> Pipeline:

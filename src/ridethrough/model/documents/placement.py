@@ -1,14 +1,16 @@
 """The PLACEMENT file schema, which `plan --json` writes."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from ridethrough.model.documents.loading import load_document
+from ridethrough.model.documents.conversion import convert_document
+from ridethrough.model.documents.loading import decode_file
 from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
@@ -31,10 +33,11 @@ class RepairState(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    assignments: dict[str, str]  # operator name -> cluster name
+    assignments: dict[str, str]  # operator name, as in `list_operator_names` -> cluster name
     shed: tuple[str, ...] = ()
     shed_share: float | None = None  # of the output value
     expected_loss: float | None = None
+    expected_losses: dict[str, float] | msgspec.UnsetType = msgspec.UNSET  # by pipeline, if there are several
     lower_bound: float | None = None
     solve_seconds: float | None = None
     expected_loss_is_estimate: bool = False
@@ -44,46 +47,110 @@ class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     ingestion_loss: float | None = None  # likewise
 
 
-def load_placement(path: Path | str, pipeline: Pipeline, inventory: Inventory) -> Placement:
-    placement = load_document(path, Placement)
+class _ClusterStatus(msgspec.Struct, frozen=True):
+    state: str
+
+
+class _Status(msgspec.Struct, frozen=True):
+    """The part of `status --json` that describes the placement."""
+
+    pipelines: dict[str, Placement]
+    clusters: dict[str, _ClusterStatus]
+
+
+class PlacementFile(NamedTuple):
+    placement: Placement
+    pipelines: Sequence[Pipeline]  # for a status, in the placer's order, on which the ties of a repair depend
+    failed: tuple[str, ...] = ()  # for a status, the clusters that are down or drained
+
+
+def list_operator_names(pipelines: Sequence[Pipeline]) -> list[str]:
+    """Return the keys of a placement: each operator's name, prefixed with `PIPELINE/` if there are several."""
+    prefixes = [f"{pipeline.name}/" for pipeline in pipelines] if len(pipelines) > 1 else [""]
+    return [
+        prefix + item.name for prefix, pipeline in zip(prefixes, pipelines, strict=True) for item in pipeline.operators
+    ]
+
+
+def load_placement(path: Path | str, pipelines: Sequence[Pipeline], inventory: Inventory) -> PlacementFile:
+    """Read the output of `plan --json` or of `status --json`, or one pipeline's entry of the latter."""
     with prefix_errors(path):
-        index_placement(placement, pipeline, inventory)
-    return placement
+        content = decode_file(path, Placement)
+        if isinstance(content, dict) and "pipelines" in content:
+            file = _convert_status(convert_document(content, _Status), pipelines)
+        else:
+            file = PlacementFile(convert_document(content, Placement), pipelines)
+        index_placement(file.placement, file.pipelines, inventory)
+    return file
 
 
-def index_placement(placement: Placement, pipeline: Pipeline, inventory: Inventory) -> list[int]:
+def _convert_status(status: _Status, pipelines: Sequence[Pipeline]) -> PlacementFile:
+    given = {pipeline.name: pipeline for pipeline in pipelines}
+    if given.keys() != status.pipelines.keys():
+        raise InvalidInputError(
+            f"the status has the pipelines {', '.join(status.pipelines) or '(none)'}, but the files define "
+            f"{', '.join(given)}; name one file for each deployed pipeline, because they share the capacity"
+        )
+    failed = tuple(name for name, item in status.clusters.items() if item.state not in ("up", "degraded"))
+    return PlacementFile(_merge_placements(status.pipelines), [given[name] for name in status.pipelines], failed)
+
+
+def _merge_placements(placements: dict[str, Placement]) -> Placement:
+    states = {name: placement.repair_state or RepairState() for name, placement in placements.items()}
+
+    def merge_tables(items: Mapping[str, object], field: str) -> dict[str, str]:
+        tables = {name: getattr(item, field) for name, item in items.items()}
+        return {f"{name}/{key}": value for name, table in tables.items() for key, value in table.items()}
+
+    def merge_names(field: str) -> tuple[str, ...]:
+        return tuple(f"{name}/{key}" for name, item in placements.items() for key in getattr(item, field))
+
+    if len(placements) == 1:
+        return next(iter(placements.values()))
+    tables = {field: merge_tables(states, field) for field in ("learners", "fallback", "planned", "complete")}
+    return Placement(
+        assignments=merge_tables(placements, "assignments"),
+        shed=merge_names("shed"),
+        standbys=merge_tables(placements, "standbys"),
+        cold_standbys=merge_names("cold_standbys"),
+        repair_state=replace(next(iter(states.values())), **tables),  # the other fields describe the clusters
+    )
+
+
+def index_placement(placement: Placement, pipelines: Sequence[Pipeline], inventory: Inventory) -> list[int]:
     """Return each operator's cluster index, or -1 if it is shed."""
     cluster_indices = {cluster.name: index for index, cluster in enumerate(inventory.clusters)}
-    operator_names, shed = {operator.name for operator in pipeline.operators}, set(placement.shed)
+    operator_names, shed = dict.fromkeys(list_operator_names(pipelines)), set(placement.shed)
     clusters = []
     for key, names in (("assignments", placement.assignments), ("shed", placement.shed)):
         for name in names:
-            if name not in operator_names:
-                raise InvalidInputError(f'{key}: pipeline "{pipeline.name}" has no operator {quote_value(name)}')
-    for operator in pipeline.operators:
-        cluster = placement.assignments.get(operator.name)
-        if (cluster is None) != (operator.name in shed):
-            raise InvalidInputError(f'operator "{operator.name}" must be in exactly one of assignments and shed')
+            if name in operator_names:
+                continue
+            if len(pipelines) > 1:
+                raise InvalidInputError(f"{key}: {quote_value(name)} is no PIPELINE/OPERATOR of these pipelines")
+            raise InvalidInputError(f'{key}: pipeline "{pipelines[0].name}" has no operator {quote_value(name)}')
+    for name in operator_names:
+        cluster = placement.assignments.get(name)
+        if (cluster is None) != (name in shed):
+            raise InvalidInputError(f'operator "{name}" must be in exactly one of assignments and shed')
         if cluster is not None and cluster not in cluster_indices:
-            raise InvalidInputError(
-                f'assignments "{operator.name}": the inventory has no cluster {quote_value(cluster)}'
-            )
+            raise InvalidInputError(f'assignments "{name}": the inventory has no cluster {quote_value(cluster)}')
         clusters.append(-1 if cluster is None else cluster_indices[cluster])
     return clusters
 
 
-def find_violations(pipeline: Pipeline, inventory: Inventory, clusters: Sequence[int]) -> list[str]:
+def find_violations(pipelines: Sequence[Pipeline], inventory: Inventory, clusters: Sequence[int]) -> list[str]:
     """Describe each capacity and each `allowed` list that the cluster indices `clusters` violate."""
-    violations = []
+    violations, operators = [], [operator for pipeline in pipelines for operator in pipeline.operators]
     names = list_machine_resources(cluster.capacity for cluster in inventory.clusters)
-    demands = tabulate_resources([operator.demand for operator in pipeline.operators], names)
+    demands = tabulate_resources([operator.demand for operator in operators], names)
     capacities = tabulate_resources([cluster.capacity for cluster in inventory.clusters], names)
     loads: Counter[int] = Counter()
-    for operator, index in zip(pipeline.operators, clusters, strict=True):
+    for operator, name, index in zip(operators, list_operator_names(pipelines), clusters, strict=True):
         loads[index] += operator.units
         cluster = inventory.clusters[index]
         if index >= 0 and operator.allowed and {cluster.name, *cluster.domains}.isdisjoint(operator.allowed):
-            violations.append(f'operator "{operator.name}" is not allowed on cluster "{cluster.name}"')
+            violations.append(f'operator "{name}" is not allowed on cluster "{cluster.name}"')
     indices = np.array(clusters)
     for index, cluster in enumerate(inventory.clusters):
         if loads[index] > cluster.units:
