@@ -143,3 +143,20 @@ def test_published_schema_is_current_and_checks_the_example(kind):
     jsonschema.validate(content, json.loads(text))
     with pytest.raises(jsonschema.ValidationError):
         jsonschema.validate(content | {"unknown": 1}, json.loads(text))
+
+
+def test_an_angle_metric_is_declared_as_a_metric_and_as_an_angle():
+    for options, expected in (("", ("angle",)), ("--metric hz", ("hz", "angle")), ("--metric angle", ("angle",))):
+        run_command(f"build-pipeline substations.csv --cost-model costs.yaml {options} --angle-metric angle -o a.json")
+        pipeline = load_pipeline("a.json")
+        assert (pipeline.metrics, pipeline.angle_metrics) == (expected, ("angle",))
+
+
+def test_a_restricted_level_is_allowed_only_on_the_locations_of_its_groups():
+    Path("zones.csv").write_text("name,zone,note\nFirst One,Power A,\nsecond,POWER_B,\n")
+    arguments = "build-pipeline zones.csv --cost-model costs.yaml --restrict-level zone --inventory inventory.yaml"
+    report = run_command(f"{arguments} -o zones.json").stderr
+    assert [item.allowed for item in load_pipeline("zones.json").operators] == [("power-a",), ("power-b",), None]
+    assert "domains: power-a, power-b" in report and 'such as "First One" to "First-One"' in report
+    Path("zones.csv").write_text("name,zone\nfirst,Power A\nsecond,Power X\n")
+    assert 'the group "Power X" matches 0 clusters or domains' in run_command(arguments, 2).stderr

@@ -12,6 +12,7 @@ from ridethrough.cli.importers import (
     check_output_path,
     emit_document,
     parse_column_overrides,
+    report_conversions,
 )
 from ridethrough.cli.options import CLUSTER_PANEL, ConfigOption, JsonOption
 from ridethrough.cli.views.formatting import print_json
@@ -63,16 +64,10 @@ def import_connectors(
 ) -> None:
     """Build a connector file from a CSV of C37.118 devices. It changes no cluster."""
     from ridethrough.importers.devices import ImportDefaults, read_devices
-    from ridethrough.model.documents.messages import quote_value
 
     check_output_path(output_path, table_path)
     defaults = ImportDefaults(pipelines or (), channels or (), replicas)
     table = read_devices(table_path, defaults, parse_column_overrides(columns))
     emit_document(table.document, output_path)
-    lines = [f"Imported {len(table.document.connectors):,} devices"]
-    if table.ignored_headers:
-        lines.append(f"Ignored columns (see --column): {', '.join(map(quote_value, table.ignored_headers))}")
-    if table.renamed:
-        cell, name = next(iter(table.renamed.items()))
-        lines.append(f'Devices renamed: {len(table.renamed):,}, such as {quote_value(cell)} to "{name}"')
-    typer.echo("\n".join(lines), err=True)
+    typer.echo(f"Imported {len(table.document.connectors):,} devices", err=True)
+    report_conversions(table.ignored_headers, row_kind="Devices", renamed=table.renamed)

@@ -4,6 +4,7 @@ import sys
 import time
 from datetime import datetime
 from enum import StrEnum
+from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -25,6 +26,7 @@ app = typer.Typer()
 
 _DATE_FORMATS = ["%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M:%S%z"]
 _MAX_LISTED_ESTIMATES = 30
+_MAX_LISTED_LOCATIONS = 20
 
 OutputOption = Annotated[
     Path | None,
@@ -67,12 +69,23 @@ def build_pipeline_file(
         list[str] | None,
         typer.Option("--metric", help="Metric name; repeatable. Default: those of the metrics column, or value."),
     ] = None,
+    angle_metrics: Annotated[
+        list[str] | None,
+        typer.Option("--angle-metric", metavar="NAME", help="A metric that is an angle in radians; repeatable."),
+    ] = None,
     attribute_columns: Annotated[
         list[str] | None,
         typer.Option("--attribute", metavar="COLUMN", help="Keep a column as the sources' attribute; repeatable."),
     ] = None,
     output_level: Annotated[str | None, typer.Option(help="Also publish each aggregate of this level.")] = None,
     anomaly_level: Annotated[str | None, typer.Option(help="Add a classifier over this level's aggregates.")] = None,
+    restrict_level: Annotated[
+        str | None,
+        typer.Option(metavar="LEVEL", help="Run each group of this level only in the domain or cluster of its name."),
+    ] = None,
+    inventory_path: Annotated[
+        Path | None, typer.Option("--inventory", help="Match the groups of --restrict-level to this file's names.")
+    ] = None,
     max_leaf_sources: Annotated[int, typer.Option(help="Most substations in one leaf.")] = 16,
     max_leaf_rate: Annotated[float, typer.Option(help="Most readings/s per metric in one leaf.")] = 5000,
     max_fan_in: Annotated[int, typer.Option(help="Most inputs of one aggregate.")] = 16,
@@ -88,12 +101,15 @@ def build_pipeline_file(
     from ridethrough.importers.cost_model import CostModel
     from ridethrough.importers.pipeline_builder import BuildOptions, build_pipeline
     from ridethrough.importers.substations import read_substations
-    from ridethrough.model.documents.loading import load_document
+    from ridethrough.model.documents.loading import load_document, load_inventory
 
     check_output_path(output_path, substations_path)
     level_names = None if levels is None else [level for level in levels.split(",") if level.strip()]
     overrides = parse_column_overrides(columns)
     table = read_substations(substations_path, level_names, overrides, decimal_mark, attribute_columns or ())
+    inventory = None if inventory_path is None else load_inventory(inventory_path)
+    cluster_names = [item.name for item in inventory.clusters] if inventory else []
+    domain_names = [item.name for item in inventory.failure_domains] if inventory else []
     options = BuildOptions(
         name=name,
         window_ms=window_ms,
@@ -106,6 +122,9 @@ def build_pipeline_file(
         units_per_core=units_per_core,
         output_level=output_level,
         anomaly_level=anomaly_level,
+        angle_metrics=tuple(angle_metrics or ()),
+        restrict_level=restrict_level,
+        location_names=(*cluster_names, *domain_names),
     )
     if cost_model_path is None:
         from ridethrough.testbed.cost_measurement import measure_costs
@@ -176,8 +195,7 @@ def estimate_probabilities(
     estimates = estimate_failures(inventory, log.outages, options, log.unobserved)
     emit_document(apply_estimates(inventory, estimates), output_path)
     _report_estimates(estimates, f"{len(log.outages):,} outages in {(end - start) / 86_400:,.1f} days", horizon_hours)
-    if log.ignored_headers:
-        typer.echo(f"Ignored columns (see --column): {', '.join(map(quote_value, log.ignored_headers))}", err=True)
+    report_conversions(log.ignored_headers)
     if log.ignored_targets:
         typer.echo(f"Ignored, not in the inventory: {', '.join(map(quote_value, log.ignored_targets))}", err=True)
 
@@ -259,6 +277,19 @@ def emit_document(document: object, output_path: Path | None) -> None:
         write_document(document, output_path)
 
 
+def report_conversions(
+    ignored_headers: list[str], options: str = "--column", row_kind: str = "", renamed: dict[str, str] | None = None
+) -> None:
+    """`options` can select an ignored column. `renamed` has the name of each cell that was not a valid one."""
+    from ridethrough.model.documents.messages import quote_value
+
+    if ignored_headers:
+        typer.echo(f"Ignored columns (see {options}): {', '.join(map(quote_value, ignored_headers))}", err=True)
+    if renamed:
+        cell, name = next(iter(renamed.items()))
+        typer.echo(f'{row_kind} renamed: {len(renamed):,}, such as {quote_value(cell)} to "{name}"', err=True)
+
+
 def _summarize_pipeline(pipeline: "Pipeline") -> str:
     from ridethrough.model.resources import format_totals
 
@@ -267,20 +298,17 @@ def _summarize_pipeline(pipeline: "Pipeline") -> str:
 
 
 def _report_import(table: "SubstationTable", pipeline: "Pipeline") -> None:
-    from ridethrough.model.documents.messages import quote_value
-
     lines = [
         f'Built "{pipeline.name}": {_summarize_pipeline(pipeline)}',
         f"Levels: {' > '.join(table.labels_by_level) or 'none'}",
     ]
     if attribute_names := dict.fromkeys(name for source in table.sources for name in source.attributes or ()):
         lines.append(f"Attributes: {', '.join(attribute_names)}")
-    if table.ignored_headers:
-        lines.append(f"Ignored columns (see --levels, --column): {', '.join(map(quote_value, table.ignored_headers))}")
-    if table.renamed_sources:
-        cell, name = next(iter(table.renamed_sources.items()))
-        lines.append(f'Substations renamed: {len(table.renamed_sources):,}, such as {quote_value(cell)} to "{name}"')
+    if allowed := dict.fromkeys(name for operator in pipeline.operators for name in operator.allowed or ()):
+        names = ", ".join(islice(allowed, _MAX_LISTED_LOCATIONS)) + ", ..." * (len(allowed) > _MAX_LISTED_LOCATIONS)
+        lines.append(f"Restricted to the clusters or domains: {names}")
     typer.echo("\n".join(lines), err=True)
+    report_conversions(table.ignored_headers, "--levels, --column", "Substations", table.renamed_sources)
 
 
 def _report_estimates(estimates: "list[FailureEstimate]", title: str, horizon_hours: float) -> None:

@@ -43,6 +43,7 @@ class BuildOptions:
     units_per_core: int  # the demand of an operator that keeps one core busy
     output_level: str | None  # the level whose aggregates are outputs too
     anomaly_level: str | None  # the level whose aggregates feed a classifier
+    angle_metrics: tuple[str, ...] = ()  # each is a metric too
     restrict_level: str | None = None  # the level whose groups run only in the cluster or domain of their name
     location_names: tuple[str, ...] = ()  # of the inventory's clusters and domains, if it is known
     resources: tuple[str, ...] = (UNITS,)  # in which the demands are written
@@ -64,7 +65,9 @@ def build_pipeline(table: SubstationTable, costs: CostModel, options: BuildOptio
         names = ", ".join(map(quote_value, options.resources)) or "neither in the inventory"
         raise InvalidInputError(f"resources: expected {UNITS} or {CPU}, got {names}")
     table_metrics = dict.fromkeys(metric for source in table.sources for metric in source.metrics or ())
-    options = dataclasses.replace(options, metrics=options.metrics or tuple(table_metrics) or ("value",))
+    metrics = options.metrics or tuple(table_metrics)
+    metrics += tuple(name for name in dict.fromkeys(options.angle_metrics) if name not in metrics)
+    options = dataclasses.replace(options, metrics=metrics or ("value",))
     builder = _TreeBuilder(table, costs, options)
     builder.add_group("root", (), list(range(len(table.sources))))
     if options.restrict_level:
@@ -79,6 +82,7 @@ def build_pipeline(table: SubstationTable, costs: CostModel, options: BuildOptio
         window_ms=options.window_ms,
         deadline_ms=options.deadline_ms,
         metrics=options.metrics,
+        angle_metrics=tuple(dict.fromkeys(options.angle_metrics)),
         units_per_core=options.units_per_core if UNITS in options.resources else UNSET,
         sources=tuple(table.sources),
         operators=tuple(builder.operators),
