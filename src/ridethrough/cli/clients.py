@@ -110,6 +110,14 @@ def undrain_target(
     apply_change(config, as_json, dry_run, lambda admin: admin.undrain(target, dry_run))
 
 
+@app.command("rebalance", rich_help_panel=CLUSTER_PANEL)
+def rebalance_operators(
+    dry_run: DryRunOption = False, as_json: JsonOption = False, config: ConfigOption = None
+) -> None:
+    """Restore shed operators, and move others if that lowers the expected loss enough, without the usual delay."""
+    apply_change(config, as_json, dry_run, lambda admin: admin.rebalance(dry_run))
+
+
 @inventory_app.command("apply")
 def apply_inventory(
     inventory_path: InventoryArgument,
@@ -210,6 +218,20 @@ def stream_results(
 
     with contextlib.suppress(KeyboardInterrupt):
         asyncio.run(print_results())
+
+
+@app.command("explain", rich_help_panel=CLUSTER_PANEL)
+def explain_source(
+    pipeline: str, source: str, output: OutputOption = None, as_json: JsonOption = False, config: ConfigOption = None
+) -> None:
+    """Show whether the latest result covers a source and why not, with its owners and the operators on its paths."""
+    from ridethrough.cli.views.explanation import format_explanation
+
+    explanation = call_admin(config, lambda admin: admin.explain_source(pipeline, source, output))
+    if as_json:
+        print_json(explanation)
+    else:
+        print(format_explanation(explanation))
 
 
 @app.command("alarms", rich_help_panel=CLUSTER_PANEL)

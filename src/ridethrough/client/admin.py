@@ -166,6 +166,10 @@ class AdminClient:
         """Replace all of the cluster's connectors."""
         return await self._request_change("PUT", "/v1/connectors", document, dry_run)
 
+    async def rebalance(self, dry_run: bool = False) -> ChangeReport:
+        """Move the operators whose moves lower the expected loss enough, without waiting for `rebalance_delay_s`."""
+        return await self._request_json(ChangeReport, "POST", "/v1/rebalance" + "?dry_run=true" * dry_run)
+
     async def change_placers(self, placers: tuple[Placer, ...]) -> str | None:
         """Take at most one step towards `placers`. Return what is pending, or None once they are the members."""
         content = await self._request("PUT", "/v1/placers", msgspec.json.encode(placers), timeout=READ_TIMEOUT)

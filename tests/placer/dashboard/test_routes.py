@@ -88,6 +88,9 @@ async def test_explain_and_history_describe_an_outage():
         assert [[(step["operator"], step["cluster"]) for step in path] for path in explanation["paths"]] == [
             [(name, assignments[name]) for name in ("leaf-0", "root")]
         ]
+        printed = json.loads((await run_command(cluster, "explain", "grid", "sub-0", "--json"))[1])
+        assert (printed["covered"], printed["input"], printed["paths"]) == (True, "producer", explanation["paths"])
+        assert [owner["name"].partition(":")[0] for owner in printed["owners"]] == ["producer"]
         for arguments in ("grid", "sub-99"), ("other", "sub-0"):
             with pytest.raises(InvalidInputError):
                 await cluster.admin.explain_source(*arguments)
@@ -96,6 +99,8 @@ async def test_explain_and_history_describe_an_outage():
         await wait_for_reason("sub-0", "shed")
         missing = await cluster.admin.explain_source("grid", "sub-0")
         assert not missing.covered and missing.since_ms and missing.paths[0][0].cluster is None
+        output = (await run_command(cluster, "explain", "grid", "sub-0"))[1]
+        assert "is not covered (shed)" in output and "leaf-0 is shed. The capacity of every cluster is taken" in output
         entries = json.loads((await run_command(cluster, "history", "--json"))[1])
         entry = next(item for item in entries if item["moved"].get("grid/leaf-0", "--")[1] is None)
         output = (await run_command(cluster, "history", "--epoch", str(entry["epoch"])))[1]

@@ -23,6 +23,12 @@ class PathStep(msgspec.Struct, frozen=True):
     cluster: str | None  # None if the operator is shed, as is `worker`
     worker: str | None  # CLUSTER/INDEX
     standby: str | None  # the worker of its standby
+    shed_reason: str | None = None
+
+
+class SourceOwner(msgspec.Struct, frozen=True):
+    name: str  # of a member gateway; else `producer:` or `gateway:` and the owner's identifier
+    cluster: str | None = None
 
 
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,6 +43,9 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     is_since_exact: bool = False  # False if that run began before the observation
     window_start_ms: int | None = None  # None if the latest window has no result
     on_time: bool = False
-    epoch: int  # of `paths`
+    input: str | None = None  # an `InputKind`; None while no input has claimed the source
+    input_name: str = ""  # such as a Kafka topic
+    owners: tuple[SourceOwner, ...] = ()  # without an `input`, the gateways that would get its HTTP readings
+    epoch: int  # of `owners` and `paths`
     paths: list[list[PathStep]]  # leaf first
     has_more_paths: bool

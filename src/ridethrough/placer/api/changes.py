@@ -17,9 +17,10 @@ from msgspec.structs import asdict, replace
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.encoding import decode_blob, encode_blob
-from ridethrough.model.epoch import UNASSIGNED, CauseKind
+from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.errors import InvalidInputError, PlacementRefusedError, RidethroughError, VersionConflictError
 from ridethrough.model.reports.status import AdminChange, ChangeReport
+from ridethrough.placer.api.rebalance import simulate_rebalances
 from ridethrough.placer.api.reports import build_report, select_pipeline
 from ridethrough.placer.api.requests import AdminObject, ChangeRequest, Draft
 from ridethrough.placer.api.resources import list_measured_demands
@@ -41,7 +42,6 @@ from ridethrough.store.base import Store
 logger = logging.getLogger(__name__)
 
 MAX_COMMIT_ATTEMPTS = 16
-MAX_PREVIEW_REBALANCES = 3  # a large problem is rebalanced in several epochs
 
 
 @dataclass(eq=False)
@@ -210,15 +210,8 @@ class ChangeApplier:
         proposal = Proposal(base, specification, MembershipChange(cause=request.cause), settings)
         placement = preview_placement(base, proposal, _find_placement(proposal, specification, request, None))
         first = state = proposal.build_state(placement, base.epoch.number + 1, 0)[0]
-        for _ in range(MAX_PREVIEW_REBALANCES if first.needs_rebalance(settings) else 0):
-            proposal = Proposal(
-                state, specification, MembershipChange(cause=CauseKind.REBALANCE), settings, measurements
-            )
-            if (solution := proposal.rebalance_placement(np.zeros(1, dtype=np.uint8))) is None:
-                break
-            state = proposal.build_state(solution, state.epoch.number + 1, 0)[0]
-            if state.is_rebalanced:
-                break
+        if first.needs_rebalance(settings):
+            state = simulate_rebalances(first, settings, measurements)
         rebalanced = list(build_report(first, state, False).moved)
         report = replace(
             build_report(base, state, False),

@@ -74,7 +74,7 @@ class ChangeQueue:
         self._batch_ends: dict[AdminObject, asyncio.Event] = {}  # of the batches in progress
 
     async def apply_submission(self, submission: Submission) -> ChangeReport:
-        target, submission.yield_turn = submission.request.target, self._yield_turn
+        target, submission.yield_turn = submission.request.target, self.yield_turn
         self._waiting.append(submission)
         try:
             while submission in self._waiting or (submission.outcome is None and target in self._batch_ends):
@@ -98,7 +98,7 @@ class ChangeQueue:
                 self._batch_ends.pop(target).set()
 
     @asynccontextmanager
-    async def _yield_turn(self) -> AsyncIterator[None]:
+    async def yield_turn(self) -> AsyncIterator[None]:
         self.lock.release()
         try:
             yield

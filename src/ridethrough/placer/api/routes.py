@@ -31,9 +31,11 @@ from ridethrough.placer.api import requests
 from ridethrough.placer.api.changes import ChangeApplier, Submission
 from ridethrough.placer.api.connectors import build_connector_statuses
 from ridethrough.placer.api.queue import ChangeQueue, StallDetector, StateReader
+from ridethrough.placer.api.rebalance import apply_rebalance, preview_rebalance
 from ridethrough.placer.api.status import build_health, build_pipeline_statuses, build_status
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.what_if import WhatIfClient
+from ridethrough.placer.epochs.log import Transaction
 from ridethrough.placer.epochs.moves import expand_entry
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.compiler import CompilerClient
@@ -80,6 +82,10 @@ def _parse_dry_run(request: web.Request) -> bool:
     if dry_run not in ("true", "false") or request.query.keys() - {"dry_run"}:
         raise InvalidInputError(f"the only parameter is dry_run=true or dry_run=false, got {request.query_string!r}")
     return dry_run == "true"
+
+
+def _is_closed(request: web.Request) -> bool:
+    return request.transport is None or request.transport.is_closing()
 
 
 async def _read_chunks(request: web.Request) -> list[bytes]:
@@ -139,6 +145,7 @@ class AdminApi:
             ("DELETE", "/v1/pipelines/{name}", Role.ADMIN, partial(self._serve_change, self._parse_undeploy)),
             ("PUT", "/v1/drains/{target:.+}", Role.ADMIN, partial(self._serve_change, self._parse_drain)),
             ("DELETE", "/v1/drains/{target:.+}", Role.ADMIN, partial(self._serve_change, self._parse_undrain)),
+            ("POST", "/v1/rebalance", Role.ADMIN, self._rebalance_operators),
             ("PUT", "/v1/placers", Role.ADMIN, self._change_placers),
             ("POST", "/v1/placers/proceed", Role.ADMIN, self._override_evidence),
             ("POST", "/v1/backup", Role.ADMIN, self._export_backup),
@@ -272,10 +279,18 @@ class AdminApi:
             log_refusal(self._core.config, request, str(error))
             raise
 
+    async def _rebalance_operators(self, request: web.Request) -> web.Response:
+        is_dry_run = _parse_dry_run(request)
+        audit = AdminChange("rebalance", request_id=secrets.token_hex(16), **self._identify_client(request))
+        transaction = Transaction({}, None, (audit,), partial(_is_closed, request), self._queue.yield_turn)
+        async with self._queue.lock:
+            if is_dry_run:
+                return create_json_response(await preview_rebalance(self._controller, self._runtime))
+            return create_json_response(await apply_rebalance(self._controller, self._runtime, transaction))
+
     def _create_submission(self, request: web.Request, change: requests.ChangeRequest, read_time: float) -> Submission:
         def is_abandoned() -> bool:
-            is_closed = request.transport is None or request.transport.is_closing()
-            return is_closed or (version is None and self.stall_detector.has_stalled_since(read_time))
+            return _is_closed(request) or (version is None and self.stall_detector.has_stalled_since(read_time))
 
         version = request.headers["If-Match"].strip('"') if "If-Match" in request.headers else None
         request_id = request.headers.get(REQUEST_ID_HEADER)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch import UNASSIGNED
+from ridethrough.model.epoch.owners import SHARDED_HTTP, InputKind
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.reports.explanation import (
     NO_RESULT_REASON,
@@ -16,6 +17,7 @@ from ridethrough.model.reports.explanation import (
     PENDING_REASON,
     Explanation,
     PathStep,
+    SourceOwner,
 )
 from ridethrough.placer.dashboard.sources import COVERED, SOURCE_STATES, SourceTable
 
@@ -54,6 +56,23 @@ def _describe_step(view: PipelineView, operator: int) -> PathStep:
     return PathStep(view.catalog.operator_names[operator], cluster, worker, standby)
 
 
+def _add_owners(explanation: Explanation, view: PipelineView, source: int) -> Explanation:
+    epoch = view.record.epoch
+    ownership = epoch.find_ownership(view.deployment.name)
+    group = next((item for item in ownership.groups if source in item.sources), None)
+    owners = group.owners if group else ()
+    if group is None or group.input == SHARDED_HTTP:
+        owners = next((shard.owners for shard in ownership.shards if source in shard.sources), ())
+    members = {item.incarnation: SourceOwner(item.name, item.cluster or None) for item in epoch.gateways}
+    prefix = "producer" if group and group.input.kind is InputKind.PRODUCER else "gateway"
+    return replace(
+        explanation,
+        input=group and group.input.kind.value,
+        input_name=group.input.name if group and group.input != SHARDED_HTTP else "",
+        owners=tuple(members.get(owner) or SourceOwner(f"{prefix}:{owner:x}") for owner in owners),
+    )
+
+
 def explain_source(
     view: PipelineView, output: str, name: str, table: SourceTable | None, is_pending: bool
 ) -> Explanation:
@@ -79,6 +98,7 @@ def explain_source(
         paths=[[_describe_step(view, item) for item in path] for path in paths[:MAX_LISTED_PATHS]],
         has_more_paths=len(paths) > MAX_LISTED_PATHS,
     )
+    explanation = _add_owners(explanation, view, source)
     return explanation if table is None or row is None else _add_observation(explanation, table, row)
 
 

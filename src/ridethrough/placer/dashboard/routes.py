@@ -15,13 +15,14 @@ from aiohttp import web
 
 from ridethrough.model.config import Role
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.reports.explanation import REASON_DESCRIPTIONS
+from ridethrough.model.reports.explanation import REASON_DESCRIPTIONS, Explanation
 from ridethrough.model.reports.status import CertificateExpiry
 from ridethrough.placer.api.metrics import collect_placement_metrics, collect_placer_metrics
 from ridethrough.placer.api.overview import Overview, build_overview, build_placement_overview, list_placer_urls
 from ridethrough.placer.api.requests import get_pipeline_version
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.dashboard.peers import PeerRequest
+from ridethrough.placer.dashboard.shed_reasons import add_shed_reasons
 from ridethrough.placer.runtime import Runtime
 from ridethrough.process.sidecars import SidecarClient
 from ridethrough.store.etcd.supervisor import EtcdSupervisor
@@ -93,7 +94,7 @@ class MonitoringApi:
             ("/v1/peers", partial(self._query_with_peers, "/peers")),
             ("/v1/alarms", self._get_alarms),
             ("/v1/reasons", self._get_reasons),
-            ("/v1/explain", partial(self._query_pipeline, "/explain", "application/json", MONITOR_TIMEOUT)),
+            ("/v1/explain", self._get_explanation),
             ("/v1/window", partial(self._query_pipeline, "/window", "application/json", MONITOR_TIMEOUT)),
             ("/v1/sources", partial(self._query_pipeline, "/sources", "application/json", MONITOR_TIMEOUT)),
             ("/v1/sources.csv", partial(self._query_pipeline, "/sources.csv", "text/csv", EXPORT_TIMEOUT)),
@@ -126,15 +127,24 @@ class MonitoringApi:
         get_pipeline_version(self._core.controller.get_state().specification, request.query.get("pipeline", ""))
         return await self._query_with_peers("/alarms", request)
 
+    async def _get_explanation(self, request: web.Request) -> web.Response:
+        explanation = msgspec.json.decode(await self._query_monitor("/explain", request), type=Explanation)
+        controller = self._core.controller
+        annotate = partial(add_shed_reasons, explanation, controller.get_state(), controller.settings.repair)
+        return create_json_response(await self._runtime.compute(annotate))
+
     async def _query_with_peers(self, path: str, request: web.Request) -> web.Response:
         urls = {index: url for index, url in list_placer_urls(self._core).items() if index in self._core.election.peers}
         body = await self._monitor.send_request(path, msgspec.json.encode(PeerRequest(urls, dict(request.query))))
         return web.Response(body=body, content_type="application/json")
 
     async def _query_pipeline(self, path: str, content_type: str, timeout: float, request: web.Request) -> web.Response:
-        get_pipeline_version(self._core.controller.get_state().specification, request.query.get("pipeline", ""))
-        body = await self._monitor.send_request(path, msgspec.json.encode(dict(request.query)), timeout)
+        body = await self._query_monitor(path, request, timeout)
         return web.Response(body=body, content_type=content_type, charset="utf-8")
+
+    async def _query_monitor(self, path: str, request: web.Request, timeout: float = MONITOR_TIMEOUT) -> bytes:
+        get_pipeline_version(self._core.controller.get_state().specification, request.query.get("pipeline", ""))
+        return await self._monitor.send_request(path, msgspec.json.encode(dict(request.query)), timeout)
 
     async def _build_overview(self) -> Overview:
         state = self._core.controller.get_state()

@@ -223,12 +223,12 @@ class Controller:
             elapsed_seconds = self._runtime.read_clock().monotonic - start_time
             await self._runtime.sleep(min(2 * elapsed_seconds, MAX_PREPARATION_BACKOFF))
 
-    async def rebalance_operators(self, stop: NDArray[np.uint8]) -> None:
+    async def rebalance_operators(self, stop: NDArray[np.uint8], transaction: Transaction = NO_TRANSACTION) -> None:
         base = self.get_state()
         proposal = await self._create_background_proposal(base, CauseKind.REBALANCE)
         solution = await self._runtime.compute(partial(proposal.rebalance_placement, stop))
         if solution is not None and not stop[0]:
-            await self.commit_planned(base, proposal, solution)
+            await self.commit_planned(base, proposal, solution, transaction)
 
     async def adjust_replicas(self, checks_standbys: bool) -> None:
         """Follow the measured demands, and with `checks_standbys`, replace missing and exposed standbys."""
