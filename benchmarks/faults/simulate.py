@@ -15,13 +15,25 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from ridethrough.model.epoch import placement
 from tests.simulation.runner import run_schedule
-from tests.simulation.schedule import Schedule, draw_fast_schedule, draw_ownership_schedule, draw_schedule
+from tests.simulation.schedule import (
+    Schedule,
+    draw_fast_schedule,
+    draw_overlapping_schedule,
+    draw_ownership_schedule,
+    draw_schedule,
+)
 
 PROGRESS_INTERVAL = 1000  # schedules
+
+
+def draw_requested_schedule(seed: int, arguments: argparse.Namespace) -> Schedule:
+    schedule: Schedule = arguments.draw(seed, is_long=arguments.long)
+    return replace(schedule, standby_epoch=arguments.standby_epoch or schedule.standby_epoch)
 
 
 def run_seed(seed: int, draw: Callable[[int], Schedule]) -> tuple[int, list[str], Counter[str]]:
@@ -67,8 +79,15 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--time-limit", type=float, default=math.inf, metavar="SECONDS", help="stop early")
     parser.add_argument("--long", action="store_true", help="draw only schedules with faults of several seconds")
-    parser.add_argument("--ownership", action="store_true", help="draw only schedules with several owners")
-    parser.add_argument("--fast", action="store_true", help="draw short deadlines, long round trips and CPU costs")
+    kinds = parser.add_mutually_exclusive_group()
+    for option, function, description in (
+        ("--ownership", draw_ownership_schedule, "draw only schedules with several owners"),
+        ("--fast", draw_fast_schedule, "draw short deadlines, long round trips and CPU costs"),
+        ("--overlapping", draw_overlapping_schedule, "at 100/250 ms, a root fails during another event"),
+    ):
+        kinds.add_argument(option, dest="draw", action="store_const", const=function, help=description)
+    parser.set_defaults(draw=draw_schedule)
+    parser.add_argument("--standby-epoch", choices=("auto", "always", "never"), help="override the drawn value")
     parser.add_argument("--monitors", action="store_true", help="relays monitor each other, as in a large fleet")
     parser.add_argument("--replay", type=int, metavar="SEED", help="run one schedule and print its trace")
     arguments = parser.parse_args()
@@ -77,8 +96,7 @@ def main() -> None:
     if arguments.monitors:
         placement.MAX_UNMONITORED_RELAY_COUNT = 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
-    draw = draw_ownership_schedule if arguments.ownership else draw_fast_schedule if arguments.fast else draw_schedule
-    draw = partial(draw, is_long=arguments.long)
+    draw = partial(draw_requested_schedule, arguments=arguments)
     if arguments.replay is None:
         has_passed = run_seeds(seeds, draw, arguments.processes, arguments.time_limit)
     else:

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from ridethrough.model.scenario import Action, TimelineEvent
-from ridethrough.testbed.history.index import list_operator_workers
+from ridethrough.testbed.history.assignments import list_operator_workers
 from ridethrough.testbed.timeline import sleep_until
 from tests.faults.harness import apply_action, list_down_workers, run_scenario_file, run_script
 from tests.faults.workload import make_workload

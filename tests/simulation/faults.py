@@ -6,7 +6,7 @@ from itertools import permutations, product
 from msgspec.structs import replace
 
 from ridethrough.placer.api import requests
-from ridethrough.testbed.history.index import list_operator_workers
+from ridethrough.testbed.history.assignments import find_assigned_workers, get_first_number
 from ridethrough.testbed.history.records import FaultApplied
 from tests.simulation import workload
 from tests.simulation.link_faults import PARTIAL_PARTITIONS, list_domain_hosts, list_partition_routes
@@ -21,6 +21,13 @@ TARGET_WEIGHTS = {
     "placers": 1,
     "client": 1,
     "any": 1,
+}
+# The output, whether its worker in the standby epoch is meant, and whether that worker's whole domain is selected.
+OUTPUT_TARGETS = {
+    "root": ("root", False, False),
+    "root_domain": ("root", False, True),
+    "standby_root_domain": ("root", True, True),
+    "classifier_domain": ("classifier", False, True),
 }
 REPAIR_POLL_INTERVAL = 0.05
 STOP_POLL_INTERVAL = 0.01
@@ -42,9 +49,11 @@ class FaultInjector:
         self._start_action(fault.action, getattr(self, fault.action)(fault.duration, fault.target), fault.start_time)
 
     def select_hosts(self, target):
-        """`target` is a list of hosts, `producers`, a key of TARGET_WEIGHTS, or None for a random key."""
+        """`target` is a list of hosts, `producers`, a key of OUTPUT_TARGETS or TARGET_WEIGHTS, or None to draw one."""
         if isinstance(target, list):
             return target
+        if target in OUTPUT_TARGETS:
+            return self._select_output_hosts(*OUTPUT_TARGETS[target])
         cluster, generator = self._cluster, self._random
         domain = generator.choice(list(cluster.hosts_by_cluster.values()))
         hosts = {
@@ -307,6 +316,16 @@ class FaultInjector:
             yield from self._block_routes(WORKERLESS_DURATION, routes, cluster.placers)
         self._cause_commit(duration)
 
+    def _select_output_hosts(self, output, is_standby, is_domain):
+        """An output that is shed or not deployed has no worker, so a random one stands in."""
+        commit = self._monitor.head
+        name = self._monitor.find_output_worker(output, get_first_number(commit) if is_standby else commit.number)
+        hosts = [self._network.hosts.get(name) or self._random.choice(self._cluster.workers)]
+        if is_domain:
+            hosts = next(domain for domain in list_domain_hosts(self._cluster) if hosts[0] in domain)
+        self._monitor.trace_event(f"selected {', '.join(host.name for host in hosts)}")
+        return hosts
+
     def _start_action(self, name, steps, delay=0.0):
         def resume_action(is_reversal):
             wait_time = next(steps, None)
@@ -335,7 +354,7 @@ class FaultInjector:
             self._scheduler.time < deadline
             and 2 * sum(host.is_down for host in cluster.placers) < len(cluster.placers)
             and not all(host.is_down for host in cluster.workers)
-            and not {host.name for host in hosts}.isdisjoint(list_operator_workers(self._monitor.head))
+            and not {host.name for host in hosts}.isdisjoint(find_assigned_workers(self._monitor.head))
         ):
             yield REPAIR_POLL_INTERVAL
 

@@ -15,6 +15,7 @@ from ridethrough.model.epoch import UNASSIGNED, EpochRecord, decode_epoch
 from ridethrough.model.fused_graph import NO_GROUP, fuse_operators
 from ridethrough.operators import table_format as wire
 from ridethrough.testbed.history import observation, records
+from ridethrough.testbed.history.assignments import get_first_number, list_assignments, list_operator_workers
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.transport.delivery.envelope import open_envelope
 from ridethrough.transport.messages import Envelope, EpochUpdate, Partials, RecordFrame
@@ -36,7 +37,8 @@ def has_blobs(values, epoch):
 
 
 def _describe_placement(epoch):
-    return epoch.placement.number, epoch.deployments, epoch.operator_slots.tolist(), epoch.incarnations.tolist()
+    tables = [slots.tolist() for slots in list_assignments(epoch).values()]
+    return epoch.placement.number, epoch.deployments, tables, epoch.incarnations.tolist()
 
 
 def _describe_ownership(ownership):
@@ -98,18 +100,26 @@ class Monitor(logging.Handler):
         if "proposed epoch" in message or "does not match its digest" in message:  # no injected fault explains these
             self.report_violation(CORE_ERROR, message)
 
+    def find_output_worker(self, output, number):
+        """Return the name of the worker of the main pipeline's `output` in epoch `number` of the head, or None."""
+        if (deployment := self.head.find_deployment(MAIN_PIPELINE)) is None:
+            return None
+        workers = list_operator_workers(self.head, number)[deployment.operators]
+        return workers[self._graphs[deployment.graph_digest].outputs[output]]
+
     def record_refusal(self, pipeline_name, window, source_names, metric=None):
         self._refused_sources[pipeline_name, window, metric].update(source_names)
 
     def observe_swap(self, values):
         data = decompress(values[f"epochs/{values['head'].decode()}/0"])
         epoch = decode_epoch(data)
-        self.trace_event(f"epoch {epoch.number} ({epoch.cause}) has slots {epoch.operator_slots.tolist()}")
+        standby = "" if epoch.secondary_slots is None else f" and {epoch.secondary_slots.tolist()}"
+        self.trace_event(f"epoch {epoch.number} ({epoch.cause}) has slots {epoch.operator_slots.tolist()}{standby}")
         if self.head is not None and epoch.ownerships != self.head.ownerships:
             self.trace_event("; ".join(map(_describe_ownership, epoch.ownerships)))
             self.acknowledgements.producers.record_epoch(self.head, epoch, self._scheduler.wall_time)
-        if self.head is not None and epoch.number <= self.head.number:
-            message = f"epoch {epoch.number} was committed after epoch {self.head.number}"
+        if self.head is not None and get_first_number(epoch) <= self.head.number:
+            message = f"epoch {get_first_number(epoch)} was committed after epoch {self.head.number}"
             self.report_violation(Promise.EPOCH_DURABILITY, message)
         if not has_blobs(values, epoch):
             self.report_violation(Promise.EPOCH_DURABILITY, f"the store lacks a blob of epoch {epoch.number}")
@@ -124,7 +134,7 @@ class Monitor(logging.Handler):
         may_skip_epochs = self.is_restored and not has_blobs(values, self.head)
         self.head = self.epochs[compute_digest(data)] = epoch
         self.backups.append(dict(values))
-        if not may_skip_epochs or self.epochs[epoch.previous_digest].number == epoch.number - 1:
+        if not may_skip_epochs or self.epochs[epoch.previous_digest].number == get_first_number(epoch) - 1:
             self.history.append(records.EpochObserved("store", self._scheduler.wall_time, data))
 
     def observe_acknowledgement(self, cause, report, document):

@@ -150,6 +150,7 @@ class Simulation:
             faults=len(self._schedule.faults) + self._schedule.restores_backup,
             epochs=len(monitor.epochs),
             results=len(results),
+            standby_results=report.standby_result_count,
             incomplete_windows=sum(result.skipped_windows + (result.coverage < 1) for result in results),
             unknown_commit_outcomes=store.unknown_outcome_count,
             commit_conflicts=store.conflict_count,

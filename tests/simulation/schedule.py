@@ -50,6 +50,22 @@ MOVING_MODES = ("standalone_gateways", "moving_producers", "mixed_inputs")  # a 
 # For `draw_ownership_schedule`: half of its faults address the receivers.
 OWNERSHIP_MODES = ("balanced_gateways", "three_gateways", *MOVING_MODES)
 RECEIVER_FAULTS = ("kill_hosts", "cut_power", "pause_hosts", "isolate_hosts", "cut_one_way", "stop_producer")
+# For `draw_overlapping_schedule`.
+OUTAGES = ("kill_hosts", "cut_power", "pause_hosts", "isolate_hosts")
+ROOT_TARGETS = ("root", "root_domain", "root_domain", "standby_root_domain", "classifier_domain")
+CONCURRENT_EVENTS = (
+    "update_pipeline",
+    "update_pipeline",
+    "drain_target",
+    "drain_target",
+    "toggle_pipeline",
+    "change_inventory",
+    "stop_worker",
+    "interrupt_commit",
+    "cut_domain",
+    "lose_packets",
+    "restart_producer",
+)
 
 
 @dataclass(frozen=True)
@@ -75,6 +91,7 @@ class Schedule:
     has_declared_rates: bool = False
     repair: bool = True
     standby_budget: float = 0.0
+    standby_epoch: str = "never"  # of both pipelines
     rebalance_delay: float = 5.0
     has_external_store: bool = False
     latency: float = 0.001  # the mean, one way
@@ -160,4 +177,36 @@ def draw_fast_schedule(seed, is_long=False):
         latency=round_trip / 2,
         quantum=generator.choice((0.0005, 0.002)),
         event_cost=generator.choice((2e-5, 1e-4, 3e-4)),
+        standby_epoch=generator.choice(("auto", "always", "never")),
+    )
+
+
+def draw_overlapping_schedule(seed, is_long=False):
+    """At 100/250 ms with a standby epoch, a root fails or stalls while one or two other events are in progress."""
+    generator = random.Random(f"overlapping {seed}")
+    start_time, max_duration = generator.uniform(1.5, 2.0), 6.0 if is_long else 1.5
+    if generator.random() < 0.2:
+        target, duration = generator.choice(ROOT_TARGETS), generator.uniform(0.15, 1.0)
+        faults = [Fault("pause_hosts", start_time + index * (duration + 0.3), duration, target) for index in range(3)]
+    else:
+        duration = generator.uniform(0.15, max_duration)
+        faults = [Fault(generator.choice(OUTAGES), start_time, duration, generator.choice(ROOT_TARGETS))]
+    for _ in range(generator.randint(1, 2)):
+        action = generator.choice((*OUTAGES, *CONCURRENT_EVENTS))
+        target = generator.choice((*ROOT_TARGETS, "domain", "leader", "placers")) if action in OUTAGES else None
+        offset = generator.choice((generator.uniform(-0.3, 0.6), generator.uniform(-0.3, 0.6), 0.25, 2.0))
+        faults.append(Fault(action, start_time + offset, generator.uniform(0.05, max_duration), target))
+    return replace(
+        draw_schedule(seed),
+        faults=tuple(sorted(faults, key=lambda fault: fault.start_time)),
+        cluster_sizes=generator.choice(((1, 1, 1), (2, 1, 1), (2, 2, 2), (3, 2, 1, 1, 1), (1, 1, 1, 1, 1, 1))),
+        utilization=generator.choice((0.3, 0.5, 0.7, 0.85)),
+        window_ms=100,
+        deadline_ms=250,
+        producer_mode=generator.choice(("single", "split", "redundant")),
+        subscriber_count=generator.choice((2, 3)),
+        standby_epoch="always",
+        latency=generator.uniform(0.02, 0.04) / 2,
+        quantum=generator.choice((0.0005, 0.002)),
+        event_cost=generator.choice((2e-5, 1e-4)),
     )

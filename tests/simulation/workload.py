@@ -72,7 +72,8 @@ def build_second_pipeline(schedule):
 def _build_pipeline(schedule, source_names, **fields):
     rate = READINGS_PER_WINDOW * 1000 / schedule.window_ms if schedule.has_declared_rates else None
     sources = tuple(Source(name, 1.0 + get_source_number(name), rate) for name in source_names)
-    return Pipeline(window_ms=schedule.window_ms, deadline_ms=schedule.deadline_ms, sources=sources, **fields)
+    timing = {"window_ms": schedule.window_ms, "deadline_ms": schedule.deadline_ms}
+    return Pipeline(sources=sources, standby_epoch=schedule.standby_epoch, **timing, **fields)
 
 
 def get_source_number(name):

@@ -6,7 +6,7 @@ import pytest
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.moves import StoredHistoryEntry, expand_entry
 from ridethrough.placer.planning.history import build_history_entry
-from ridethrough.testbed.history.index import list_operator_workers
+from ridethrough.testbed.history.assignments import list_operator_workers
 from ridethrough.testbed.workload import make_grid_workload
 from tests.epochs import apply_change, list_identities, make_state
 

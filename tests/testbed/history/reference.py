@@ -37,10 +37,19 @@ PROFILE = LoadProfile(start_time=START)
 MODEL = LoadModel(PipelineIndex(PIPELINE), PROFILE)
 
 
-def make_epoch(previous, time, slots=(0, 2, 4, 5), down_slots=(), detected_time=None, pipeline=PIPELINE, cause=""):
-    """Return the observation of the epoch that follows the observation `previous`."""
+def make_epoch(
+    previous,
+    time,
+    slots=(0, 2, 4, 5),
+    down_slots=(),
+    detected_time=None,
+    pipeline=PIPELINE,
+    cause="",
+    secondary_slots=None,
+):
+    """Return the observation of the commit that follows the observation `previous`."""
     epoch = Epoch(
-        number=1 if previous is None else decode_epoch(previous.data).number + 1,
+        number=(0 if previous is None else decode_epoch(previous.data).number) + (2 if secondary_slots else 1),
         previous_digest=b"" if previous is None else compute_digest(previous.data),
         cause=cause,
         created_ms=int(time * 1000),
@@ -56,6 +65,7 @@ def make_epoch(previous, time, slots=(0, 2, 4, 5), down_slots=(), detected_time=
         schedulable=np.ones(6, dtype=bool),
         relay_slots=np.array([0, 2, 4]),
         operator_slots=np.array(slots),
+        secondary_slots=secondary_slots and np.array(secondary_slots),
     )
     return records.EpochObserved("recorder", time, ENCODER.encode(epoch))
 

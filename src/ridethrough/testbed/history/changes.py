@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch
+from ridethrough.testbed.history.assignments import get_first_number
 from ridethrough.testbed.history.index import History
 from ridethrough.testbed.history.records import ChangeRequested
 from ridethrough.testbed.history.report import Promise, Violation
@@ -48,7 +49,7 @@ def _check_target(history: History, target: str, requests: list[ChangeRequested]
     for previous, epoch in pairwise(history.epochs.values()):
         if (content := _get_content(epoch, target)) == _get_content(previous, target):
             continue
-        if epoch.cause_kind is CauseKind.RESTORE or epoch.number > previous.number + 1:
+        if epoch.cause_kind is CauseKind.RESTORE or get_first_number(epoch) > previous.number + 1:
             continue  # a restore may undo changes, and an unrecorded epoch may be one
         if all(request.content != content for request in requests):
             return

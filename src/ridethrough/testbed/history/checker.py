@@ -13,6 +13,7 @@ from itertools import pairwise
 import numpy as np
 
 from ridethrough.testbed.history import epochs, records
+from ridethrough.testbed.history.capacity import check_capacity
 from ridethrough.testbed.history.changes import check_requests
 from ridethrough.testbed.history.classifiers import ClassifierChecker
 from ridethrough.testbed.history.coverage import CoverageMeter
@@ -78,6 +79,7 @@ class _HistoryChecker:
     def create_report(self, pipeline_name: str | None) -> Report:
         history = self._history
         report = Report(result_count=len(history.results), classifiers=self._classifiers.report)
+        report.standby_result_count = sum(result.epoch != result.commit_number for result in history.results)
         loads = sorted(history.get_records(records.LoadStarted), key=lambda load: load.time)
         digests = [*(load.pipeline_digest for load in loads), *history.versions]
         names = [history.versions[digest].pipeline.name for digest in digests if digest in history.versions]
@@ -92,7 +94,7 @@ class _HistoryChecker:
         violations += epochs.check_acknowledgements(history)
         violations += check_requests(history)
         for epoch in history.epochs.values():
-            violations += epochs.check_capacity(history, epoch)
+            violations += check_capacity(history, epoch)
             if self._is_timed:
                 violations += epochs.check_assigned_workers(history, self._outages, epoch)
         violations += self._check_failovers(report)

@@ -1,17 +1,13 @@
-"""Checks on epochs: one chain that only grows, capacity, and the time to commit a repair."""
+"""Checks on epochs: one chain that only grows, and the time to commit a repair."""
 
 import math
 from collections.abc import Iterator
 
-import numpy as np
-
 from ridethrough.model.encoding import compute_digest
 from ridethrough.model.epoch import CauseKind, Epoch
-from ridethrough.model.inventory import Cluster
-from ridethrough.model.pipeline import AGGREGATE_KIND, Pipeline
-from ridethrough.model.resources import SCALE, list_machine_resources, select_memory, tabulate_resources
 from ridethrough.testbed.history import records
-from ridethrough.testbed.history.index import History, list_operator_workers
+from ridethrough.testbed.history.assignments import find_assigned_workers, get_first_number
+from ridethrough.testbed.history.index import History
 from ridethrough.testbed.history.outages import Fault, OutageTimeline
 from ridethrough.testbed.history.report import Promise, Violation
 
@@ -19,19 +15,22 @@ COMMIT_TIMEOUT = 10.0
 
 
 def check_epoch_chain(history: History) -> Iterator[Violation]:
-    """Every mention of an epoch number, also as a predecessor, must have the same digest.
+    """Every mention of an epoch number, also as a predecessor, must have the same digest: that of its commit.
 
     Only a restore may pass over an acknowledged epoch.
     """
     links = []
     for observed in history.get_records(records.EpochObserved):
         epoch = history.epochs_by_data[observed.data]
-        links.append((observed.time, epoch.number, compute_digest(observed.data).hex(), epoch.previous_digest.hex()))
+        numbers = get_first_number(epoch), epoch.number
+        links.append((observed.time, numbers, compute_digest(observed.data).hex(), epoch.previous_digest.hex()))
     for listing in history.get_records(records.HistoryListed):
-        links += [(listing.time, entry.epoch, entry.digest, entry.previous_digest) for entry in listing.entries]
+        for entry in listing.entries:
+            numbers = entry.epoch - (entry.epoch - 1 in history.standby_numbers), entry.epoch
+            links.append((listing.time, numbers, entry.digest, entry.previous_digest))
     digests: dict[int, list[str]] = {}
-    for time, link_number, link_digest, previous_digest in sorted(links):
-        for number, digest in ((link_number, link_digest), (link_number - 1, previous_digest)):
+    for time, (lowest, highest), link_digest, previous_digest in sorted(links):
+        for number, digest in {highest: link_digest, lowest: link_digest, lowest - 1: previous_digest}.items():
             if digest not in (known := digests.setdefault(number, [digest])):
                 known.append(digest)
                 yield Violation(Promise.EPOCH_DURABILITY, f"epoch {number} has digests {' and '.join(known)}", time)
@@ -87,63 +86,6 @@ def check_acknowledgements(history: History) -> Iterator[Violation]:
             yield Violation(Promise.EPOCH_DURABILITY, message, change.time)
 
 
-def check_capacity(history: History, epoch: Epoch) -> Iterator[Violation]:
-    """Loads and capacities are recomputed from the documents; the epoch's own figures are not trusted."""
-    time = history.get_commit_time(epoch.number)
-    if not epoch.deployments:
-        return
-    inventory = history.inventories.get(epoch.inventory_digest)
-    if inventory is None or any(item.pipeline_digest not in history.versions for item in epoch.deployments):
-        yield Violation(Promise.HISTORY, f"the inventory or a pipeline of epoch {epoch.number} is not recorded", time)
-        return
-    pipelines = [history.versions[deployment.pipeline_digest].pipeline for deployment in epoch.deployments]
-    demands = np.array([operator.units for pipeline in pipelines for operator in pipeline.operators])
-    slot_loads = np.zeros(len(epoch.incarnations), dtype=np.int64)
-    is_aggregate = [operator.kind == AGGREGATE_KIND for pipeline in pipelines for operator in pipeline.operators]
-    is_running = np.logical_or(is_aggregate, False if epoch.warm_standbys is None else epoch.warm_standbys)
-    for slots, units in ((epoch.operator_slots, demands), (epoch.standby_slots, demands * is_running)):
-        if slots is not None:
-            np.add.at(slot_loads, slots[slots >= 0], units[slots >= 0])
-    if dead_slots := np.flatnonzero((slot_loads > 0) & (epoch.incarnations == 0)).tolist():
-        yield Violation(Promise.CAPACITY, f"epoch {epoch.number} assigns operators to down slots {dead_slots}", time)
-    clusters = {cluster.name: cluster for cluster in inventory.clusters}
-    yield from (Violation(Promise.CAPACITY, text, time) for text in _check_machine_loads(epoch, pipelines, clusters))
-    loads = np.add.reduceat(slot_loads, epoch.slot_offsets[:-1]).tolist()
-    live_counts = np.add.reduceat((epoch.incarnations != 0).astype(np.int64), epoch.slot_offsets[:-1]).tolist()
-    rows = zip(epoch.cluster_names, loads, live_counts, np.diff(epoch.slot_offsets).tolist(), strict=True)
-    for name, load, live_count, worker_count in rows:
-        capacity = clusters[name].units * live_count // worker_count if name in clusters else 0
-        if load > capacity:
-            yield Violation(
-                Promise.CAPACITY,
-                f"epoch {epoch.number} assigns demand {load} to {name}, whose capacity is {capacity} "
-                f"with {live_count} of {worker_count} workers up",
-                time,
-            )
-
-
-def _check_machine_loads(epoch: Epoch, pipelines: list[Pipeline], clusters: dict[str, Cluster]) -> Iterator[str]:
-    """Each operator counts with the larger of its declared demand and the measured one that the epoch records."""
-    names, sizes = list_machine_resources(item.capacity for item in clusters.values()), np.diff(epoch.slot_offsets)
-    if not names:
-        return
-    demands = tabulate_resources([item.demand for pipeline in pipelines for item in pipeline.operators], names)
-    primary, warm, cold = (
-        demands * 0 if table is None else table.reshape(demands.shape)
-        for table in (epoch.machine_demands, epoch.warm_demands, epoch.cold_demands)
-    )
-    demands, loads = np.maximum(demands, primary), np.zeros((sizes.sum(), len(names)), np.int64)
-    memory = select_memory(demands, names)
-    if epoch.warm_standbys is not None:
-        cold = np.where(epoch.warm_standbys[:, None], np.maximum(warm, memory), cold)
-    for slots, amounts in ((epoch.operator_slots, demands), (epoch.standby_slots, cold), (epoch.learner_slots, memory)):
-        if slots is not None:
-            np.add.at(loads, slots[slots >= 0], amounts[slots >= 0])
-    shares = tabulate_resources([clusters[name].capacity for name in epoch.cluster_names], names) // sizes[:, None]
-    for slot, column in np.argwhere(loads > shares.repeat(sizes, axis=0)).tolist():
-        yield f"epoch {epoch.number} assigns {loads[slot, column] / SCALE:g} {names[column]} to overloaded slot {slot}"
-
-
 def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epoch) -> Iterator[Violation]:
     """A new epoch must not move an operator to a worker that has been down for `COMMIT_TIMEOUT`."""
     time = history.get_commit_time(epoch.number)
@@ -154,7 +96,7 @@ def check_assigned_workers(history: History, outages: OutageTimeline, epoch: Epo
     down_workers, previous = outages.find_down_workers(start, time), history.find_predecessor(epoch)
     if previous is None or not down_workers or not outages.is_repairable(start, time):
         return
-    if workers := down_workers.intersection(list_operator_workers(epoch)).difference(list_operator_workers(previous)):
+    if workers := down_workers & (find_assigned_workers(epoch) - find_assigned_workers(previous)):
         message = f"epoch {epoch.number} moves operators to {min(workers)}, which is down"
         yield Violation(Promise.FAILOVER, message, time)
 
@@ -203,7 +145,7 @@ def _find_earliest_repair(history: History, number: int, down_workers: set[str])
     while True:
         cause = history.listed_causes.get(number, "")
         if epoch := history.epochs.get(number):
-            assigned_workers = down_workers.intersection(list_operator_workers(epoch))
+            assigned_workers = down_workers & find_assigned_workers(epoch)
         elif ": " in cause and not cause.endswith(" more"):
             names = set(cause.partition(": ")[2].split(", "))
             clusters = (cluster for inventory in history.inventories.values() for cluster in inventory.clusters)
@@ -213,7 +155,7 @@ def _find_earliest_repair(history: History, number: int, down_workers: set[str])
             return number
         if not assigned_workers:
             return number
-        number += 1
+        number += 1 + (number + 1 in history.standby_numbers)
 
 
 def _find_min_commit_time(history: History, outages: OutageTimeline, number: int) -> float:
@@ -239,7 +181,7 @@ def _find_repair_time(history: History, fault: Fault, end_time: float) -> tuple[
             continue
         if (time := max(time, history.get_commit_time(number))) > return_time:
             break
-        assigned = fault.return_times.keys() & list_operator_workers(epoch)
+        assigned = fault.return_times.keys() & find_assigned_workers(epoch)
         return_time = max((fault.return_times[worker] for worker in assigned), default=time)
         if return_time <= time:
             return time, number > current.number

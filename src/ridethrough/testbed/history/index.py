@@ -11,6 +11,7 @@ from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.encoding import compute_digest
 from ridethrough.model.epoch import Epoch, decode_epoch
 from ridethrough.testbed.history import records
+from ridethrough.testbed.history.assignments import get_first_number
 from ridethrough.testbed.history.observation import hash_source_list
 from ridethrough.testbed.load.model import PipelineIndex
 
@@ -57,12 +58,17 @@ class History:
         self.listed_commit_ms = {entry.epoch: entry.committed_ms for entry in entries}
         self.epoch_times = {entry.epoch: EpochTimes(entry.detected_ms, entry.committed_ms) for entry in entries}
         self.epoch_times |= {key: EpochTimes(epoch.detected_ms, epoch.created_ms) for key, epoch in self.epochs.items()}
+        numbers = {entry.digest: entry.epoch for entry in entries}
+        numbers |= {digest.hex(): epoch.number for digest, epoch in self._epochs_by_digest.items()}
+        self.standby_numbers = {key - 1 for key, epoch in self.epochs.items() if get_first_number(epoch) < key}
+        skipped_numbers = {item.epoch - 1 for item in entries if numbers.get(item.previous_digest) == item.epoch - 2}
+        self.standby_numbers |= skipped_numbers - self.epoch_times.keys()  # of commits that are only listed
         self.results = self.get_records(records.ResultReceived)
 
         sightings = [(self.epochs_by_data[record.data].number, record.time) for record in observed]
         sightings += [(poll.health.epoch, poll.time) for poll in self.get_records(records.HealthPolled) if poll.health]
         sightings += [(change.epoch, change.time) for change in self.get_records(records.ChangeAcknowledged)]
-        sightings += [(result.epoch, result.time) for result in self.results]
+        sightings += [(result.commit_number, result.time) for result in self.results]
         sightings.sort()
         self._sighted_numbers = [number for number, _ in sightings]
         self._commit_times = list(accumulate((time for _, time in reversed(sightings)), min))[::-1]
@@ -94,7 +100,7 @@ class History:
 
     def list_versions(self, result: records.ResultReceived) -> list[PipelineVersion]:
         """Return the version that the result's epoch deploys or, if no client saw that epoch, every possible one."""
-        deployed = self.find_deployed_version(self.epochs.get(result.epoch), result.pipeline)
+        deployed = self.find_deployed_version(self.epochs.get(result.commit_number), result.pipeline)
         return [
             version
             for version in ([deployed] if deployed else self.versions.values())
@@ -102,9 +108,3 @@ class History:
             and version.source_list_digest == result.source_list_digest
             and result.output in version.operators
         ]
-
-
-def list_operator_workers(epoch: Epoch) -> list[str | None]:
-    """Return the `CLUSTER/INDEX` of each operator's worker, or None for a shed operator."""
-    names = {slot: epoch.format_worker_name(slot) for slot in set(epoch.operator_slots.tolist()) if slot >= 0}
-    return list(map(names.get, epoch.operator_slots.tolist()))

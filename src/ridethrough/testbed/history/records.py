@@ -91,6 +91,11 @@ class ResultReceived(_Record, frozen=True):
     payload: Any = None
     provisional: bool = False
     state: ResultState | None = None
+    commit_epoch: int | None = None  # None stands for `epoch`
+
+    @property
+    def commit_number(self) -> int:
+        return self.epoch if self.commit_epoch is None else self.commit_epoch
 
 
 class EpochObserved(_Record, frozen=True):

@@ -13,7 +13,7 @@ class Promise(StrEnum):
     EXACT_COVERAGE = "exact_coverage"  # 3. A result names exactly the sources that it contains.
     CAPACITY = "capacity"  # 4. No cluster is assigned past its capacity.
     FAILOVER = "failover"  # 5. A new epoch is committed within 10 s. Epochs are never mixed in a result.
-    RESULT_ORDER = "result_order"  # Windows increase, epochs never decrease, and skipped windows are reported.
+    RESULT_ORDER = "result_order"  # Windows increase, commits never decrease, and skipped windows are reported.
     CLASSIFIER = "classifier"  # Six-sigma steps raise alerts. A change in coverage does not.
     HISTORY = "history"  # The history lacks records that a check needs.
 
@@ -58,13 +58,14 @@ class ClassifierReport(msgspec.Struct):
 class Report(msgspec.Struct, kw_only=True):
     violations: list[Violation] = []
     window_count: int = 0
-    epoch_count: int = 0
+    epoch_count: int = 0  # a primary epoch and its standby epoch count as one
     readings_per_second: float = 0.0
     lost_coverage_seconds: float = 0.0
     output_lost_coverage_seconds: dict[str, float] = {}
     max_commit_seconds: float = 0.0  # from detection until a client saw the epoch, while placers had a majority
     max_injection_to_commit_seconds: float = 0.0  # an unrepaired fault counts until its reversal or the history's end
     result_count: int = 0  # of all outputs
+    standby_result_count: int = 0  # those of them that a standby epoch produced
     fault_count: int = 0
     complete_share: float = 0.0  # of the windows: on time and with everything offered
     latency_ms: dict[str, float] = {}  # p50, p99 and max

@@ -8,7 +8,10 @@ from itertools import product
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
-from ridethrough.testbed.history.index import History, PipelineVersion, list_operator_workers
+from ridethrough.model.epoch import Epoch
+from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND
+from ridethrough.testbed.history.assignments import list_assignments, list_operator_workers, mark_duplicated_operators
+from ridethrough.testbed.history.index import History, PipelineVersion
 from ridethrough.testbed.history.ledger import (
     COSINES,
     COUNT,
@@ -187,38 +190,63 @@ class PlacementChecker:
         self._history = history
         self._get_workers = lru_cache(maxsize=16)(self._find_workers)
         self._get_reachable = lru_cache(maxsize=256)(self._find_reachable)
+        self._has_only_copied_states = lru_cache(maxsize=256)(self._are_states_copied)
 
     def check_result(self, result: ResultReceived, down_workers: frozenset[str]) -> Violation | None:
         """`down_workers` were down from the start of the result's window until after its delivery."""
-        epoch = self._history.epochs.get(result.epoch)
+        epoch = self._history.epochs.get(result.commit_number)
+        if not self._is_epoch_of_commit(result, epoch):
+            return create_violation(Promise.FAILOVER, result, f"commit {result.commit_number} has no such epoch")
         if epoch and not epoch.find_deployment(result.pipeline):
             return create_violation(Promise.FAILOVER, result, "the epoch does not deploy this pipeline")
         version = self._history.find_deployed_version(epoch, result.pipeline)
-        if version is None:
+        if epoch is None or version is None:
             return None
-        worker = self._get_workers(result.epoch, version)[result.output]
+        worker = self._get_workers(epoch, result.epoch, version)[result.output]
         if worker is None or worker.partition("/")[0] != result.cluster:
             message = f"accepted from {result.cluster}, but the epoch assigns the operator to {worker}"
             return create_violation(Promise.EXACTLY_ONCE, result, message)
         covered = get_covered_sources(result)
-        if len(cut_off := covered[~self._get_reachable(result.epoch, version, result.output, down_workers)[covered]]):
+        is_reachable = self._get_reachable(epoch, result.epoch, version, result.output, down_workers)
+        if len(cut_off := covered[~is_reachable[covered]]):
             message = (
                 f"{len(cut_off)} covered sources, such as {version.pipeline.sources[cut_off[0]].name}, have no path "
                 "of running operators to the output in this epoch"
             )
             return create_violation(Promise.FAILOVER, result, message)
+        is_stateful = result.state is not None or version.operators[result.output].kind == ANOMALY_KIND
+        may_need_mark = is_stateful and result.epoch != epoch.number and not result.provisional
+        if may_need_mark and self._has_only_copied_states(epoch, version, result.output):
+            message = "it has a state of the standby epoch, but is not provisional"
+            return create_violation(Promise.FAILOVER, result, message)
         return None
 
-    def _find_workers(self, number: int, version: PipelineVersion) -> dict[str, str | None]:
-        epoch = self._history.epochs[number]
-        deployment = epoch.find_deployment(version.pipeline.name)
+    def _is_epoch_of_commit(self, result: ResultReceived, commit: Epoch | None) -> bool:
+        """`commit` is None if no client saw it. One number cannot then be both a standby epoch and a primary epoch."""
+        if commit is not None:
+            return result.epoch in list_assignments(commit)
+        if result.commit_number in self._history.standby_numbers:
+            return False
+        is_standby = result.epoch == result.commit_number - 1 and result.epoch not in self._history.epoch_times
+        return is_standby or result.epoch == result.commit_number
+
+    def _find_workers(self, commit: Epoch, number: int, version: PipelineVersion) -> dict[str, str | None]:
+        deployment = commit.find_deployment(version.pipeline.name)
         assert deployment is not None
-        return dict(zip(version.operators, list_operator_workers(epoch)[deployment.operators], strict=True))
+        return dict(zip(version.operators, list_operator_workers(commit, number)[deployment.operators], strict=True))
+
+    def _are_states_copied(self, commit: Epoch, version: PipelineVersion, output: str) -> bool:
+        """Return whether the two epochs share no operator upstream of `output` that can have a state."""
+        deployment = commit.find_deployment(version.pipeline.name)
+        assert deployment is not None
+        is_duplicated = mark_duplicated_operators(commit, deployment, version.pipeline)
+        shared = {name for name, is_copy in zip(version.operators, is_duplicated, strict=True) if not is_copy}
+        return all(version.operators[name].kind == AGGREGATE_KIND for name in shared & version.find_upstream(output))
 
     def _find_reachable(
-        self, number: int, version: PipelineVersion, output: str, down_workers: frozenset[str]
+        self, commit: Epoch, number: int, version: PipelineVersion, output: str, down_workers: frozenset[str]
     ) -> BoolArray:
-        workers = self._get_workers(number, version)
+        workers = self._get_workers(commit, number, version)
         excluded = {name for name, worker in workers.items() if worker is None or worker in down_workers}
         return make_mask(version, version.find_sources(output, excluded))
 
@@ -233,8 +261,8 @@ def check_result_order(history: History) -> Iterator[Violation]:
         gap = (result.window_start_ms - previous.window_end_ms) // max(result.window_end_ms - result.window_start_ms, 1)
         if gap < 0:
             message = f"delivered after the window ending at {previous.window_end_ms} ms"
-        elif result.epoch < previous.epoch:
-            message = f"delivered after a result of epoch {previous.epoch}"
+        elif result.commit_number < previous.commit_number:
+            message = f"delivered after a result of commit {previous.commit_number}"
         elif result.skipped_windows != gap and not _was_output_removed(history, previous, result):
             message = f"skipped_windows is {result.skipped_windows}; expected {gap}"
         else:
@@ -244,7 +272,9 @@ def check_result_order(history: History) -> Iterator[Violation]:
 
 def _was_output_removed(history: History, previous: ResultReceived, result: ResultReceived) -> bool:
     """A subscription that starts after its output was added again has no previous result to count from."""
-    epochs = [epoch for number, epoch in history.epochs.items() if previous.epoch < number < result.epoch]
+    epochs = [
+        epoch for epoch in history.epochs.values() if previous.commit_number < epoch.number < result.commit_number
+    ]
     versions = [history.find_deployed_version(epoch, result.pipeline) for epoch in epochs]
     return any(
         version is None or all(output.operator != result.output for output in version.pipeline.outputs)
