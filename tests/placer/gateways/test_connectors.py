@@ -248,3 +248,16 @@ def test_shards_count_in_the_what_if_table_the_expected_loss_and_a_drain():
     report = build_report(base, fleet.state, committed=False)
     assert report.stranded_source_counts == {"g0": 180}
     assert report.moved_source_counts.get("g0", 0) == sum(100 in item for item in fleet.list_owners().values()) - 180
+
+
+def test_a_gateway_owns_runs_of_consecutive_shards_also_after_a_failure_and_a_return():
+    def count_runs():
+        owner_sets = [set(), *(set(shard.owners) for shard in fleet.connector_shards)]
+        return sum(len(current - previous) for previous, current in itertools.pairwise(owner_sets))
+
+    fleet = ConnectorFleet(5, make_devices(640), capacity=10**4)
+    assert len(fleet.connector_shards) == 64 and count_runs() <= 12
+    fleet.commit(failed=(100,))
+    fleet.commit(reported=(make_member(0, 200, capacity=10**4),))
+    fleet.settle_shards()
+    assert count_runs() <= 20 and min(fleet.count_loads().values()) >= 200

@@ -5,12 +5,14 @@
   never has more connections than `replicas`. A topic with one replica gains its new owner first.
 - A device with one replica loses its open window in any move, so it leaves only a draining or overloaded gateway.
 - Two shards with streams of one station move to the same owners, and then merge.
+- A gateway owns runs of consecutive shards. Those usually share leaves, and it sends a frame to each of its leaves.
 - While no gateway can reach a shard, it keeps its owners, because one of them may return.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
+from statistics import fmean
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -38,6 +40,9 @@ class OwnerPlanner:
     def __init__(self, pool: GatewayPool, version: ConnectorVersion, now_ms: int) -> None:
         self.loads = Counter[int]()  # by incarnation
         self._pool, self._version, self._now_ms = pool, version, now_ms
+        self._owners: dict[int, Sequence[int]] = {}  # by shard ID, as planned so far
+        self._adjacent_ids: dict[int, list[int]] = defaultdict(list)
+        self._fair_utilization = 0.0  # of every gateway, once each shard has the owner that is being added
         self._live = {item.incarnation: item for item in pool.members if item.incarnation}
 
     def plan_owners(
@@ -50,8 +55,16 @@ class OwnerPlanner:
         planned = [self._remove_lost_owners(_measure_load(shard, reports or {})) for shard in shards]
         for shard in planned:
             self._add_load(shard, shard.owners, 1)
-        order = sorted(range(len(planned)), key=lambda index: -planned[index].load)
+        self._owners = {shard.id: shard.owners for shard in planned}
+        for first, second in pairwise(self._owners):
+            self._adjacent_ids[first].append(second)
+            self._adjacent_ids[second].append(first)
+        heavy_load = 2 * fmean(
+            [shard.load for shard in planned] or [0]
+        )  # such shards are hard to fit, so they go first
+        order = sorted(range(len(planned)), key=lambda index: -max(planned[index].load, heavy_load))
         for position in range(max((self._version.get_template(shard).replicas for shard in shards), default=0)):
+            self._fair_utilization = self._compute_fair_utilization(planned, position + 1)
             for index in order:  # every shard gets a first owner before a replica takes the capacity
                 if len(planned[index].owners) == position:
                     planned[index] = self._add_owner(planned[index])
@@ -78,11 +91,20 @@ class OwnerPlanner:
     def _set_owners(self, shard: ConnectorShard, owners: Sequence[int]) -> ConnectorShard:
         self._add_load(shard, shard.owners, -1)
         self._add_load(shard, owners, 1)
+        self._owners[shard.id] = owners
         changed_ms = shard.changed_ms if set(owners) <= set(shard.owners) else self._now_ms
         return replace(shard, owners=tuple(owners), changed_ms=changed_ms)
 
     def _get_utilization(self, member: GatewayMember, added: ConnectorShard | None = None) -> float:
         return (self.loads[member.incarnation] + (max(added.load, 1) if added else 0)) / member.capacity
+
+    def _compute_fair_utilization(self, shards: Sequence[ConnectorShard], owner_count: int) -> float:
+        counts = (max(len(item.owners), min(owner_count, self._version.get_template(item).replicas)) for item in shards)
+        load = sum(max(shard.load, 1) * count for shard, count in zip(shards, counts, strict=True))
+        return load / max(sum(item.capacity for item in self._live.values() if not item.is_draining), 1)
+
+    def _count_adjacent_shards(self, member: GatewayMember, shard: ConnectorShard) -> int:
+        return sum(member.incarnation in self._owners[key] for key in self._adjacent_ids[shard.id])
 
     def _count_shared_domains(self, member: GatewayMember, owners: Sequence[int]) -> int:
         return sum(self._pool.count_shared_domains(member, self._live[owner]) for owner in owners)
@@ -98,9 +120,11 @@ class OwnerPlanner:
         return replace(shard, owners=owners)
 
     def _select_owner(self, shard: ConnectorShard, staying: Sequence[int], must_fit: bool) -> GatewayMember | None:
-        def rank_candidate(item: GatewayMember) -> tuple[bool, int, float]:
+        def rank_candidate(item: GatewayMember) -> tuple[bool, int, bool, float]:
             utilization = self._get_utilization(item, shard)
-            return utilization > 1, self._count_shared_domains(item, staying), utilization
+            has_room = (utilization + self._get_utilization(item)) / 2 <= self._fair_utilization
+            continues_run = has_room and self._count_adjacent_shards(item, shard) > 0
+            return utilization > 1, self._count_shared_domains(item, staying), not continues_run, utilization
 
         candidates = (item for item in self.list_candidates(shard) if item.incarnation not in shard.owners)
         best = min(candidates, key=rank_candidate, default=None)
@@ -166,7 +190,10 @@ class OwnerPlanner:
         if not self._is_settled(shard):
             return shard
         connector, members = self._version.get_template(shard), [self._live[owner] for owner in shard.owners]
-        for member in sorted(members, key=lambda item: (not item.is_draining, -self._get_utilization(item))):
+        members.sort(key=lambda item: -self._get_utilization(item))
+        if len(members) <= connector.replicas:  # otherwise a move is under way, from the fuller one
+            members.sort(key=lambda item: self._count_adjacent_shards(item, shard))
+        for member in sorted(members, key=lambda item: not item.is_draining):
             staying = [owner for owner in shard.owners if owner != member.incarnation]
             if staying and not _is_dispensable(shard, member.incarnation, reports):
                 if member.is_draining:
