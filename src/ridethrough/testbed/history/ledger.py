@@ -44,7 +44,8 @@ class Ledger:
                 last_windows = [-1] * len(groups)
                 self._shares[start.producer] = _Share(version, models[key], groups, start.first_window, last_windows)
         self.sent_windows: dict[int, list[records.WindowSent]] = {}
-        for sent in history.get_records(records.WindowSent):
+        all_sent = history.get_records(records.WindowSent)
+        for sent in {(sent.producer, sent.window, sent.group_index): sent for sent in all_sent}.values():
             if share := self._shares.get(sent.producer):
                 share.last_windows[sent.group_index] = sent.window
                 self.sent_windows.setdefault(sent.window, []).append(sent)

@@ -38,7 +38,7 @@ class LoadStarted(_Record, frozen=True):
 
 
 class WindowSent(_Record, frozen=True):
-    """One delay group's readings for a window were sent. It is written before the watermark that seals them."""
+    """One delay group's readings for a window were sent. It precedes their sealing, and replaces an earlier one."""
 
     producer: str
     window: int

@@ -65,9 +65,13 @@ class Balancer:
         self._request_indices = itertools.count()
 
     @property
-    def _retry_timeout_s(self) -> float:
+    def response_time(self) -> float:
         """An answer takes up to three round trips. The least recent time excludes the waits of a failover."""
-        return max(self._min_retry_timeout_s, 2 * min(self._response_times, default=0.0))
+        return min(self._response_times, default=0.0)
+
+    @property
+    def _retry_timeout_s(self) -> float:
+        return max(self._min_retry_timeout_s, 2 * self.response_time)
 
     async def post_request(self, path: str, body: bytes, content_type: str) -> Response:
         """Retry until a gateway answers with status 200."""

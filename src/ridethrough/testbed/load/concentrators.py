@@ -1,7 +1,7 @@
 """Sends a load generator's readings as IEEE C37.118.2 phasor data concentrators do.
 
-A concentrator has the sources of one delay group that share a frame rate and metrics, as stations with one analog value
-per metric. Those of one generator share a port, and a command's IDCODE selects one.
+A concentrator has the sources of one region and delay group that share a frame rate and metrics, as stations with one
+analog value per metric. Those of one generator share a port, and a command's IDCODE selects one.
 """
 
 import asyncio
@@ -25,6 +25,7 @@ from ridethrough.testbed.load.sender import WindowOutcome, read_true_time, sleep
 
 _TIME_BASE = 1_000_000
 _MAX_STATION_BYTES = 60_000  # of a configuration frame, whose size must be below 64 KiB
+_REGION_SOURCE_COUNT = 2500  # about; of consecutive leaves
 _MAX_BUFFERED_BYTES = 4 * 2**20  # of one connection; a device then closes it
 _COMMAND_SIZE = 18
 _NAME_SIZE = 16
@@ -91,13 +92,15 @@ class Concentrator:
 
 def plan_concentrators(model: LoadModel, share_index: int, share_count: int) -> list[Concentrator]:
     """`model.profile` must have `has_frame_rates`."""
-    members: dict[tuple[int, int, tuple[int, ...]], list[int]] = defaultdict(list)
-    for group_index, sources in enumerate(model.split_share(share_index, share_count)):
-        for source in sources.tolist():
-            metrics = tuple(model.index.has_metrics[:, source].nonzero()[0].tolist())
-            members[group_index, int(model.mean_counts[source]), metrics].append(source)
+    members: dict[tuple[int, int, int, tuple[int, ...]], list[int]] = defaultdict(list)
+    region_count = max(round(len(model.mean_counts) / share_count / _REGION_SOURCE_COUNT), 1)
+    for region in range(share_index * region_count, (share_index + 1) * region_count):
+        for group_index, sources in enumerate(model.split_share(region, share_count * region_count)):
+            for source in sources.tolist():
+                metrics = tuple(model.index.has_metrics[:, source].nonzero()[0].tolist())
+                members[region, group_index, int(model.mean_counts[source]), metrics].append(source)
     concentrators: list[Concentrator] = []
-    for (group_index, frame_count, metrics), indices in sorted(members.items()):
+    for (_, group_index, frame_count, metrics), indices in sorted(members.items()):
         station_count = _MAX_STATION_BYTES // (30 + 20 * len(metrics))
         for part in np.array_split(np.array(indices), -(-len(indices) // station_count)):
             concentrators.append(Concentrator(len(concentrators) + 1, group_index, frame_count, list(metrics), part))

@@ -8,7 +8,7 @@ import numpy as np
 from ridethrough.gateway.formats.records import Reading
 from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.pipeline import Pipeline
-from ridethrough.testbed.load.schedule import Batch, WindowSchedule
+from ridethrough.testbed.load.schedule import Batch
 
 
 class JsonEncoder:
@@ -25,10 +25,10 @@ class JsonEncoder:
     def encode_batches(self, batches: list[Batch]) -> bytes:
         return b"".join(map(msgspec.json.Encoder().encode_lines, map(self.list_readings, batches)))
 
-    def encode_watermark(self, schedule: WindowSchedule) -> bytes:
-        if not np.array_equal(sources := schedule.reporting_sources, self._watermark_sources):
+    def encode_watermark(self, timestamp_ns: int, sources: IntArray) -> bytes:
+        if not np.array_equal(sources, self._watermark_sources):
             self._watermark_sources, self._encoded_names = sources, msgspec.json.encode(self._names[sources].tolist())
-        return b'{"timestamp_ns":%d,"sources":%s}' % (schedule.end_ns, self._encoded_names)
+        return b'{"timestamp_ns":%d,"sources":%s}' % (timestamp_ns, self._encoded_names)
 
 
 class ArrowEncoder(JsonEncoder):

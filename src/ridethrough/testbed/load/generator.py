@@ -25,7 +25,7 @@ from ridethrough.testbed.load.kinds import IngestKind
 from ridethrough.testbed.load.model import DEFAULT_RATE, LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.load.schedule import WindowSchedule
-from ridethrough.testbed.load.sender import ProducerSender, WindowSender, read_true_time
+from ridethrough.testbed.load.sender import ProducerSender, WindowOutcome, WindowSender, read_true_time
 
 logger = logging.getLogger(__name__)
 
@@ -88,8 +88,7 @@ async def _open_senders(
         balancer = await stack.enter_async_context(
             open_balancer(config.client, urls, deadline_s, is_proxied, config.round_trip_ms / 1000)
         )
-        tasks = await stack.enter_async_context(asyncio.TaskGroup())
-        return [HttpSender(balancer, pipeline, sources, tasks) for sources in groups]
+        return [HttpSender(balancer, pipeline, sources, config.profile.tick_ms) for sources in groups]
     if config.ingest == "redundant-http":
         from ridethrough.testbed.load.redundant_sender import open_redundant_sender
 
@@ -134,8 +133,7 @@ async def _generate_load(
             if writer and config.share_index == 0:
                 writer.append(definition)
             start_time, duration = read_true_time(), math.inf if config.duration_s is None else config.duration_s
-            is_acknowledged = config.ingest in (*_BALANCED_KINDS, "kafka")
-            sender = ShareSender(model, senders, writer, totals, start_time, start_time + duration, is_acknowledged)
+            sender = ShareSender(model, senders, writer, totals, start_time, start_time + duration, config.ingest)
             if writer:
                 share = config.share_index, config.share_count
                 writer.append(
@@ -155,7 +153,7 @@ class ShareSender:
     """Sends every window from the one that contains `start_time` to the one that contains `end_time`.
 
     The first of them lacks the ticks before `start_time`, as after any restart. It is not recorded as sent, so the
-    checker reports a result that covers it. With `records_partial_window`, a result may cover what was acknowledged:
+    checker reports a result that covers it. Over HTTP and Kafka, a result may cover what was acknowledged:
     gateways that have been running cannot distinguish a new sender from a source that was silent.
     """
 
@@ -167,10 +165,11 @@ class ShareSender:
         totals: LoadTotals,
         start_time: float,
         end_time: float,
-        records_partial_window: bool,
+        ingest: IngestKind,
     ) -> None:
         self._model, self._senders, self._writer, self._totals = model, senders, writer, totals
-        self._records_partial_window = records_partial_window
+        self._is_pipelined = ingest in _BALANCED_KINDS  # a window starts before the previous one has its replies
+        self._records_partial_window = self._is_pipelined or ingest == "kafka"
         self._start_time, self._end_time = start_time, end_time
         self._window_seconds = model.index.pipeline.window_ms / 1000
         self.first_window = int(start_time / self._window_seconds) + 1
@@ -181,14 +180,17 @@ class ShareSender:
     async def send_group(self, group_index: int, sources: IntArray) -> None:
         deadline_seconds = (self._model.index.pipeline.deadline_ms + self._model.get_delay_ms(group_index)) / 1000
         window = self.first_window - 1
-        while window * self._window_seconds < self._end_time:
-            await self._send_window(window, group_index, sources)
-            # Preparing the next window at once would delay the transmission of the one just sealed.
-            delay = min(self._model.profile.tick_ms / 1000, self._window_seconds / 2) / 2
-            end_time = (window + 1) * self._window_seconds + self._model.get_delay_ms(group_index) / 1000
-            await asyncio.sleep(max(end_time + delay - read_true_time(), 0))
-            # After a pause of this process, the windows that are already due are skipped.
-            window = max(window + 1, int((read_true_time() - deadline_seconds) / self._window_seconds))
+        async with asyncio.TaskGroup() as tasks:
+            while window * self._window_seconds < self._end_time:
+                task = tasks.create_task(self._send_window(window, group_index, sources))
+                if not self._is_pipelined:
+                    await task
+                # Preparing the next window at once would delay the transmission of the one just sealed.
+                delay = min(self._model.profile.tick_ms / 1000, self._window_seconds / 2) / 2
+                end_time = (window + 1) * self._window_seconds + self._model.get_delay_ms(group_index) / 1000
+                await asyncio.sleep(max(end_time + delay - read_true_time(), 0))
+                # After a pause of this process, the windows that are already due are skipped.
+                window = max(window + 1, int((read_true_time() - deadline_seconds) / self._window_seconds))
 
     async def _send_window(self, window: int, group_index: int, sources: IntArray) -> None:
         schedule, sender = WindowSchedule(self._model, window, group_index, sources), self._senders[group_index]
@@ -197,20 +199,31 @@ class ShareSender:
             first_tick = max(
                 1, sum(schedule.get_due_time(tick) < self._start_time for tick in range(schedule.tick_count))
             )
+        omitted_count = schedule.count_readings(first_tick)
+        if self._is_pipelined:  # its requests can seal it before the outcome is known
+            count = schedule.count_readings(schedule.tick_count) - omitted_count
+            self._record_outcome(
+                window, group_index, 0.0, omitted_count, WindowOutcome(count, unconfirmed=BitMap(range(count)))
+            )
         outcome = await sender.send_window(schedule, first_tick)
-        lag = read_true_time() - schedule.get_due_time(schedule.tick_count - 1)
-        accepted_count = outcome.reading_count - len(outcome.refused) - len(outcome.unconfirmed)
+        lag = max(read_true_time() - schedule.get_due_time(schedule.tick_count - 1), 0.0)
         if not first_tick:
             totals = self._totals
             totals.window_count = max(totals.window_count, window - self.first_window + 1)
-            totals.accepted_count += accepted_count
+            totals.accepted_count += outcome.accepted_count
             totals.refused_count += len(outcome.refused)
             totals.max_load_lag_seconds = max(totals.max_load_lag_seconds, lag)
-        if self._writer and (self._records_partial_window or not first_tick):
-            omitted_count = schedule.count_readings(first_tick)
+        if self._records_partial_window or not first_tick:
+            self._record_outcome(window, group_index, lag, omitted_count, outcome)
+        await sender.seal_window(schedule)
+
+    def _record_outcome(
+        self, window: int, group_index: int, lag: float, omitted_count: int, outcome: WindowOutcome
+    ) -> None:
+        if self._writer:
             refused = BitMap(range(omitted_count)) | outcome.refused.shift(omitted_count)
             unconfirmed = outcome.unconfirmed.shift(omitted_count)
+            unconfirmed.run_optimize()
             self._writer.append(
-                WindowSent(self._writer.name, window, group_index, lag, accepted_count, refused, unconfirmed)
+                WindowSent(self._writer.name, window, group_index, lag, outcome.accepted_count, refused, unconfirmed)
             )
-        await sender.seal_window(schedule)

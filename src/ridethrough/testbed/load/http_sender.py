@@ -1,10 +1,12 @@
 """Sends each tick to one gateway through a `Balancer`, and reports what the gateways acknowledged.
 
-A window's requests overlap. Its watermark and the next window's readings follow their replies, so a retry is late only
-if the window has expired.
+A window's requests overlap, and its watermark follows their replies. A window of one tick has one request, which
+carries the watermark. The next window's readings wait for the replies while a retry could still be on time, because
+they would make it late.
 """
 
 import asyncio
+from collections.abc import AsyncIterator
 from contextlib import suppress
 
 import msgspec
@@ -14,8 +16,8 @@ from ridethrough.model.arrays import IntArray
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.testbed.load.balancer import Balancer, Response
 from ridethrough.testbed.load.encoding import create_encoder
-from ridethrough.testbed.load.schedule import WindowSchedule
-from ridethrough.testbed.load.sender import WindowOutcome, pace_ticks, read_true_time
+from ridethrough.testbed.load.schedule import Batch, WindowSchedule
+from ridethrough.testbed.load.sender import WindowOutcome, pace_ticks, read_true_time, sleep_until
 
 
 class _Report(msgspec.Struct):
@@ -41,30 +43,53 @@ def record_response(outcome: WindowOutcome, reading_count: int, response: Respon
 
 
 class HttpSender:
-    """It gives up a window's requests at the window's deadline."""
+    """It gives up a window's requests at the window's deadline. Calls for consecutive windows may overlap."""
 
-    def __init__(self, balancer: Balancer, pipeline: Pipeline, sources: IntArray, tasks: asyncio.TaskGroup) -> None:
-        self._tasks = tasks  # for the watermarks, whose replies no later request needs
+    def __init__(self, balancer: Balancer, pipeline: Pipeline, sources: IntArray, tick_ms: int) -> None:
         self._balancer, self._encoder = balancer, create_encoder(pipeline, sources)
         self._path, self._deadline_s = f"/v1/pipelines/{pipeline.name}", pipeline.deadline_ms / 1000
+        self._has_one_request = pipeline.window_ms <= tick_ms  # for each window
+        self._last_requests: list[asyncio.Task[Response | None]] = []
 
     async def send_window(self, schedule: WindowSchedule, first_tick: int) -> WindowOutcome:
-        requests = []
+        previous, requests, reading_counts = self._last_requests, list[asyncio.Task[Response | None]](), []
+        self._last_requests = requests
+        name = f"readings?watermark_ns={schedule.end_ns}" if self._has_one_request else "readings"
         async with asyncio.TaskGroup() as group:
-            async for batches in pace_ticks(schedule, first_tick):
+            async for batches in self._pace_requests(schedule, first_tick):
                 if reading_count := sum(len(batch.sources) for batch in batches):
                     body = self._encoder.encode_batches(batches)
-                    request = self._post_request(schedule, "readings", body, self._encoder.content_type)
-                    requests.append((reading_count, group.create_task(request)))
+                    if previous:
+                        last_retry_time = schedule.start_ns / 1e9 + self._deadline_s - 2 * self._balancer.response_time
+                        await asyncio.wait(previous, timeout=last_retry_time - read_true_time())
+                    reading_counts.append(reading_count)
+                    requests.append(
+                        group.create_task(self._post_request(schedule, name, body, self._encoder.content_type))
+                    )
                     await asyncio.sleep(0)  # so that it starts before the next tick is prepared
         outcome = WindowOutcome()
-        for reading_count, task in requests:
+        for reading_count, task in zip(reading_counts, requests, strict=True):
             record_response(outcome, reading_count, task.result())
         return outcome
 
     async def seal_window(self, schedule: WindowSchedule) -> None:
-        body = self._encoder.encode_watermark(schedule)
-        self._tasks.create_task(self._post_request(schedule, "watermark", body, "application/json"))
+        sources = schedule.reporting_sources
+        if self._has_one_request:
+            sources = sources[schedule.counts[schedule.sources.searchsorted(sources)] == 0]
+        if len(sources):
+            body = self._encoder.encode_watermark(schedule.end_ns, sources)
+            await self._post_request(schedule, "watermark", body, "application/json")
+
+    async def _pace_requests(self, schedule: WindowSchedule, first_tick: int) -> AsyncIterator[list[Batch]]:
+        if self._has_one_request:
+            batches = [
+                batch for tick in range(first_tick, schedule.tick_count) for batch in schedule.make_batches(tick)
+            ]
+            await sleep_until(schedule.find_send_time(schedule.tick_count - 1))
+            yield batches
+        else:
+            async for batches in pace_ticks(schedule, first_tick):
+                yield batches
 
     async def _post_request(self, schedule: WindowSchedule, name: str, body: bytes, kind: str) -> Response | None:
         with suppress(TimeoutError):

@@ -93,7 +93,7 @@ class RedundantSender:
         return outcome
 
     async def seal_window(self, schedule: WindowSchedule) -> None:
-        body = self._encoder.encode_watermark(schedule)
+        body = self._encoder.encode_watermark(schedule.end_ns, schedule.reporting_sources)
         for channel in self._channels:
             channel.windows[-1].watermark = body
             channel.windows.append(_Window())

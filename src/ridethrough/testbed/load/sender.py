@@ -26,6 +26,10 @@ class WindowOutcome:
     refused: BitMap = field(default_factory=BitMap)
     unconfirmed: BitMap = field(default_factory=BitMap)  # no reply shows whether they were applied
 
+    @property
+    def accepted_count(self) -> int:
+        return self.reading_count - len(self.refused) - len(self.unconfirmed)
+
 
 class WindowSender(Protocol):
     """Sends the windows of one delay group, one after the other."""
