@@ -88,7 +88,7 @@ class MemoryPlacer:
             work().send(None)
 
     async def commit_ownership(self, base, change, updated):
-        number, wall_time = base.epoch.number + 1, self._plane.now.wall
+        number, wall_time = base.epoch.number + 1 + (base.epoch.secondary_slots is not None), self._plane.now.wall
         self._plane.publish_epoch(
             cause_kind=CauseKind.OWNERSHIP,
             created_ms=int(wall_time * 1000),
@@ -180,7 +180,8 @@ class DataPlane:
         self.publish_epoch(**{"inherited_placement": None, "inherited_digest": b""} | fields)
 
     def publish_epoch(self, **fields):
-        fields |= {"number": self.record.epoch.number + 1, "previous_digest": self.record.digest}
+        epoch_count = 1 + (fields.get("secondary_slots", self.record.epoch.secondary_slots) is not None)
+        fields |= {"number": self.record.epoch.number + epoch_count, "previous_digest": self.record.digest}
         self.record = replace_epoch_fields(self.record, **fields)
         self._placements[self.record.placement_digest] = self.record
         for node in self._list_nodes():

@@ -75,15 +75,15 @@ def make_reducer(view, wall_time=START_TIME, allowed_lateness_ms=100):
 class TableProducer:
     def __init__(self, view, owner, wall_time=START_TIME):
         self.indices = np.arange(view.graph.source_count)
-        self.reducer, self.router = make_reducer(view, wall_time), TableRouter([view], self.indices, owner)
+        self.reducer, self.router = make_reducer(view, wall_time), TableRouter(view, self.indices, owner)
 
     def set_watermark(self, timestamp_ns, sources, wall_time):
         self.reducer.advance_watermark(timestamp_ns, sources, wall_time)
         sealed = self.reducer.collect_sealed(wall_time)
         return [frame for item in sealed for frame in self.router.route_rows(item, wall_time)]
 
-    def activate_epochs(self, views, wall_time):
-        self.router.activate_epochs(views, self.indices)
+    def activate_epoch(self, view, wall_time):
+        self.router.activate_epoch(view, self.indices)
         return self.router.replay_rows(wall_time)
 
 
@@ -97,15 +97,15 @@ class TablePlane:
         self.queue, self.delivered, self.host_inputs = [], [], []
         self.partials = {}  # by pipeline, output, epoch and window: the views and partials in order of arrival
         self._decoders = {}
-        self.activate_epochs(views)
+        self.activate_epoch(views)
 
-    def activate_epochs(self, *epochs, addresses=None):
-        for view in (view for views in epochs for view in views):
+    def activate_epoch(self, views, addresses=None):
+        for view in views:
             key = view.record.placement_digest, view.deployment.name
             self._decoders[key] = view, RecordDecoder(view.record, view.deployment)
         for address, worker in self.workers.items():
             if addresses is None or address in addresses:
-                worker.activate_epochs([views[0].record for views in epochs], int(address), self.now)
+                worker.activate_epoch(views[0].record, int(address), self.now)
 
     def set_time(self, seconds):
         self.now = Instant(seconds, START_TIME + seconds)
@@ -114,8 +114,9 @@ class TablePlane:
         self.delivered.append((destination, frame))
         if isinstance(destination, OutputDestination):
             view, decoder = self._decoders[frame.epoch_digest, destination.pipeline]
-            partials = self.partials.setdefault((*destination, frame.epoch, frame.window), [])
-            partials += [(view, partial) for partial in decoder.decode_records(frame.records)]
+            for partial in decoder.decode_records(frame.records):
+                epoch = frame.epoch - view.instances.is_secondary(partial.operator)
+                self.partials.setdefault((*destination, epoch, frame.window), []).append((view, partial))
         elif worker := self.workers.get(destination):
             (worker.accept_rows if isinstance(frame, RowFrame) else worker.accept_records)(frame, self.now)
 

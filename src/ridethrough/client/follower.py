@@ -197,7 +197,7 @@ class EpochFollower:
         if deployment is None:
             names = ", ".join(deployment.name for deployment in record.epoch.deployments) or "none"
             self.error = InvalidInputError(f"pipeline {self._pipeline!r} is not deployed (deployed: {names})")
-        elif self.view is not None and (record.epoch.operator_slots[deployment.operators] == UNASSIGNED).all():
+        elif self.view is not None and (record.get_instances(deployment).slots == UNASSIGNED).all():
             return  # this epoch can deliver nothing, while workers that only the placers have lost may still be running
         elif self._catalog is not None and self._catalog[0] == deployment.catalog_digest:
             self.view = PipelineView(record, deployment, record.graphs[deployment.graph_digest], self._catalog[1])

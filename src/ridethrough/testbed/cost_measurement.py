@@ -151,7 +151,7 @@ def _make_record(leaf_count: int, sources_per_leaf: int, root_kind: str) -> Epoc
 
 def _start_worker(record: EpochRecord, slot: int) -> TableDataflow:
     worker = TableDataflow(slot + 1)
-    worker.activate_epochs([record], slot, Instant(0, 0))
+    worker.activate_epoch(record, slot, Instant(0, 0))
     return worker
 
 

@@ -29,7 +29,9 @@ def collect_worker_metrics(record: EpochRecord | None, incarnation: int) -> list
     slot = record.epoch.find_slot(incarnation) if record else None
     operator_count, load, capacity = 0, 0, 0.0
     if record is not None and slot is not None and record.epoch.schedulable[slot]:
-        operator_count = int((record.epoch.operator_slots == slot).sum())
+        operator_count = sum(
+            int((item == slot).sum()) for item in (record.epoch.operator_slots, record.copy_slots) if item is not None
+        )
         load = record.compute_slot_loads(slice(slot, slot + 1)).item()
         capacity = compute_capacity_share(record, slot)
     return [

@@ -40,7 +40,7 @@ def test_an_epoch_replays_along_new_edges_and_the_old_ones_drain():
     producer = TableProducer(make_view([1, 2, 3]), 1)
     seal_window(producer)
     view = make_view([1, 4, 3], number=2, incarnations=[1, 2, 3, 99, 5, 6, 7, 8])  # slot 3 has restarted
-    assert list_rows(producer.activate_epochs([view], START_TIME + 1.5)) == [
+    assert list_rows(producer.activate_epoch(view, START_TIME + 1.5)) == [
         ("3", [4, 5]),
         ("4", [2, 3]),
     ]
@@ -53,7 +53,7 @@ def test_rows_are_held_until_an_epoch_grants_their_source_unless_a_fence_discard
     assert list_rows(seal_window(producer)) == [("1", [0])]
     producer.router.discard_rows(np.array([2]), START_NS + 1)
     producer.router.discard_rows(np.array([3]), START_NS)
-    frames = producer.activate_epochs([make_view([1, 1, 1], [0, 1, 2, 3], 2)], START_TIME + 1.5)
+    frames = producer.activate_epoch(make_view([1, 1, 1], [0, 1, 2, 3], 2), START_TIME + 1.5)
     assert list_rows(frames) == [("1", [1, 3])] and frames[0][1].epoch == 2
     assert np.frombuffer(frames[0][1].entries, int).tolist() == [wire.INCOMPLETE << 56 | 1 << 32 | 2]
 
@@ -61,12 +61,12 @@ def test_rows_are_held_until_an_epoch_grants_their_source_unless_a_fence_discard
 def test_nothing_is_replayed_after_its_release_time():
     producer = TableProducer(make_view([1, 1, 1]), 1)
     seal_window(producer)
-    assert producer.activate_epochs([make_view([2, 2, 2], number=2)], START_TIME + 1.95) == []
+    assert producer.activate_epoch(make_view([2, 2, 2], number=2), START_TIME + 1.95) == []
 
 
 def test_a_leaf_that_two_concurrent_epochs_share_gets_its_rows_once():
     producer = TableProducer(make_view([1, 2, 3]), 1)
-    producer.activate_epochs([make_view([1, 2, 4], number=2), make_view([1, 2, 3], number=3)], START_TIME)
+    producer.activate_epoch(make_view([1, 2, 3], number=3, secondary_slots=np.array([1, 2, 4, 0, 0])), START_TIME)
     assert sorted(list_rows(seal_window(producer))) == [("1", [0, 1]), ("2", [2, 3]), ("3", [4, 5]), ("4", [4, 5])]
 
 
@@ -84,7 +84,7 @@ def test_a_release_limit_holds_rows_back_from_sending_and_from_replay():
     producer = TableProducer(make_view([1, 1, 1]), 1)
     producer.router.set_release_limits(np.array([0, 1, 2]), START_NS, START_TIME)
     assert list_rows(seal_window(producer)) == [("1", [3, 4, 5])]
-    replay = producer.activate_epochs([make_view([2, 2, 2], number=2)], START_TIME + 1.1)
+    replay = producer.activate_epoch(make_view([2, 2, 2], number=2), START_TIME + 1.1)
     assert list_rows(replay) == [("2", [3, 4, 5])]
     producer.router.discard_rows(np.array([1]))
     released = producer.router.set_release_limits(np.array([0, 1]), START_NS + 10**9, START_TIME + 1.2)

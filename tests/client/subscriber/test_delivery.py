@@ -1,14 +1,16 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.client.subscriber.delivery import ResultSelector
-from ridethrough.model.data.summary import Summary
+from ridethrough.model.data.summary import Provenance, Summary
 from ridethrough.model.pipeline import Source
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.transport.messages import Partial, Stage
 from tests.epochs import apply_change, make_state, make_view
 from tests.pipelines import make_pipeline
+from tests.table_plane import compile_version, make_views
 
 
 @pytest.fixture(scope="module")
@@ -83,3 +85,38 @@ def test_a_classifier_with_overlapping_inputs_waits_for_all_of_them(inputs, is_d
         selector.add_candidate(view, 100, Partial(view.graph.outputs["classifier"], sequence, stage, summary))
         result_counts.append(len(collect_results(selector, 101.0)))
     assert result_counts == [is_delivered, not is_delivered]
+
+
+@pytest.mark.parametrize(
+    ("primary_sources", "is_provisional", "expected"),
+    [(range(4), False, (0, False)), (range(4), True, (0, True)), ([0], False, (1, True)), ([], False, (1, True))],
+)
+def test_a_provisional_result_of_the_standby_epoch_is_used_only_if_the_primary_is_missing_or_worse(
+    primary_sources, is_provisional, expected
+):
+    version = compile_version(make_pipeline())
+    [view] = make_views([version], [0, 1, 2, 2], [], 3, secondary_slots=np.array([0, 1, 3, 3]))
+    selector, operator = ResultSelector("classifier", 1.0), view.graph.outputs["classifier"]
+
+    def offer_partial(instance, sources, provenance):
+        summary = Summary(BitMap(sources), BitMap(), provenance=provenance)
+        selector.add_candidate(view, 100, Partial(instance, 1, Stage.SETTLED, summary))
+
+    offer_partial(view.instances.get_secondary_instance(operator), range(4), Provenance(is_provisional=True))
+    assert selector.collect_results(101.0) == ([], 101.9)
+    offer_partial(operator, primary_sources, Provenance(is_provisional))
+    [result], _ = selector.collect_results(101.9 if expected[0] else 101.1)
+    assert (result.commit_epoch - result.epoch, result.provisional) == expected
+
+
+@pytest.mark.parametrize(
+    ("slots", "failed_operators", "is_final"), [([0, 1], (), True), ([0, -1], (), False), ([0, 1], ("leaf-1",), False)]
+)
+def test_a_complete_stage_waits_for_the_other_epoch_only_if_that_may_cover_more(slots, failed_operators, is_final):
+    [view] = make_views(
+        [compile_version(make_pipeline())], [*slots, 2, 2], [], 3, secondary_slots=np.array([0, 1, 3, 3])
+    )
+    selector, provenance = ResultSelector("root", 1.0), Provenance(failed_operators=failed_operators)
+    summary = Summary(BitMap([0, 1]), BitMap(), provenance=provenance)
+    selector.add_candidate(view, 100, Partial(view.graph.outputs["root"], 1, Stage.COMPLETE, summary))
+    assert collect_results(selector, 101.0) == [(100, 3, [0, 1], 0)] * is_final

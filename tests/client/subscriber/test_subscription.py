@@ -15,7 +15,7 @@ def publish_windows(first_sources, window_count=1500):
     for window in range(window_count):
         partial = Partial(operator, 1, Stage.PARTIAL, Summary(BitMap(range(4) if window else first_sources), BitMap()))
         message = Partials(incarnation, epoch.number, view.record.digest, "grid", window, [partial])
-        assert subscription.is_publisher(incarnation, message)
+        assert subscription.is_publisher(incarnation, message, operator)
         subscription.accept_partial(message, partial)
         subscription.release_results((window + 1) / 20)
     return subscription.results

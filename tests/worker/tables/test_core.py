@@ -103,7 +103,7 @@ def test_a_source_without_an_owner_causes_no_flush_but_is_awaited_once_it_has_on
     assert get_stage(plane) == Stage.SETTLED and plane.next_time == np.inf
     assert plane.get_result().missing_reasons == {"sub-1": "silent"}
     origin = {"inherited_placement": views[0].record.epoch.placement, "inherited_digest": views[0].record.digest}
-    plane.activate_epochs(granted := make_epoch(owners={(1,): [0], (2,): [2, 3], (4,): [1]}, number=2, **origin))
+    plane.activate_epoch(granted := make_epoch(owners={(1,): [0], (2,): [2, 3], (4,): [1]}, number=2, **origin))
     deliver_frames(plane, create_frames(granted, 4, [1]))
     assert get_stage(plane) == Stage.COMPLETE and plane.get_result().coverage == 1
     plane.delivered.clear()
@@ -124,11 +124,11 @@ def test_an_ownership_epoch_keeps_the_states_and_accepted_rows_survive_a_later_m
     deliver_frames(plane, create_frames(views, 1, [0]))
     origin = {"inherited_placement": views[0].record.epoch.placement, "inherited_digest": views[0].record.digest}
     changed, frame_count = make_epoch(owners={(4,): range(4)}, number=2, **origin), len(plane.delivered)
-    plane.activate_epochs(changed)
+    plane.activate_epoch(changed)
     plane.run_until(1.0)
     assert len(plane.delivered) == frame_count
     deliver_frames(plane, create_frames(views, 1, [1]) + create_frames(changed, 4, [2, 3]), 1.5)
-    plane.activate_epochs(make_epoch((1, 2, 4, 3), {(4,): range(4)}, 3))
+    plane.activate_epoch(make_epoch((1, 2, 4, 3), {(4,): range(4)}, 3))
     plane.run_until(1.8)
     assert list(plane.get_result().covered) == list(plane.get_result(epoch=3).covered) == [0, 2, 3]
 
@@ -146,7 +146,7 @@ def test_a_record_counts_only_from_its_worker_and_only_if_it_is_newer():
 
 def test_a_superseded_epoch_finishes_only_the_windows_that_had_started():
     plane = start_plane(views := make_epoch())
-    plane.activate_epochs(make_epoch((1, 2, 4, 3), number=2))
+    plane.activate_epoch(make_epoch((1, 2, 4, 3), number=2))
     for index in (1, 2):
         plane.set_time(index + 1)
         deliver_frames(plane, create_all_frames(views, window_index=index), index + 1)
@@ -155,9 +155,9 @@ def test_a_superseded_epoch_finishes_only_the_windows_that_had_started():
 
 
 def test_two_concurrent_epochs_each_deliver_from_the_same_rows():
-    standby, primary = make_epoch((1, 2, 4, 3), number=2), make_epoch(number=3)
+    primary = make_epoch(number=3, secondary_slots=np.array([1, 2, 4, 3]))
     plane = TablePlane(make_epoch())
-    plane.activate_epochs(standby, primary)
+    plane.activate_epoch(primary)
     del plane.workers["0"]
     plane.set_time(4.0)
     deliver_frames(plane, create_all_frames(primary, window_index=3), 4.0)
@@ -296,7 +296,7 @@ def test_a_delayed_frame_of_an_earlier_epoch_cannot_cover_a_fenced_window():
     ownership = replace(make_ownership("grid", OWNERS), fences=(Fence(BitMap([1, 3]), 0, START_NS + 1),))
     plane = start_plane(views := make_views([VERSION], (1, 2, 0, 3), [ownership], number=2))
     deliver_frames(plane, create_frames(make_epoch(), 1, [0, 1]) + create_frames(views, 2, [2, 3]))
-    plane.activate_epochs(make_epoch(number=3))  # the fence has expired, but the row stays incomplete
+    plane.activate_epoch(make_epoch(number=3))  # the fence has expired, but the row stays incomplete
     plane.run_until(1.0)
     for epoch in (2, 3):
         assert plane.get_result(epoch=epoch).missing_reasons == {"sub-1": "incomplete"}

@@ -1,5 +1,6 @@
 """Runs random pipelines, placements and faults through the array data plane, and compares with a naive computation."""
 
+import copy
 import math
 import statistics
 
@@ -82,6 +83,11 @@ class NaivePipeline:
                 values = generator.normal(*((3.0, 0.5) if metric == "angle" else (offset, spread)), count)
                 self.readings[index, metric] = times.tolist(), values.tolist()
 
+    def move_operators(self, slots):
+        moved = copy.copy(self)
+        moved.slots = dict(zip(self.operators, slots, strict=True))
+        return moved
+
     def list_counts(self, source):
         return [len(times) for (index, _), (times, _) in self.readings.items() if index == source]
 
@@ -132,8 +138,8 @@ class NaivePipeline:
                 assert result.mean == pytest.approx(compute_mean(metric, values), rel=1e-12, abs=1e-9)
                 assert result.stddev == pytest.approx(stddev, rel=1e-9, abs=1e-7 if metric == "angle" else 0)
 
-    def check_host_input(self, item, needs_means):
-        operator, summary = self.pipeline.operators[item.partial.operator], item.partial.summary
+    def check_host_input(self, item, operator, needs_means):
+        summary = item.partial.summary
         covered, metrics = self.list_covered(operator.name), self.pipeline.metrics
         assert list(summary.covered) == covered
         self.check_statistics(build_statistics(metrics, summary.moments), covered)
@@ -185,8 +191,13 @@ def draw_slots(generator, pipeline):
     return np.where(generator.random(len(slots)) < generator.choice([0, 0.1]), -1, slots).tolist()
 
 
-@pytest.mark.parametrize("seed", range(150))
-def test_every_output_and_host_input_equals_the_naive_computation(seed):
+def draw_standby_epoch(generator, naive):
+    is_moved = generator.random(len(naive.slots)) < generator.choice([0, 0.15, 0.6])
+    return naive.move_operators(np.where(is_moved, draw_slots(generator, naive.pipeline), list(naive.slots.values())))
+
+
+@pytest.mark.parametrize(("seed", "has_standby"), [(seed, seed >= 150) for seed in range(230)])
+def test_every_output_and_host_input_equals_the_naive_computation(seed, has_standby):
     generator = np.random.default_rng(seed)
     pipelines = [draw_pipeline(generator, f"p{index}") for index in range(generator.integers(1, 4))]
     versions, failed_slots = list(map(compile_version, pipelines)), {1} if generator.random() < 0.5 else set()
@@ -197,7 +208,10 @@ def test_every_output_and_host_input_equals_the_naive_computation(seed):
         ownerships.append(make_ownership(naive.pipeline.name, groups))
     first_slots = [slot for item in pipelines for slot in draw_slots(generator, item)]
     first_views = make_views(versions, first_slots, ownerships, 1, WORKER_COUNT)
-    views = make_views(versions, [slot for item in naives for slot in item.slots.values()], ownerships, 2, WORKER_COUNT)
+    standbys = [draw_standby_epoch(generator, naive) for naive in naives] if has_standby else []
+    slots, secondary_slots = ([slot for item in items for slot in item.slots.values()] for items in (naives, standbys))
+    fields = {"secondary_slots": np.array(secondary_slots, np.int32)} if has_standby else {}
+    views = make_views(versions, slots, ownerships, 3, WORKER_COUNT, **fields)
 
     plane, producers = TablePlane(first_views), []
     plane.set_time(1.0)
@@ -209,34 +223,38 @@ def test_every_output_and_host_input_equals_the_naive_computation(seed):
             plane.queue += send_window(generator, naive, producer)
     plane.run_until(1.0, generator)
     for producer, view in producers:  # the replays and some records arrive before the epoch
-        plane.queue += producer.activate_epochs([view], plane.now.wall)
-    plane.activate_epochs(views, addresses=["0", "2"])
+        plane.queue += producer.activate_epoch(view, plane.now.wall)
+    plane.activate_epoch(views, addresses=["0", "2"])
     plane.run_until(1.0, generator)
-    plane.activate_epochs(views, addresses=["1", "3", "4"])
+    plane.activate_epoch(views, addresses=["1", "3", "4"])
     plane.run_until(1.9, generator)
 
     host_inputs = {
         (int(address), item.deployment.name, item.partial.operator): item
         for address, item in plane.host_inputs
-        if item.record.epoch.number == 2
+        if item.record.epoch.number == 3
     }
-    for naive in naives:
+    for naive, view in zip(naives + standbys, views + views, strict=False):
         pipeline = naive.pipeline
+        instances = range(len(pipeline.operators))
+        instances = list(map(view.instances.get_secondary_instance, instances) if naive in standbys else instances)
         for name in filter(naive.is_tabular, (output.operator for output in pipeline.outputs)):
-            result, covered = plane.get_result(name, pipeline.name, epoch=2), naive.list_covered(name)
+            epoch = 3 - view.instances.is_secondary(instances[view.graph.outputs[name]])
+            result, covered = plane.get_result(name, pipeline.name, epoch), naive.list_covered(name)
             assert (list(result.covered) if result else []) == covered
             if result:
+                assert (result.epoch, result.commit_epoch) == (epoch, 3)
                 reasons = naive.classify_sources(name)
                 assert result.missing_reasons == {f"s{index}": reason for index, reason in reasons.items() if reason}
                 below_rate = [i for i in covered if pipeline.sources[i].rate and min(naive.list_counts(i)) < 4]
                 assert result.below_rate == [f"s{index}" for index in below_rate]
                 naive.check_statistics(result.metrics, covered)
-                partials = plane.partials[pipeline.name, name, 2, START_TIME]
+                partials = plane.partials[pipeline.name, name, epoch, START_TIME]
                 if any(partial.stage == Stage.COMPLETE for _, partial in partials):
                     assert all(
                         list(item.summary.covered) == covered for _, item in partials if item.stage == Stage.COMPLETE
                     )
-        for index, operator in enumerate(pipeline.operators):
+        for index, operator in zip(instances, pipeline.operators, strict=True):
             consumers = [item.name for item in pipeline.operators if operator.name in item.inputs]
             hosts = (
                 [name for name in consumers if not naive.is_tabular(name)] if naive.is_tabular(operator.name) else []
@@ -245,4 +263,4 @@ def test_every_output_and_host_input_equals_the_naive_computation(seed):
             for name in hosts if naive.list_covered(operator.name) else ():
                 if naive.slots[name] not in (-1, *failed_slots):
                     item = host_inputs[naive.slots[name], pipeline.name, index]
-                    naive.check_host_input(item, needs_means=naive.operators[name].kind == "anomaly")
+                    naive.check_host_input(item, operator, needs_means=naive.operators[name].kind == "anomaly")

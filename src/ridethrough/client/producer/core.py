@@ -358,7 +358,7 @@ class ProducerCore:
         self._sealer_start_time = now.monotonic
 
     def _replace_router(self, view: PipelineView, previous: TableRouter | None) -> None:
-        self._router = TableRouter([view], self._pipeline_indices, self.owner)
+        self._router = TableRouter(view, self._pipeline_indices, self.owner)
         self.format_version += 1
         if previous is not None:
             self._router.inherit_limits(previous)
@@ -400,7 +400,7 @@ class ProducerCore:
         self._is_reported[self.convert_to_own(own)] = True
         has_raw = is_moved and view.graph.needs_raw_readings.any()
         received_windows = self._router.list_received_windows(epoch.incarnations) if has_raw else ()
-        self._router.activate_epochs([view], self._pipeline_indices)
+        self._router.activate_epoch(view, self._pipeline_indices)
         self.claims.set_view(view, len(self.source_indices), now)  # a grant's fences apply before the replay
         self._replay_rows(received_windows, now)
         self.claims.answer_requests(now)

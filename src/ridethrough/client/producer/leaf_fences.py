@@ -30,7 +30,7 @@ class LeafFencer:
     def start_requests(self, view: PipelineView, sources: BitMap) -> None:
         """Replace the previous requests."""
         epoch, indices, window_ms = view.record.epoch, convert_bitmap(sources), view.graph.window_ms
-        rows, _, slots = find_receivers(epoch, view.deployment, view.graph, indices)
+        rows, _, slots = find_receivers(view, indices)
         self._view, self._requested, self._next_request_time = view, sources, -math.inf
         self._unanswered = {
             slot: BitMap(convert_sources(indices[rows[slots == slot]])) for slot in np.unique(slots).tolist()

@@ -54,8 +54,7 @@ class RetainedWindow:
     def mark_in_transit(self, sources: IntArray, table: RoutingTable, is_owned: BoolArray) -> BoolArray:
         """Mark the `sources` whose row waits for its grant or release, or for a worker of the current `table`."""
         if (is_waiting := ~is_owned[sources]).any():
-            view = table.view
-            rows = find_receivers(view.record.epoch, view.deployment, view.graph, table.pipeline_indices[sources])[0]
+            rows = find_receivers(table.view, table.pipeline_indices[sources])[0]
             is_waiting &= (np.bincount(rows, minlength=len(sources)) > 0) & ~self.mark_received(sources, len(is_owned))
         if not (self.held or self.deferred or self.unacknowledged):
             return is_waiting

@@ -5,7 +5,7 @@ that it grants to this owner. The edges that it removes still carry the windows 
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import numpy as np
 
@@ -26,12 +26,11 @@ Frames = list[tuple[str, RowFrame]]  # with the address of each
 class TableRouter:
     """For one window length and set of metrics. Frames descend by value, and none is for a window that is due."""
 
-    def __init__(self, views: Sequence[PipelineView], pipeline_indices: IntArray, owner: int) -> None:
-        self.is_owned = mark_owned_sources(views[-1], pipeline_indices, owner)  # by source
+    def __init__(self, view: PipelineView, pipeline_indices: IntArray, owner: int) -> None:
+        self.is_owned = mark_owned_sources(view, pipeline_indices, owner)  # by source
         self._owner = owner
-        self._table = self._compile_table(views, pipeline_indices)
-        self._placements = [view.record.placement_digest for view in views]
-        self._schedule = WindowSchedule.from_graph(views[-1].graph)
+        self._table = self._compile_table(view, pipeline_indices)
+        self._schedule = WindowSchedule.from_graph(view.graph)
         self._previous: RoutingTable | None = None  # this and the next until the replay
         self._new_keys = NO_INDICES
         self._draining: list[tuple[int, RoutingTable]] = []  # with the last window of each
@@ -57,19 +56,19 @@ class TableRouter:
         has_all_rows = (item for item in self._windows.values() if self.is_owned[item.list_row_sources()].all())
         return {retained.window for retained in has_all_rows if not retained.unacknowledged}
 
-    def activate_epochs(self, views: Sequence[PipelineView], pipeline_indices: IntArray) -> None:
+    def activate_epoch(self, view: PipelineView, pipeline_indices: IntArray) -> None:
         """`pipeline_indices` may have further sources, and -1 for removed ones. Call `replay_rows` afterwards."""
-        previous, view, placements = self._table, views[-1], [view.record.placement_digest for view in views]
+        previous, is_moved = self._table, view.record.placement_digest != self._table.view.record.placement_digest
         was_owned, self.is_owned = self.is_owned, mark_owned_sources(view, pipeline_indices, self._owner)
-        if placements == self._placements and len(was_owned) == len(self.is_owned) and self.is_owned[was_owned].all():
+        if not is_moved and len(was_owned) == len(self.is_owned) and self.is_owned[was_owned].all():
             previous.view = view
             if len(granted := np.flatnonzero(self.is_owned & ~was_owned)):
-                self._new_keys = find_edge_keys(views, pipeline_indices, granted)
+                self._new_keys = find_edge_keys(view, pipeline_indices, granted)
                 keys = np.insert(previous.keys, previous.keys.searchsorted(self._new_keys), self._new_keys)
                 self._table = RoutingTable(view, pipeline_indices, keys)
             return
-        self._previous, self._table = previous, self._compile_table(views, pipeline_indices)
-        self._placements, self._schedule = placements, WindowSchedule.from_graph(view.graph)
+        self._previous, self._table = previous, self._compile_table(view, pipeline_indices)
+        self._schedule = WindowSchedule.from_graph(view.graph)
         self._new_keys = self._table.select_new_keys(previous)
         self.inherit_limits(self)
         if previous.view.graph.schema_digest != view.graph.schema_digest:
@@ -77,7 +76,7 @@ class TableRouter:
             self._convert_version(previous.view, view)
 
     def replay_rows(self, wall_time: float) -> Frames:
-        """Return the frames for the edges that `activate_epochs` has added."""
+        """Return the frames for the edges that `activate_epoch` has added."""
         previous, keys, table = self._previous, self._new_keys, self._table
         self._previous, self._new_keys = None, NO_INDICES
         if previous is not None:
@@ -174,9 +173,9 @@ class TableRouter:
             undelivered_count += int(np.count_nonzero(is_in_transit | is_lost))
         return undelivered_count
 
-    def _compile_table(self, views: Sequence[PipelineView], pipeline_indices: IntArray) -> RoutingTable:
-        keys = find_edge_keys(views, pipeline_indices, self.is_owned.nonzero()[0])
-        return RoutingTable(views[-1], pipeline_indices, keys)
+    def _compile_table(self, view: PipelineView, pipeline_indices: IntArray) -> RoutingTable:
+        keys = find_edge_keys(view, pipeline_indices, self.is_owned.nonzero()[0])
+        return RoutingTable(view, pipeline_indices, keys)
 
     def _retain_window(self, window: int) -> RetainedWindow:
         if (retained := self._windows.get(window)) is None:

@@ -1,14 +1,13 @@
 """Turns sealed rows into one frame per worker, by a table that is compiled once per epoch. Performs no I/O."""
 
-from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
 
+from ridethrough.client.producer.receivers import find_receivers
 from ridethrough.client.producer.sealed_rows import ROW_INSUFFICIENT, SealedRows
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, compute_offsets
 from ridethrough.model.data.result import PipelineView, convert_bitmap
-from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.operators import table_format as wire
 from ridethrough.solver.jit import compile_inline, compile_kernel
 from ridethrough.transport.messages import RowFrame
@@ -157,14 +156,9 @@ def mark_owned_sources(view: PipelineView, pipeline_indices: IntArray, owner: in
     return is_owned[pipeline_indices]
 
 
-def find_edge_keys(views: Sequence[PipelineView], pipeline_indices: IntArray, sources: IntArray) -> IntArray:
-    """`views` are the epochs of one commit, the primary last. A worker with leaves in both gets each row once."""
-    graph, parts = views[-1].graph, []
-    indices, leaves = graph.find_edges(pipeline_indices[sources])
-    for item in views:
-        slots = item.record.epoch.operator_slots[item.deployment.operators][leaves].astype(np.int64)
-        keys = sources[indices] << SOURCE_SHIFT | slots << 1 | graph.needs_raw_readings[leaves]
-        parts.append(keys[slots != UNASSIGNED])
-    keys = np.sort(np.concatenate(parts))
+def find_edge_keys(view: PipelineView, pipeline_indices: IntArray, sources: IntArray) -> IntArray:
+    """A worker with several leaves of a source, in one epoch or in both, gets its row once."""
+    indices, leaves, slots = find_receivers(view, pipeline_indices[sources])
+    keys = np.sort(sources[indices] << SOURCE_SHIFT | slots << 1 | view.instances.graph.needs_raw_readings[leaves])
     is_last = np.diff(keys >> 1, append=-1) != 0  # of a source and worker; it has NEEDS_RAW if any has
     return keys.compress(is_last)

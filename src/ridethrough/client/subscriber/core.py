@@ -43,7 +43,7 @@ class SubscriberCore:
         self._backlog: Backlog[tuple[Destination | None, Partials | RecordFrame]] = Backlog()
         self._frames = LatestFrames()
         self._decoders: dict[bytes, RecordDecoder] = {}  # by placement digest
-        # By placement digest and operator. None while it is out of date.
+        # By placement digest and instance. None while it is out of date.
         self._subscriptions_by_operator: dict[tuple[bytes, int], list[Subscription]] | None = None
         self._changed: dict[Subscription, None] = {}  # those that have accepted a partial since the last `advance`
         self._release_times: dict[Subscription, float] = {}  # in Unix seconds, of those with a window to release
@@ -146,7 +146,7 @@ class SubscriberCore:
 
     def _is_publisher(self, sender: Destination | None, message: Partials | RecordFrame, operator: int) -> bool:
         subscriptions = self._find_subscriptions(message.epoch_digest, operator)
-        return bool(subscriptions) and subscriptions[0].is_publisher(sender, message)
+        return bool(subscriptions) and subscriptions[0].is_publisher(sender, message, operator)
 
     def _accept_output(self, sender: Destination | None, message: Partials | RecordFrame, now: Instant) -> None:
         if self.follower.view is None or message.epoch > self.follower.view.record.epoch.number:
@@ -156,9 +156,9 @@ class SubscriberCore:
                 if self._is_publisher(sender, message, partial.operator):
                     self._offer_partial(message, partial)
         elif (decoder := self._decoders.get(message.epoch_digest)) is not None:
-            operator = decoder.read_operator(message.records)
-            if self._is_publisher(sender, message, operator):
-                self._frames.add_frame(message)
+            for operator, data in decoder.split_records(message.records):
+                if self._is_publisher(sender, message, operator):
+                    self._frames.add_frame(message if data is message.records else replace(message, records=data))
 
     def _decode_frames(self) -> None:
         for frame in self._frames.take_frames():
@@ -169,7 +169,7 @@ class SubscriberCore:
             except ProtocolError as error:
                 logger.warning("dropped a frame", extra={"reason": str(error)})
             else:
-                self._offer_partial(frame, partials[0])  # only the first record's sender is checked
+                self._offer_partial(frame, partials[0])
 
     def _offer_partial(self, message: Partials | RecordFrame, partial: Partial) -> None:
         for subscription in self._find_subscriptions(message.epoch_digest, partial.operator):

@@ -1,10 +1,13 @@
 """Chooses the one result that a subscriber delivers for each window. Performs no I/O and reads no clock.
 
-Windows increase and epochs never decrease. A result is one epoch's partial; candidates are never combined. A partial
+Windows increase and commits never decrease. A result is one epoch's partial; candidates are never combined. A partial
 that covers nothing is no result, but it supersedes its epoch's earlier ones, even those that arrive after it.
 
 Ownership epochs continue the computation of the epoch that placed the operators, so candidates are told apart by
 `Epoch.placement`. A result names the latest epoch of its placement that the subscriber had when it arrived.
+
+The two epochs of a commit are equal candidates: the first complete one is delivered, or else the better one. Only a
+provisional result of the standby epoch waits for the primary's until the release time.
 """
 
 import math
@@ -16,6 +19,7 @@ from pyroaring import BitMap
 
 from ridethrough.model.data.result import OutputScope, PipelineView, Result
 from ridethrough.model.data.summary import Provenance
+from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport.messages import Partial, Stage
 
@@ -46,6 +50,32 @@ class _Candidate:
         return self.scope.compute_coverage(self.partial.summary.covered)
 
     @property
+    def is_secondary(self) -> bool:
+        return self.partial.operator >= self.view.deployment.operator_count
+
+    @property
+    def is_fallback(self) -> bool:
+        """Whether it is delivered only if the primary epoch's result is missing or worse."""
+        return self.is_secondary and self.provenance.is_provisional
+
+    @property
+    def is_final(self) -> bool:
+        """Whether neither epoch of its commit can cover a further source."""
+        if self.partial.stage != Stage.COMPLETE:
+            return False
+        if (
+            not self.is_secondary
+            and self.view.instances.get_secondary_instance(self.partial.operator) == self.partial.operator
+        ):
+            return True
+        epoch, operators = self.view.record.epoch, self.view.deployment.operators
+        is_shed, is_other_shed = (
+            epoch.get_operator_slots(item)[operators] == UNASSIGNED
+            for item in (self.is_secondary, not self.is_secondary)
+        )
+        return not (self.provenance.failed_operators or (is_shed & ~is_other_shed).any())
+
+    @property
     def provenance(self) -> Provenance:
         return self.partial.summary.provenance or _NO_PROVENANCE
 
@@ -61,14 +91,16 @@ class _Candidate:
             self._converted = scope, scope.compute_coverage(covered)
         return self._converted[1]
 
-    def get_rank(self, scope: OutputScope) -> tuple[float, int, bool, bool, int]:
-        """Among equal candidates the oldest epoch ranks highest, because delivering it excludes no other epoch."""
+    def get_rank(self, scope: OutputScope) -> tuple[float, ...]:
+        """Among equal candidates the oldest commit ranks highest, because delivering it excludes no other commit."""
         return (
             self.convert_coverage(scope),
             len(self.partial.summary.covered),
             self.has_coverage(1),
             not self.provenance.is_provisional,
+            not self.is_fallback,
             -self.view.record.epoch.placement.number,
+            not self.is_secondary,
         )
 
     def has_coverage(self, min_coverage: float) -> bool:
@@ -86,7 +118,7 @@ class ResultSelector:
     def __init__(self, output: str, min_coverage: float) -> None:
         self._output = output
         self._min_coverage = min_coverage
-        self._candidates: dict[int, dict[int, _Candidate]] = {}  # by window, then epoch
+        self._candidates: dict[int, dict[tuple[int, int], _Candidate]] = {}  # by window, then placement and instance
         self._last_window: int | None = None  # that overlaps a delivered result
         self._last_end_ms: int | None = None
         self._has_restarted_windows = False  # since the last result
@@ -109,14 +141,14 @@ class ResultSelector:
         if epoch < self._last_epoch or (self._last_window is not None and window <= self._last_window):
             return
         self._min_deadline_ms = min(self._min_deadline_ms if self._candidates else math.inf, view.graph.deadline_ms)
-        candidates = self._candidates.setdefault(window, {})
-        if epoch not in candidates or candidates[epoch].partial.sequence < partial.sequence:
+        candidates, key = self._candidates.setdefault(window, {}), (epoch, partial.operator)
+        if key not in candidates or candidates[key].partial.sequence < partial.sequence:
             scope = self._scope
             if scope is None or scope.graph is not view.graph or scope.catalog is not view.catalog:
                 scope = self._scope = OutputScope(view.graph, view.catalog, self._output)
                 self._schedule = WindowSchedule.from_graph(view.graph)
-                self._has_overlap = _has_overlapping_inputs(scope, partial.operator)
-            candidates[epoch] = _Candidate(view, partial, scope, self._has_overlap, self._schedule)
+                self._has_overlap = _has_overlapping_inputs(scope, view.graph.outputs[self._output])
+            candidates[key] = _Candidate(view, partial, scope, self._has_overlap, self._schedule)
 
     def collect_results(self, wall_time: float) -> tuple[list[Result], float]:
         """Return the results to deliver now, and the Unix time at which to call again."""
@@ -139,12 +171,12 @@ class ResultSelector:
 
     def _select_candidate(self, window: int) -> _Candidate | None:
         candidates = self._candidates[window]
-        if (newest_epoch := max(candidates)) < self._last_epoch:
+        if (newest := max(candidates))[0] < self._last_epoch:
             return None
         if len(candidates) == 1:
-            return candidates[newest_epoch]
-        eligible = (candidate for epoch, candidate in candidates.items() if epoch >= self._last_epoch)
-        return max(eligible, key=lambda candidate: candidate.get_rank(candidates[newest_epoch].scope))
+            return candidates[newest]
+        eligible = (candidate for (epoch, _), candidate in candidates.items() if epoch >= self._last_epoch)
+        return max(eligible, key=lambda candidate: candidate.get_rank(candidates[newest].scope))
 
     def _find_next_due(self, window: int) -> tuple[float, float]:
         """Return the earliest release time among the later windows, whose deadline may be shorter, and that window."""
@@ -158,8 +190,8 @@ class ResultSelector:
         schedule, epoch = candidate.schedule, candidate.view.record.epoch
         # An epoch that has just shed operators may be the outcome of a false detection that the next one undoes.
         is_stable = epoch.placement.created_ms + schedule.deadline_ms < (window + 1) * schedule.window_ms
-        if not candidate.has_coverage(self._min_coverage) and not (
-            candidate.partial.stage == Stage.COMPLETE and is_stable
+        if candidate.is_fallback or not (
+            candidate.has_coverage(self._min_coverage) or (is_stable and candidate.is_final)
         ):
             return schedule.get_release_time(window)
         state_end = candidate.provenance.max_last_window
@@ -176,7 +208,7 @@ class ResultSelector:
         self._last_window, self._last_epoch = window, epoch.placement.number
         self._last_result_epoch = max(self._last_result_epoch, epoch.number)
         self._last_end_ms, self._has_restarted_windows = (window + 1) * window_ms, False
-        slot = epoch.operator_slots.item(view.deployment.operator_offset + candidate.partial.operator)
+        slot = view.instances.slots.item(candidate.partial.operator)
         self._state_end, has_restarted = candidate.provenance.max_last_window, False
         if (start := candidate.provenance.start_window) is not None and (
             self._state_start is None or start > self._state_start
@@ -185,7 +217,7 @@ class ResultSelector:
         return Result(
             pipeline=view.deployment.name,
             output=self._output,
-            epoch=self._last_result_epoch,
+            epoch=self._last_result_epoch - candidate.is_secondary,
             window_start_ms=window * window_ms,
             window_end_ms=(window + 1) * window_ms,
             coverage=candidate.coverage,
@@ -196,4 +228,5 @@ class ResultSelector:
             _view=view,
             _scope=candidate.scope,
             _has_restarted=has_restarted,
+            _is_secondary=candidate.is_secondary,
         )

@@ -2,6 +2,7 @@
 
 import math
 import struct
+from collections.abc import Iterator
 from functools import cached_property
 from weakref import WeakKeyDictionary
 
@@ -35,7 +36,7 @@ class LatestFrames:
         self._frames: dict[tuple[object, ...], tuple[int, RecordFrame]] = {}
 
     def add_frame(self, frame: RecordFrame) -> None:
-        """A frame for a subscriber has one record."""
+        """`frame` has one record."""
         operator, start = frame.records[: wire.WORD_BYTES], wire.RECORD_SEQUENCE * wire.WORD_BYTES
         sequence = int.from_bytes(frame.records[start : start + wire.WORD_BYTES], "little", signed=True)
         key = frame.incarnation, frame.epoch_digest, frame.window, operator
@@ -48,23 +49,30 @@ class LatestFrames:
 
 
 class RecordDecoder:
-    """For the records of one pipeline in one epoch."""
+    """For the records of one pipeline in one commit. Its operators are instances."""
 
     def __init__(self, record: EpochRecord, deployment: Deployment) -> None:
-        self._deployment = deployment
-        self._graph = record.graphs[deployment.graph_digest]
-        self._slots = record.epoch.operator_slots[deployment.operators]
+        self._graph, self._instances = record.graphs[deployment.graph_digest], record.get_instances(deployment)
+        self._slots = self._instances.slots
         self.ownership = record.epoch.find_ownership(deployment.name)  # an ownership epoch may replace it
         self._header = struct.Struct(f"<{wire.RECORD_HEADER_WIDTH}q{wire.MOMENT_WIDTH * len(self._graph.metrics)}d")
         self._moment_widths = [wire.Y_SUM + is_angle for is_angle in self._graph.is_angle.tolist()]
-        # By operator. Unless operators are shed, they do not depend on the epoch, and a failover need not repeat them.
-        self._scopes = {} if (self._slots == UNASSIGNED).any() else _complete_scopes.setdefault(self._graph, {})
+        # Unless operators are shed, the scopes do not depend on the epoch, and a failover need not repeat them.
+        self._has_shed = bool((self._slots == UNASSIGNED).any())
+        self._scopes = {} if self._has_shed else _complete_scopes.setdefault(self._graph, {})
 
-    def read_operator(self, data: bytes) -> int:
-        """Return the first record's operator, which is negative if `data` is too short to name one."""
-        if len(data) < wire.WORD_BYTES:
-            return -1
-        return int.from_bytes(data[: wire.WORD_BYTES], "little", signed=True) - self._deployment.operator_offset
+    def split_records(self, data: bytes) -> Iterator[tuple[int, bytes]]:
+        """Yield each record with its operator. One worker may send an output's records of both epochs together.
+
+        `decode_records` refuses a record whose counts are invalid.
+        """
+        start = 0
+        while start + self._header.size <= len(data):
+            operator, _, _, entry_count, mean_count = self._header.unpack_from(data, start)[: wire.RECORD_HEADER_WIDTH]
+            word_count = max(entry_count + mean_count * (1 + len(self._moment_widths)), 0)
+            stop = start + self._header.size + wire.WORD_BYTES * word_count
+            yield operator - self._instances.offset, data[start:stop]
+            start = stop
 
     def decode_records(self, data: bytes, ownership: Ownership | None = None) -> list[Partial]:
         """Raise `ProtocolError` if `data` is malformed. The caller checks each partial's sender.
@@ -78,7 +86,7 @@ class RecordDecoder:
             operator, sequence, stage, entry_count, mean_count, *values = self._header.unpack_from(data, start)
             first_mean = first_entry + wire.WORD_BYTES * entry_count
             start = first_mean + wire.WORD_BYTES * mean_count * (1 + len(self._moment_widths))
-            operator -= self._deployment.operator_offset
+            operator -= self._instances.offset
             if not (first_entry <= first_mean <= start <= len(data) and 0 <= operator < len(self._slots)):
                 raise ProtocolError(f"a record has {operator=}, {entry_count=} and {mean_count=} in {len(data)} bytes")
             if not Stage.PARTIAL <= stage <= Stage.COMPLETE:
@@ -104,18 +112,20 @@ class RecordDecoder:
 
     @cached_property
     def _groups(self) -> IntArray:
-        return fuse_operators(self._graph, self._slots).groups
+        return fuse_operators(self._instances.graph, self._slots).groups
 
     def _find_sources(self, operators: int | IntArray) -> BitMap:
-        is_upstream = self._graph.find_upstream(operators, self._slots != UNASSIGNED)
-        sources = _convert_indices(self._graph.mark_sources(is_upstream).nonzero()[0])
+        graph = self._instances.graph
+        sources = _convert_indices(
+            graph.mark_sources(graph.find_upstream(operators, self._slots != UNASSIGNED)).nonzero()[0]
+        )
         sources.run_optimize()
         return sources
 
     def _get_scope(self, operator: int) -> BitMap:
-        if operator not in self._scopes:
-            self._scopes[operator] = self._find_sources(operator)
-        return self._scopes[operator]
+        if (key := operator if self._has_shed else self._instances.get_operator(operator)) not in self._scopes:
+            self._scopes[key] = self._find_sources(operator)
+        return self._scopes[key]
 
     def _apply_entries(self, scope: BitMap, entries: IntArray, ownership: Ownership) -> tuple[BitMap, BitMap]:
         """Return the covered sources and the annotations."""

@@ -21,7 +21,6 @@ class _Publisher:
     """The only worker from which the output is accepted in one epoch."""
 
     view: PipelineView
-    operator: int
     incarnation: int
     address: str
     expiry: float = math.inf  # monotonic; set when the epoch is superseded
@@ -37,12 +36,13 @@ class Subscription:
         self._max_burst_size = 1
         self._selector = ResultSelector(output, min_coverage)
         self._window_ms = 0
-        self._publishers: dict[bytes, _Publisher] = {}  # by `EpochRecord.placement_digest`
+        self._publishers: dict[tuple[bytes, int], _Publisher] = {}  # by `EpochRecord.placement_digest` and instance
 
     def adopt_view(self, view: PipelineView, now: float) -> None:
-        graph, epoch = view.graph, view.record.epoch
-        if (publisher := self._publishers.get(view.record.placement_digest)) is not None:
-            publisher.view = view
+        graph, epoch, digest = view.graph, view.record.epoch, view.record.placement_digest
+        if current := [publisher for key, publisher in self._publishers.items() if key[0] == digest]:
+            for publisher in current:
+                publisher.view = view
             return
         if graph.window_ms != self._window_ms:  # the first view, or undeployed and deployed again
             self._selector.restart_windows(graph.window_ms)
@@ -56,11 +56,16 @@ class Subscription:
                 f"pipeline {view.deployment.name!r} has no output {self.output!r} (outputs: {outputs})"
             )
             self.on_change()
-        elif (slot := epoch.operator_slots.item(view.deployment.operator_offset + operator)) != UNASSIGNED:
-            publisher = _Publisher(view, operator, epoch.incarnations.item(slot), epoch.get_address(slot))
-            self._publishers[view.record.placement_digest] = publisher
-            spares = {moves.item(view.deployment.operator_offset + operator) for moves in epoch.list_expected_moves()}
-            self.spare_addresses = set(map(epoch.get_address, spares - {slot, UNASSIGNED}))
+            return
+        slots = {UNASSIGNED}
+        for instance in (operator, view.instances.get_secondary_instance(operator)):
+            if (slot := view.instances.slots.item(instance)) != UNASSIGNED:
+                self._publishers[digest, instance] = _Publisher(
+                    view, epoch.incarnations.item(slot), epoch.get_address(slot)
+                )
+                slots.add(slot)
+        spares = {moves.item(view.deployment.operator_offset + operator) for moves in epoch.list_expected_moves()}
+        self.spare_addresses = set(map(epoch.get_address, spares - slots))
 
     def expire_publishers(self, now: float) -> float:
         """Remove the publishers of the epochs that have drained, and return the next expiry."""
@@ -71,19 +76,19 @@ class Subscription:
         return {publisher.address for publisher in self._publishers.values()}
 
     def list_publications(self) -> list[tuple[bytes, int]]:
-        """Return the placement digest and the output's operator index of each epoch that has not drained."""
-        return [(digest, publisher.operator) for digest, publisher in self._publishers.items()]
+        """Return the placement digest and the output's instance of each epoch that has not drained."""
+        return list(self._publishers)
 
-    def is_publisher(self, sender: Destination | None, message: Partials | RecordFrame) -> bool:
-        """Return whether `message` is from the worker that its epoch names for this output."""
-        publisher = self._publishers.get(message.epoch_digest)
+    def is_publisher(self, sender: Destination | None, message: Partials | RecordFrame, instance: int) -> bool:
+        """Return whether `message` is from the worker that its commit names for this output's `instance`."""
+        publisher = self._publishers.get((message.epoch_digest, instance))
         if publisher is None or publisher.incarnation != message.incarnation:
             return False
         return sender in (publisher.address, publisher.incarnation)
 
     def accept_partial(self, message: Partials | RecordFrame, partial: Partial) -> None:
         """`partial` is of this output, and `is_publisher` holds for `message`."""
-        if (publisher := self._publishers.get(message.epoch_digest)) is not None:
+        if (publisher := self._publishers.get((message.epoch_digest, partial.operator))) is not None:
             self._selector.add_candidate(publisher.view, message.window, partial)
 
     def release_results(self, wall_time: float) -> float:

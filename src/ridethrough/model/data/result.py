@@ -15,7 +15,7 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import Catalog, CompiledGraph
 from ridethrough.model.data.summary import Annotation, Moments, Provenance, Summary
 from ridethrough.model.data.summary import Anomaly as Anomaly
-from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord
+from ridethrough.model.epoch import UNASSIGNED, Deployment, EpochRecord, Instances
 
 MissingReason = Literal["silent", "incomplete", "shed", "cut_off", "operator_failed"]
 MISSING_REASONS: tuple[MissingReason, ...] = ("shed", "incomplete", "silent", "cut_off", "operator_failed")
@@ -88,6 +88,10 @@ class PipelineView:
     graph: CompiledGraph
     catalog: Catalog
 
+    @property
+    def instances(self) -> Instances:
+        return self.record.get_instances(self.deployment)
+
 
 class OutputScope:
     """The sources upstream of one output. Coverage is a share of their value."""
@@ -123,6 +127,12 @@ class Result:
     _view: PipelineView = field(repr=False)
     _scope: OutputScope = field(repr=False)
     _has_restarted: bool = field(default=False, repr=False)
+    _is_secondary: bool = field(default=False, repr=False)  # whether `epoch` is a standby epoch
+
+    @property
+    def commit_epoch(self) -> int:
+        """The highest number of the commit that created `epoch`. Unlike `epoch`, it never decreases."""
+        return self.epoch + self._is_secondary
 
     @property
     def graph(self) -> CompiledGraph:
@@ -226,8 +236,7 @@ class Result:
         if not len(missing):
             return missing, values, missing
         incomplete = self.list_annotated(Annotation.INCOMPLETE)
-        is_assigned = self._view.record.epoch.operator_slots[self._view.deployment.operators] != UNASSIGNED
-        connected = graph.find_upstream(graph.outputs[self.output], is_assigned)
+        connected = graph.find_upstream(graph.outputs[self.output], self._mark_assigned())
         reported = np.zeros(len(graph.levels), dtype=np.bool_)
         reported[graph.find_edges(np.concatenate([convert_bitmap(self.covered), incomplete]))[1]] = True
         reported[self.list_annotated(Annotation.SILENT_LEAF)] = True
@@ -247,7 +256,15 @@ class Result:
 
     def has_same_coverage(self, other: "Result") -> bool:
         """Whether both results lack the same sources for the same reasons."""
-        return self._view is other._view and self._strip_summary() == other._strip_summary()
+        if self._view is not other._view or self._strip_summary() != other._strip_summary():
+            return False
+        return self._is_secondary == other._is_secondary or np.array_equal(
+            self._mark_assigned(), other._mark_assigned()
+        )
+
+    def _mark_assigned(self) -> BoolArray:
+        slots = self._view.record.epoch.get_operator_slots(self._is_secondary)[self._view.deployment.operators]
+        return np.not_equal(slots, UNASSIGNED)
 
     def strip_values(self) -> tuple["Result", int]:
         """Return a copy that keeps only what explains the coverage, and the size of its bitmaps in bytes."""
@@ -264,6 +281,7 @@ class Result:
             "pipeline": self.pipeline,
             "output": self.output,
             "epoch": self.epoch,
+            "commit_epoch": self.commit_epoch,
             "window_start_ms": self.window_start_ms,
             "window_end_ms": self.window_end_ms,
             "coverage": self.coverage,

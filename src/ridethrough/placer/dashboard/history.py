@@ -92,7 +92,7 @@ class WindowHistory:
             last.end_ms = result.window_end_ms
             return
         stripped, byte_count = result.strip_values()
-        byte_count += LOSS_BYTES + EPOCH_BYTES * (last is None or last.result.epoch != result.epoch)
+        byte_count += LOSS_BYTES + EPOCH_BYTES * (last is None or last.result.commit_epoch != result.commit_epoch)
         self._losses.append(_Loss(result.window_start_ms, result.window_end_ms, stripped, byte_count))
         self._loss_bytes += byte_count
         while len(self._losses) > self._window_count or self._loss_bytes > MAX_LOSS_BYTES:

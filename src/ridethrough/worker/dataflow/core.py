@@ -59,7 +59,7 @@ class Dataflow:
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         self._epoch = record.epoch.number
         if record.placement_digest == self._placement_digest:
-            self.tables.activate_epochs([record], slot, now)
+            self.tables.activate_epoch(record, slot, now)
             self.hosted.record_ownership_epoch(record)
         else:
             self._activate_placement(record, slot, now)
@@ -122,7 +122,7 @@ class Dataflow:
         elif refusal := check_capacity(record, slot):
             logger.error("refused the operators of an epoch", extra={"epoch": self._epoch, "reason": refusal})
             slot = None
-        self.tables.activate_epochs([record], slot, now)
+        self.tables.activate_epoch(record, slot, now)
         self.hosted.activate_placement(record, slot, now)
         self._update_hosting()
         self._update_destinations(now)

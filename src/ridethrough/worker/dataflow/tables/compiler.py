@@ -1,4 +1,7 @@
-"""Compiles a worker's share of an epoch into tables: one for all pipelines of equal window, deadline and row format."""
+"""Compiles a worker's share of a commit into tables: one for all pipelines of equal window, deadline and row format.
+
+A table serves both epochs of its commit. Its operators are the instances of `model.epoch.instances`.
+"""
 
 import functools
 from dataclasses import dataclass, field
@@ -9,7 +12,7 @@ import numpy as np
 
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray, IntArray, find_run_starts
 from ridethrough.model.compiled_graph import CompiledGraph
-from ridethrough.model.epoch import Deployment, EpochRecord
+from ridethrough.model.epoch import Deployment, EpochRecord, Instances
 from ridethrough.model.fused_graph import NO_GROUP, FusedGraph, fuse_operators, get_topology, list_edges
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators.table_format import MOMENT_WIDTH, RECORD_HEADER_WIDTH
@@ -46,8 +49,8 @@ class Table:
     schedule: WindowSchedule
     parts: list[PipelinePart]
     destinations: list[Destination]
-    output_records: dict[OutputDestination, int]
-    raw_edges: dict[int, IntArray]  # of each leaf that needs raw readings, by its index in the epoch
+    output_records: dict[OutputDestination, list[int]]  # one for each local instance
+    raw_edges: dict[int, IntArray]  # of each leaf that needs raw readings, by `Instances.offset` plus its index
     nodes: IntArray  # inputs precede their consumers
     records: IntArray
     edges: IntArray
@@ -83,25 +86,27 @@ class _TableBuilder:
         self._record, self._slot, self._index = record, slot, index
         self._schedule = WindowSchedule.from_graph(max(graphs, key=lambda graph: graph.depth))
         self._is_angle = graphs[0].is_angle
-        self._groups: dict[int, _Group] = {}  # by their index in the epoch
+        self._groups: dict[int, _Group] = {}  # by `Instances.offset` plus their index
         self._parts: list[PipelinePart] = []
         self._edge_count = 0
 
     def add_deployment(self, deployment: Deployment) -> None:
-        epoch, graph = self._record.epoch, self._record.graphs[deployment.graph_digest]
-        if not (is_local := (slots := epoch.operator_slots[deployment.operators]) == self._slot).any():
+        epoch = self._record.epoch
+        if not any(self._slot in epoch.get_operator_slots(item)[deployment.operators] for item in (False, True)):
             return
+        graph, slots, offset = instances = self._record.get_instances(deployment)
+        is_local = slots == self._slot
         fused, is_tabular = fuse_operators(graph, slots), get_topology(graph).is_tabular
         is_local &= fused.is_running
         operators = is_local.nonzero()[0]
-        groups, get_group = fused.groups, functools.partial(self._get_group, deployment, fused)
+        groups, get_group = fused.groups, functools.partial(self._get_group, instances, fused)
         members = operators[groups[operators] != NO_GROUP]
         for index, level in _list_distinct(groups[members], graph.levels[members]):
             group = get_group(index)
             group.level = max(group.level, level)
             if index in graph.specs:
                 group.destinations[HostDestination(deployment)] = True
-        for name, index in graph.outputs.items():
+        for index, name in graph.output_names.items():
             if is_local[index] and is_tabular[index]:
                 get_group(index).destinations[OutputDestination(deployment.name, name)] = False
 
@@ -112,7 +117,7 @@ class _TableBuilder:
             if consumer == NO_GROUP:
                 group.has_host_consumer = group.destinations[HostDestination(deployment)] = True
             else:
-                get_group(consumer).inputs.add(deployment.operator_offset + index)
+                get_group(consumer).inputs.add(offset + index)
 
         senders, consumers = list_edges(graph.consumer_offsets, graph.consumer_operators, members[is_tabular[members]])
         is_remote = fused.is_running[consumers] & ~is_local[consumers]
@@ -121,18 +126,18 @@ class _TableBuilder:
         for index, consumer in _list_distinct(senders, consumers):
             destinations, address = get_group(index).destinations, epoch.get_address(slots.item(consumer))
             destinations[address] = destinations.get(address) or graph.uses_source_means(consumer)
-        self._add_edges(deployment, graph, fused, is_local)
+        self._add_edges(deployment, instances, fused, is_local)
 
-    def _get_group(self, deployment: Deployment, fused: FusedGraph, index: int) -> _Group:
-        if (operator := deployment.operator_offset + index) not in self._groups:
-            epoch = self._record.epoch
-            slot, graph = epoch.operator_slots.item(operator), self._record.graphs[deployment.graph_digest]
+    def _get_group(self, instances: Instances, fused: FusedGraph, index: int) -> _Group:
+        if (operator := instances.offset + index) not in self._groups:
+            epoch, graph, slot = self._record.epoch, instances.graph, instances.slots.item(index)
             needs = graph.needs_raw_readings.item(index), graph.needs_source_means.item(index)
             sender = 0 if slot == self._slot else epoch.incarnations.item(slot) or -1
             self._groups[operator] = _Group(graph, index, fused.source_counts.item(index), sender, *needs)
         return self._groups[operator]
 
-    def _add_edges(self, deployment: Deployment, graph: CompiledGraph, fused: FusedGraph, is_local: BoolArray) -> None:
+    def _add_edges(self, deployment: Deployment, instances: Instances, fused: FusedGraph, is_local: BoolArray) -> None:
+        graph = instances.graph
         sources = graph.mark_sources(is_local).nonzero()[0]
         indices, leaves = graph.find_edges(sources)
         sources, groups = sources[indices[is_local[leaves]]], fused.groups[leaves[is_local[leaves]]]
@@ -140,7 +145,7 @@ class _TableBuilder:
             order = groups.argsort(kind="stable")
             groups, edges = groups[order], order + self._edge_count
             for start, stop in pairwise([*find_run_starts(groups).tolist(), len(groups)]):
-                self._groups[deployment.operator_offset + groups.item(start)].edges = edges[start:stop]
+                self._groups[instances.offset + groups.item(start)].edges = edges[start:stop]
             self._parts.append(PipelinePart(deployment, graph, self._edge_count, sources))
             self._edge_count += len(sources)
 
@@ -177,7 +182,7 @@ class _TableBuilder:
 
         destinations: dict[Destination, int] = {}
         consumer_links: list[int] = []
-        routes, output_records, output_size = [], {}, 0
+        routes, output_records, output_size = [], dict[OutputDestination, list[int]](), 0
         for index, (operator, group) in enumerate(groups.items()):
             graph, offset = group.graph, first_record_offset + index * layout.RECORD_STATE_WIDTH
             has_means, start = group.has_means, link_count + len(consumer_links)
@@ -194,7 +199,7 @@ class _TableBuilder:
             for destination, uses_means in group.destinations.items():
                 routes.append((destinations.setdefault(destination, len(destinations)), index, uses_means))
                 if isinstance(destination, OutputDestination):
-                    output_records[destination] = index
+                    output_records.setdefault(destination, []).append(index)
         return Table(
             self._record,
             self._index,

@@ -1,4 +1,4 @@
-"""One table's state for one window. It shares nothing with another epoch's, so a record never mixes epochs."""
+"""One table's state for one window. It shares nothing with another commit's, so a record never mixes commits."""
 
 import dataclasses
 import math
@@ -193,7 +193,7 @@ class Computation:
         return data.tobytes()
 
     def list_raw_readings(self, operator: int, get_frame: Callable[[int], "RawRows"]) -> list[SourceWindows]:
-        """Return the readings that the leaf `operator` of the epoch covers. `get_frame` takes a frame's number."""
+        """Return the readings that a leaf of `Table.raw_edges` covers. `get_frame` takes a frame's number."""
         words = self.state[self.runner.table.raw_edges[operator]].tolist()
         rows_by_frame: dict[int, list[int]] = {}
         for word in words:

@@ -14,7 +14,6 @@ import heapq
 import itertools
 import logging
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -85,7 +84,7 @@ class TableDataflow:
         self.emission_time = math.inf  # monotonic; before it, `collect_emission` has nothing to do
         self._incarnation, self._max_state_bytes = incarnation, max_state_bytes
         self._epoch = 0
-        self._placements: list[bytes] = []  # the digests of the current ones
+        self._placement_digest = b""
         self.round_trip = 0.0
         self._commits: list[list[TableRunner]] = []  # the last one is current
         self._runners: dict[tuple[bytes, int], TableRunner] = {}  # by placement digest and table index
@@ -102,16 +101,16 @@ class TableDataflow:
     def is_idle(self) -> bool:
         return not self._runners
 
-    def activate_epochs(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
-        """Run the epochs of one commit, the primary last. `slot` is None if this worker takes none of their operators.
+    def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
+        """Run the epochs of one commit. `slot` is None if this worker takes none of their operators.
 
         If they change only the owners, the tables and their states stay.
         """
-        if (placements := [record.placement_digest for record in records]) != self._placements:
-            self._placements = placements
-            self._replace_tables(records, slot, now)
+        if record.placement_digest != self._placement_digest:
+            self._placement_digest = record.placement_digest
+            self._replace_tables(record, slot, now)
         else:
-            self._adopt_ownership(records[-1])
+            self._adopt_ownership(record)
         self._accept_backlog(now)
         self.emission_time = -math.inf
 
@@ -177,11 +176,11 @@ class TableDataflow:
         return tuple(fences)
 
     def list_output_frames(self, destination: OutputDestination, now: Instant) -> list[OutgoingFrame]:
-        """Return the output's latest record of each open window, for a new subscriber."""
+        """Return the output's latest record of each open window and epoch, for a new subscriber."""
         return [
             (destination, RecordFrame(self._incarnation, *runner.frame_header, window, data), computation.deadline)
             for runner in self._runners.values()
-            if (record := runner.table.output_records.get(destination)) is not None
+            for record in runner.table.output_records.get(destination, ())
             for window, computation in runner.computations.items()
             if now.wall < computation.deadline and (data := computation.read_record(record))
         ]
@@ -216,19 +215,19 @@ class TableDataflow:
         self.emission_time = next_time
         return frames, host_inputs
 
-    def _replace_tables(self, records: Sequence[EpochRecord], slot: int | None, now: Instant) -> None:
+    def _replace_tables(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         for runner in self._runners.values():
             runner.last_window = min(runner.last_window, now.wall * 1000 // runner.schedule.window_ms)
         self._replays = [item for item in self._replays if item[0] <= now.monotonic]  # the new epoch has the others
         heapq.heapify(self._replays)
-        tables = [] if slot is None else [table for record in records for table in compile_tables(record, slot)]
+        tables = [] if slot is None else compile_tables(record, slot)
         runners = [TableRunner(table, self.round_trip) for table in tables]
         for dropped in self._commits[:-MAX_DRAINING_COMMITS]:
             for runner in dropped:
                 runner.last_window = -math.inf
         self._commits = [*self._commits[-MAX_DRAINING_COMMITS:], runners]
         self._runners |= {runner.frame_header[1:]: runner for runner in runners}
-        self._adopt_ownership(records[-1])
+        self._adopt_ownership(record)
         for runner in runners:
             for part in runner.table.parts:
                 schema = self._schemas[part.graph.schema_digest]
@@ -320,14 +319,14 @@ class TableDataflow:
         record, key = computation.runner.table.record, (computation.runner, deployment.name)
         if key not in self._decoders:
             self._decoders[key] = RecordDecoder(record, deployment)
-        graph, window, inputs = record.graphs[deployment.graph_digest], computation.window, []
+        (graph, _, offset), window, inputs = record.get_instances(deployment), computation.window, []
         schema = self._schemas.get(graph.schema_digest)
         frames = schema.windows[window].frames if schema and window in schema.windows else []
         get_frame = functools.cache(lambda number: RawRows(frames[number], graph.is_angle))
         for partial in self._decoders[key].decode_records(data, schema.ownership if schema else None):
             readings = []
             if graph.needs_raw_readings.item(partial.operator):
-                readings = computation.list_raw_readings(deployment.operator_offset + partial.operator, get_frame)
+                readings = computation.list_raw_readings(offset + partial.operator, get_frame)
             inputs.append(HostInput(record, deployment, window, partial, readings))
         return inputs
 

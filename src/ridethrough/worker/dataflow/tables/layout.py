@@ -16,7 +16,7 @@ lists are ranges of `links`. A window's state is one int64 array, and each `_OFF
     NODE_WIDTH,
 ) = range(8)
 (
-    OPERATOR,  # the group's index in the epoch; the records ascend by it
+    OPERATOR,  # `Instances.offset` plus the group's index; the records ascend by it
     GROUP,  # its index in its pipeline
     SENDER,  # the only incarnation that may send it; 0 for a local group
     STATE_OFFSET,
