@@ -112,3 +112,5 @@ class StateAcknowledgement(msgspec.Struct, frozen=True, array_like=True, gc=Fals
     position: Position | None  # of the end of the follower's log
     has_gap: bool = False  # a record is missing, so the primary must open a new stream
     is_declined: bool = False  # the receiver has no use for an offered log
+    # For each open window that the standby has evaluated for the standby epoch: how many windows of this log it used.
+    evaluated_counts: tuple[tuple[int, int], ...] = ()

@@ -18,19 +18,23 @@ TABLE_SENDER = -1  # no incarnation: this worker's tables supply the input
 
 @dataclass(slots=True)
 class LocalOperator:
+    """An instance of an operator. All other indices in this module are those of `Instances.graph`."""
+
+    index: int  # in the pipeline
+    epoch: int  # that of the assignment, or one less for the standby epoch's copy
     level: int
     spec: OperatorSpec | None  # None for an aggregate
     needs_source_means: bool
     output_name: str | None
     definition_digest: bytes  # empty for an aggregate
-    # The only permitted sender of each running input. A leaf's input has the index of the leaf itself.
+    # The only permitted sender of each running input, in an order that all epochs share. A leaf's input is the leaf.
     input_senders: dict[int, int] = field(default_factory=dict)
     consumer_addresses: dict[str, bool] = field(default_factory=dict)  # whether a consumer there uses the source means
 
 
 @dataclass(slots=True, eq=False)
 class Assignment:
-    """The operators of one pipeline that one epoch assigns to this worker, except the tabular ones."""
+    """The operators of one pipeline that one commit assigns to this worker, except the tabular ones."""
 
     epoch: int  # this and the digest are those of `Epoch.placement`, so ownership epochs share the assignment
     epoch_digest: bytes
@@ -76,25 +80,28 @@ def compute_capacity_share(record: EpochRecord, slot: int) -> float:
 
 def build_assignment(record: EpochRecord, deployment: Deployment, slot: int, round_trip: float) -> Assignment | None:
     """Return None if the worker in `slot` has only tabular operators of `deployment`."""
-    epoch, graph = record.epoch, record.graphs[deployment.graph_digest]
-    slots, is_tabular = epoch.operator_slots[deployment.operators], get_topology(graph).is_tabular
+    epoch, original, instances = record.epoch, record.graphs[deployment.graph_digest], record.get_instances(deployment)
+    graph, slots, is_tabular = instances.graph, instances.slots, get_topology(instances.graph).is_tabular
     if not (is_local := (slots == slot) & ~is_tabular).any():
         return None
     is_running = fuse_operators(graph, slots).is_running
-    indices, output_names = (is_local & is_running).nonzero()[0], {index: name for name, index in graph.outputs.items()}
+    indices = (is_local & is_running).nonzero()[0]
     operators = {
         index: LocalOperator(
+            index=instances.get_operator(index),
+            epoch=epoch.placement.number - instances.is_secondary(index),
             level=graph.levels.item(index),
             spec=graph.specs.get(index),
             needs_source_means=graph.needs_source_means.item(index),
-            output_name=output_names.get(index),
-            definition_digest=build_definition(graph, graph.specs[index]).digest if index in graph.specs else b"",
+            output_name=graph.output_names.get(index),
+            definition_digest=build_definition(original, graph.specs[index]).digest if index in graph.specs else b"",
             input_senders={index: TABLE_SENDER} if graph.leaf_sizes[index] else {},
         )
         for index in indices.tolist()
     }
     consumers_by_input: dict[int, list[int]] = {}
-    for index, child in np.column_stack(list_edges(graph.input_offsets, graph.input_operators, indices)).tolist():
+    input_edges = np.column_stack(list_edges(graph.input_offsets, graph.input_operators, indices)).tolist()
+    for index, child in sorted(input_edges, key=lambda edge: instances.get_operator(edge[1])):
         if is_running[child]:
             sender = TABLE_SENDER if is_tabular[child] else epoch.incarnations.item(slots.item(child))
             operators[index].input_senders[child] = sender
@@ -127,11 +134,13 @@ def limit_draining(current: list[Assignment], draining: list[Assignment], spare_
 
     An operator that runs in several epochs counts once, and the last one admitted may exceed `spare_capacity`.
     """
-    running = {(assignment.pipeline, index) for assignment in current for index in assignment.operators}
+    running = {(assignment.pipeline, item.index) for assignment in current for item in assignment.operators.values()}
     for assignment in reversed(draining):
-        for index in [index for index in assignment.operators if (assignment.pipeline, index) not in running]:
+        for index, operator in list(assignment.operators.items()):
+            if (assignment.pipeline, operator.index) in running:
+                continue
             if spare_capacity >= 0:
-                running.add((assignment.pipeline, index))
+                running.add((assignment.pipeline, operator.index))
                 spare_capacity -= assignment.graph.demands.item(index)
             else:
                 del assignment.operators[index]

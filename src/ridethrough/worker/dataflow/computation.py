@@ -1,4 +1,4 @@
-"""One window of one epoch's operators that are not tabular. It shares no partial with any other computation."""
+"""One window of one commit's operators that are not tabular. It shares no partial with any other computation."""
 
 import functools
 import heapq
@@ -53,7 +53,7 @@ class Computation:
 
     def list_outputs(self, output_names: Container[str]) -> list[Partial]:
         """Return the latest partial that was sent to the subscribers of each of `output_names`."""
-        indices = [index for name, index in self.assignment.graph.outputs.items() if name in output_names]
+        indices = [index for index, name in self.assignment.graph.output_names.items() if name in output_names]
         return [state.output for state in map(self._states.get, indices) if state and state.output]
 
     def accept_partial(self, partial: Partial, sender: int) -> None:
@@ -112,21 +112,23 @@ class Computation:
 
     def _submit_input(self, index: int, spec: OperatorSpec, summary: Summary, now: Instant) -> bool:
         """Pass an operator's input to its replica. Return False if it covers nothing: `summary` is then the output."""
-        assignment, state = self.assignment, self._states[index]
+        assignment, state, epoch = self.assignment, self._states[index], self.assignment.operators[index].epoch
         replica = self._host.replicas.get((assignment.pipeline, spec.name))
         if replica is None:  # of a draining epoch
             return True
         if not summary.covered:
-            replica.withdraw_input(assignment.epoch, self.window)
+            replica.withdraw_input(epoch, self.window)
             return False
         item = self._create_input(index, spec, summary)
         on_output = functools.partial(self._accept_output, index)
-        self._host.submit_input(replica, Submission(assignment.epoch, item, state.stage, summary, on_output), now)
+        self._host.submit_input(
+            replica, Submission(epoch, item, state.stage, summary, on_output, assignment.epoch), now
+        )
         return True
 
     def _create_input(self, index: int, spec: OperatorSpec, summary: Summary) -> WindowInput:
-        state, digest = self._states[index], self.assignment.operators[index].definition_digest
-        summaries = ((child, partial.summary) for child, partial in sorted(state.inputs.items()))
+        state, operator = self._states[index], self.assignment.operators[index]
+        summaries, digest = _list_summaries(operator, state).items(), operator.definition_digest
         inputs = {spec.input_names.get(child, spec.name): item for child, item in summaries if item.covered}
         payload_digests = {spec.input_names[child]: item for child, item in state.payload_digests.items()}
         raw = state.readings
@@ -154,7 +156,7 @@ class Computation:
                 state.payload_digests[partial.operator] = compute_digest(ENCODER.encode(partial.summary.payload))
 
     def _summarize_inputs(self, operator: LocalOperator, state: _OperatorState) -> Summary:
-        summaries = [state.inputs[child].summary for child in sorted(state.inputs)]  # equal in every epoch
+        summaries = list(_list_summaries(operator, state).values())
         if not operator.level:
             return summaries[0]
         merge = merge_summaries if operator.spec is None else unite_summaries
@@ -163,6 +165,10 @@ class Computation:
             return summary
         absent = [child for child in operator.input_senders if child not in state.inputs]
         return replace(summary, annotations=summary.annotations | self.assignment.decoder.annotate_absent(absent))
+
+
+def _list_summaries(operator: LocalOperator, state: _OperatorState) -> dict[int, Summary]:
+    return {child: state.inputs[child].summary for child in operator.input_senders if child in state.inputs}
 
 
 def _compute_stage(operator: LocalOperator, state: _OperatorState) -> Stage:

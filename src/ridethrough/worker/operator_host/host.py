@@ -119,7 +119,7 @@ class OperatorHost:
         self._due[replica] = None
 
     def accept_records(self, link: Link, message: StateRecords, now: Instant) -> None:
-        unacknowledged: dict[StreamReceiver, None] = {}
+        unacknowledged: dict[StreamReceiver, OperatorReplica] = {}
         acknowledgements, has_new_offers = [], False
         for record in message.records:
             if isinstance(record, StartRecord) and (replica := self.replicas.get((record.pipeline, record.operator))):
@@ -146,12 +146,13 @@ class OperatorHost:
                     self._retain_log(replica, replica.displaced_log, 0)
                     replica.displaced_log, has_new_offers = None, True
                 if not isinstance(record, InputRecord):
-                    unacknowledged[receiver] = self._due[replica] = None
+                    unacknowledged[receiver], self._due[replica] = replica, None
         if has_new_offers:
             self._address_offers()
             self._update_routes(now.monotonic)
         if needs_answer(message):
-            acknowledgements += (receiver.create_acknowledgement() for receiver in unacknowledged)
+            for receiver, replica in unacknowledged.items():
+                acknowledgements.append(receiver.create_acknowledgement(replica.list_evaluated_counts()))
             link.send(StateAcknowledgements(acknowledgements))
 
     def accept_acknowledgements(self, link: Link, message: StateAcknowledgements, now: Instant) -> None:

@@ -10,6 +10,8 @@
 6. A primary without a log first receives that of a standby from an earlier term, which by then is in its term. If that
    times out, the standby offers the log that the primary's provisional state displaces.
 7. A learner's log counts only if it was synchronized in the term that ends with its promotion.
+8. A standby evaluates the inputs of a standby epoch. If its log lacks a window that such an input needs, it commits
+   that to its `ProvisionalTail`. Its results are provisional, and so is an earlier one whose state they do not extend.
 """
 
 import logging
@@ -17,8 +19,10 @@ import math
 from collections.abc import Callable, Iterator
 
 from ridethrough.model.data.operator_state import (
+    CommitRecord,
     EvaluationRecord,
     Position,
+    SnapshotRecord,
     StartRecord,
     StateRecord,
     SynchronizedRecord,
@@ -33,6 +37,7 @@ from ridethrough.worker.operator_host.runner import Runner
 from ridethrough.worker.operator_host.schedule import EvaluationSchedule, WindowProgress
 from ridethrough.worker.operator_host.windows import Evaluation, OpenWindow, Submission
 from ridethrough.worker.replication.log import StateLog, WindowInput
+from ridethrough.worker.replication.provisional_tail import ProvisionalTail
 from ridethrough.worker.replication.resumption import Resumption
 from ridethrough.worker.replication.stream import Follower, StreamReceiver, StreamScheduler, StreamSender
 
@@ -64,7 +69,7 @@ class OperatorReplica:
         self.displaced_log: StateLog | None = None  # by a provisional state; `OperatorHost` takes and offers it
         self.runner = Runner(pipeline, config.definition, launcher, self, lambda: wake(self))
         self.resumption = Resumption(self.runner)
-        self._streams = streams
+        self._streams, self._tail = streams, ProvisionalTail()
         self._windows: dict[int, OpenWindow] = {}
         self.schedule = EvaluationSchedule(ARRIVAL_TOLERANCE_SHARE * config.schedule.short_wait)
         self._now = Instant(-math.inf, -math.inf)
@@ -119,6 +124,8 @@ class OperatorReplica:
         for instance in self.runner.instances.values():
             instance.record_epoch(config.role != previous.role)
         self.runner.is_primary = config.role == OperatorRole.PRIMARY
+        if config.role != OperatorRole.STANDBY or self.runner.log is None:
+            self._tail.clear_entries()
         self.runner.set_definitions(config.definition, config.staged_definition, config.is_warm or self.is_draining)
         self.resumption.configure(config, now.monotonic)
         if not (self.runner.is_primary and config.sender_incarnation and self.runner.log is None):
@@ -170,10 +177,15 @@ class OperatorReplica:
         if self.runner.is_primary and self.runner.log is not None:  # its own stream ends the standby's
             return None
         if self.receiver is None or self.receiver.stream < record.stream:
-            self.receiver = StreamReceiver(record.stream, None if self.runner.is_primary else self.runner.log)
+            log = None if self.runner.is_primary else self._tail.get_replicated_log(self.runner.log)
+            self.receiver = StreamReceiver(record.stream, log)
         if not self.runner.is_primary:
             self.senders = {}
         return self.receiver if self.receiver.stream == record.stream else None
+
+    def list_evaluated_counts(self) -> tuple[tuple[int, int], ...]:
+        counts = ((number, window.evaluated_count) for number, window in self._windows.items())
+        return tuple((number, count) for number, count in counts if count is not None)
 
     def has_receiver(self, receiver: StreamReceiver) -> bool:
         return receiver in (self.receiver, self.resumption.receiver)
@@ -190,7 +202,7 @@ class OperatorReplica:
                 window.inherited, window.forwarded = item, None
         elif isinstance(record, EvaluationRecord) and record.window in self._windows:
             window = self._windows[record.window]
-            if record.output is not None:
+            if record.output is not None and self._find_evaluation(window, record.key) is None:
                 window.evaluations[record.key] = Evaluation(record.position, record.output, None)
             is_watching = record.output is None and self.config.role == OperatorRole.STANDBY
             window.speculation_time = now.monotonic + self.config.schedule.short_wait if is_watching else math.inf
@@ -203,7 +215,8 @@ class OperatorReplica:
                 self.displaced_log = held
             if received is not None and isinstance(record, SynchronizedRecord):
                 received.peer_terms = {self.config.sender_incarnation: self.config.term}
-            self.runner.log = received
+            if isinstance(record, CommitRecord | SnapshotRecord | SynchronizedRecord):
+                self.runner.log = self._tail.rebase_entries(held, received)
         if self.runner.is_primary:
             if receiver.is_synchronized and receiver.log is None:
                 self.resumption.adopt_fence(record.resumable_term, record.resumable_replicas)
@@ -338,7 +351,7 @@ class OperatorReplica:
             )
 
     def _find_evaluation(self, window: OpenWindow, key: bytes) -> Evaluation | None:
-        """Return an evaluation of `key` on the current state, or on an earlier one that this primary has extended."""
+        """Return an evaluation of `key` on the current state, or on an earlier one that this replica has extended."""
         evaluation, log = window.evaluations.get(key), self.runner.log
         if evaluation is None or evaluation.position is None or evaluation.term == self.config.term:
             return evaluation
@@ -370,12 +383,36 @@ class OperatorReplica:
                 if now.wall < state_time:
                     return min(next_time, self._convert_wall_time(state_time))
                 if uncommitted_time <= end_time:
-                    break
+                    if not self._serves_standby_epoch(window):
+                        break
+                    uncommitted_time = self._commit_provisionally(log, end_time)
+                    log = self.runner.log
                 if window.submissions or window.inherited:
                     uncommitted_time = min(uncommitted_time, timing.get_release_time(number))
             if now.wall < timing.get_release_time(number) or (log is None and window.submissions):
                 next_time = min(next_time, self._start_window(number, window))
         return next_time
+
+    def _serves_standby_epoch(self, window: OpenWindow) -> bool:
+        """A former primary also has inputs, but those of an earlier term."""
+        is_standby, term = self.config.role == OperatorRole.STANDBY, self.config.term
+        return is_standby and any(item.commit_epoch >= term for item in window.submissions.values())
+
+    def _commit_provisionally(self, log: StateLog, end_time: float) -> float:
+        """Commit the inputs whose release precedes `end_time`. Return the release time of the next one."""
+        for number, window in self._windows.items():
+            if number > log.head.last_window and (entry := window.find_best_input()) is not None:
+                if (release_time := self.config.schedule.get_release_time(number)) > end_time:
+                    return release_time
+                log = self.runner.log = self._tail.append_entry(log, entry)
+        return math.inf
+
+    def _record_evaluated_count(self, window: OpenWindow, position: Position) -> None:
+        """Until it has this term's log, a standby cannot tell which of its windows the primary has too."""
+        if self._serves_standby_epoch(window):
+            log = self.receiver.log if self.receiver is not None and self.receiver.is_synchronized else None
+            count = min(position.window_count, log.head.window_count if log else 0)
+            window.evaluated_count = count if window.evaluated_count is None else min(count, window.evaluated_count)
 
     def _start_window(self, number: int, window: OpenWindow) -> float:
         now, schedule, end_time, next_time = self._now, self.schedule, self._get_end_time(number), math.inf
@@ -392,7 +429,7 @@ class OperatorReplica:
                     next_time = min(next_time, self._convert_wall_time(end_time + start))
                     continue
             is_too_late = now.wall + schedule.duration > self.config.schedule.get_deadline(number)
-            if not (is_too_late and window.evaluations) and self._start_evaluation(item):
+            if not (is_too_late and window.evaluations) and self._start_evaluation(window, item):
                 is_final = submission.stage == Stage.COMPLETE or schedule.is_slow or schedule.is_expected(covered)
                 delay = 0 if is_final else FORWARDING_DELAY_SHARE * self.config.schedule.slack
                 window.forwarding_time = min(window.forwarding_time, now.monotonic + delay)
@@ -402,7 +439,7 @@ class OperatorReplica:
         if (inherited := window.inherited) and self._needs_evaluation(window, inherited):
             if now.monotonic < window.speculation_time:
                 return min(next_time, window.speculation_time)
-            self._start_evaluation(inherited)
+            self._start_evaluation(window, inherited)
         return next_time
 
     def _is_obsolete(self, item: WindowInput) -> bool:
@@ -416,11 +453,14 @@ class OperatorReplica:
     def _needs_evaluation(self, window: OpenWindow, item: WindowInput) -> bool:
         return self._find_evaluation(window, item.key) is None and window.failure_counts.get(item.key, 0) < MAX_ATTEMPTS
 
-    def _start_evaluation(self, item: WindowInput) -> bool:
+    def _start_evaluation(self, window: OpenWindow, item: WindowInput) -> bool:
         if not self.runner.start_evaluation(item):
             return False
         self._keepalive_time = -math.inf
-        self._evaluation_terms[item] = self.config.term if self.runner.is_primary else None
+        is_requested = self.runner.is_primary or self._serves_standby_epoch(window)
+        self._evaluation_terms[item] = self.config.term if is_requested else None
+        if self.runner.log is not None:
+            self._record_evaluated_count(window, self.runner.log.head)
         return True
 
     def _feed_followers(self) -> float:
@@ -448,14 +488,16 @@ class OperatorReplica:
             next_time = min(next_time, self._keepalive_time)
         return next_time
 
-    def _is_provisional(self, epoch: int, position: Position | None) -> bool:
+    def _is_provisional(self, submission: Submission, position: Position | None) -> bool:
         if position is None:
             return False
+        if not self.runner.is_primary or submission.commit_epoch < self.config.term:
+            return True
         if self.runner.log is not None and self.runner.log.resumable_term:
             return True
         required = [sender for sender in self.senders.values() if sender.is_required]
         has_standby = any(not sender.follower.is_learner for sender in required)
-        return epoch < self.config.term or not has_standby or not all(s.has_acknowledged(position) for s in required)
+        return not (has_standby and all(item.has_acknowledged(position, submission.item.window) for item in required))
 
     def _publish_outputs(self) -> float:
         timing, next_time = self.config.schedule, math.inf
@@ -489,7 +531,9 @@ class OperatorReplica:
         if (evaluation := self._find_evaluation(window, submission.item.key)) is None:
             return False
         if evaluation is not submission.evaluation or submission.is_provisional:
-            is_provisional = self._is_provisional(submission.epoch, evaluation.position)
+            is_provisional = self._is_provisional(submission, evaluation.position)
             if evaluation is not submission.evaluation or not is_provisional:
+                if evaluation.position is not None:
+                    self._record_evaluated_count(window, evaluation.position)
                 submission.publish_evaluation(evaluation, is_provisional)
         return True

@@ -19,7 +19,7 @@ from ridethrough.worker.replication.log import WindowInput
 class Evaluation(NamedTuple):
     position: Position | None  # of the state that it used
     output: OperatorOutput
-    term: int | None  # None unless the primary of that term ran it
+    term: int | None  # None unless this replica ran it for an epoch of that term
 
 
 @dataclass(slots=True, eq=False)
@@ -31,6 +31,7 @@ class Submission:
     stage: Stage
     summary: Summary  # the output's coverage, statistics and upstream findings
     on_output: Callable[[Stage, Summary], None]
+    commit_epoch: int = 0  # the highest number of the commit that created `epoch`
     evaluation: Evaluation | None = None  # that has answered it
     is_provisional: bool = False
     has_reported_failure: bool = False
@@ -83,6 +84,7 @@ class OpenWindow:
     max_output_time: float = -math.inf  # monotonic; ends a provisional state's wait for an offer
     forwarding_time: float = math.inf  # monotonic; when the followers get the best input, if they lack it
     forwarded: WindowInput | None = None  # that every open stream carries
+    evaluated_count: int | None = None  # see `StateAcknowledgement.evaluated_counts`
     is_released: bool = False
 
     def list_input_keys(self) -> set[bytes]:

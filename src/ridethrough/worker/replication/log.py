@@ -1,5 +1,6 @@
 """An operator's state as its worker holds it: a snapshot, and the inputs committed since."""
 
+import copy
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -42,6 +43,12 @@ class StateLog:
     @property
     def head(self) -> Position:
         return self.positions[-1]
+
+    def copy_log(self) -> "StateLog":
+        """The copy shares the snapshot and the inputs."""
+        log = copy.copy(self)
+        log.entries, log.positions, log.peer_terms = self.entries[:], self.positions[:], copy.copy(self.peer_terms)
+        return log
 
     def append_entry(self, entry: WindowInput) -> None:
         head = self.head

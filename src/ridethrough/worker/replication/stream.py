@@ -90,6 +90,7 @@ class StreamSender:
         self._transfer_time = transfer_time
         self._transfer: Transfer | None = None
         self._resumable_term = 0
+        self._evaluated_counts: tuple[tuple[int, int], ...] = ()  # of the acknowledgement of `acknowledged`
         self._is_open = False
         self.restart_stream()
 
@@ -127,8 +128,11 @@ class StreamSender:
         """When pacing next permits bulk bytes."""
         return self._transfer.get_send_time(self._sent_bytes) if self._transfer else -math.inf
 
-    def has_acknowledged(self, position: Position) -> bool:
-        return self.acknowledged is not None and self.acknowledged.window_count >= position.window_count
+    def has_acknowledged(self, position: Position, window: int) -> bool:
+        """Whether the follower holds the state at `position`, and has evaluated no window after `window` without it."""
+        if self.acknowledged is None or self.acknowledged.window_count < position.window_count:
+            return False
+        return all(count >= position.window_count for number, count in self._evaluated_counts if number > window)
 
     def forward_input(self, item: WindowInput) -> None:
         if self._is_open and self._forwarded_keys.get(item.window) != item.key:
@@ -172,7 +176,7 @@ class StreamSender:
         if not self._is_open:
             self._opening = acknowledgement
         elif acknowledgement.is_synchronized:
-            self.acknowledged = acknowledgement.position
+            self._accept_position(acknowledgement)
 
     def advance(self, log: StateLog | None, now: float) -> float:
         """Open the stream and return the time of the next call. `log` is None for an operator without state."""
@@ -182,7 +186,7 @@ class StreamSender:
         if self._is_open:
             return self._timeout
         if self._opening is not None:
-            return self._send_log(log, self._opening.position, now)
+            return self._send_log(log, self._opening, now)
         if now >= self._retry_time:  # the follower ignores the record until it has this term's epoch
             fields = (self.stream, *self._name, self.follower.term, self.follower.start)
             start_window = log.head.start_window if log and self.is_offer else None
@@ -214,8 +218,11 @@ class StreamSender:
             return None
         return records.Lineage(self.receiver_term, log.head.last_window, tuple(log.peer_terms.items()), self.last_epoch)
 
-    def _send_log(self, log: StateLog | None, position: Position | None, now: float) -> float:
-        index = None if log is None else log.find_index(position)
+    def _accept_position(self, acknowledgement: StateAcknowledgement) -> None:
+        self.acknowledged, self._evaluated_counts = acknowledgement.position, acknowledgement.evaluated_counts
+
+    def _send_log(self, log: StateLog | None, opening: StateAcknowledgement, now: float) -> float:
+        index = None if log is None else log.find_index(opening.position)
         byte_count = len(log.snapshot) + log.entry_bytes if log is not None and index is None else 0
         if byte_count >= MIN_PACED_BYTES and self._transfer_time is not None:
             self._transfer = self._transfer or self._streams.reserve_transfer(byte_count, max(self._transfer_time, now))
@@ -230,7 +237,7 @@ class StreamSender:
             if index is None:
                 self.offer_snapshot(log, is_required=True)
             else:
-                self.acknowledged = position
+                self._accept_position(opening)
             for entry in log.entries[index:]:
                 self.forward_commit(entry, now)
         replicas = log.resumable_replicas if log else self.fence_without_log[1]
@@ -268,9 +275,10 @@ class StreamReceiver:
         self._inputs: dict[int, WindowInput] = {}
         self._definitions: dict[bytes, Definition] = {}
 
-    def create_acknowledgement(self) -> StateAcknowledgement:
+    def create_acknowledgement(self, evaluated_counts: tuple[tuple[int, int], ...] = ()) -> StateAcknowledgement:
         position = None if self.log is None else self.log.head
-        return StateAcknowledgement(self.stream, self._bulk_bytes, self.is_synchronized, position, self._has_gap)
+        fields = self.stream, self._bulk_bytes, self.is_synchronized, position, self._has_gap
+        return StateAcknowledgement(*fields, evaluated_counts=evaluated_counts)
 
     def accept_sequence(self, sequence: int) -> bool:
         """Return whether `sequence` is that of the next record."""
