@@ -3,24 +3,23 @@
 import numpy as np
 
 import ridethrough
-from ridethrough.operators.interface import OperatorContext
 
 HISTORY_WINDOWS = 900
 LAG_COUNT = 8
 
 
 class LoadForecaster:
-    def __init__(self, context: OperatorContext) -> None:
+    def __init__(self, context: ridethrough.OperatorContext) -> None:
         from sklearn.linear_model import Ridge  # here, so that a cold standby does not pay for the import
 
         self._model_type = Ridge
         self._metric = context.parameters.get("metric", context.metrics[0])
         self._means = np.zeros(0)
 
-    def evaluate_window(self, window: ridethrough.OperatorWindow) -> float | None:
+    def evaluate_window(self, window: ridethrough.OperatorWindow) -> float | ridethrough.Classification:
         means = self._extend_history(window)
         if len(means) < 3 * LAG_COUNT:
-            return None
+            return ridethrough.Classification([], warming_up=True)
         lags = np.lib.stride_tricks.sliding_window_view(means, LAG_COUNT)
         return float(self._model_type().fit(lags[:-1], means[LAG_COUNT:]).predict(lags[-1:])[0])
 

@@ -4,7 +4,6 @@ import msgspec
 import numpy as np
 
 import ridethrough
-from ridethrough.operators.interface import OperatorContext
 
 HISTORY_NS = 60 * 10**9
 BIN_COUNT = 512
@@ -16,7 +15,7 @@ READING = np.dtype([("source", "<i4"), ("value", "<f4"), ("timestamp", "<i8")])
 class OscillationDetector:
     """A leaf. Its state is the last minute of raw readings. Its standby repeats each commit, so that copies none."""
 
-    def __init__(self, context: OperatorContext) -> None:
+    def __init__(self, context: ridethrough.OperatorContext) -> None:
         self._context = context
         self._metric = context.parameters.get("metric", context.metrics[0])
         self._history: list[tuple[int, bytes]] = []  # each window's start in milliseconds, and its readings

@@ -13,7 +13,8 @@ if TYPE_CHECKING:
     from ridethrough.model.documents.placement import Placement
     from ridethrough.model.inventory import Inventory
     from ridethrough.model.pipeline import Pipeline
-    from ridethrough.operators.interface import OperatorWindow
+    from ridethrough.operators.interface import Classification, OperatorContext, OperatorWindow
+    from ridethrough.operators.testing import OperatorHarness
     from ridethrough.solver.library import (
         Evaluation,
         evaluate_placement,
@@ -23,10 +24,13 @@ if TYPE_CHECKING:
     )
 
 __all__ = [
+    "Classification",
     "Client",
     "Evaluation",
     "InvalidInputError",
     "Inventory",
+    "OperatorContext",
+    "OperatorHarness",
     "OperatorWindow",
     "Pipeline",
     "Placement",
@@ -57,7 +61,8 @@ _LAZY_MODULES = {
     **dict.fromkeys(
         ("Evaluation", "evaluate_placement", "plan_capacity", "plan_placement", "repair_placement"), "solver.library"
     ),
-    "OperatorWindow": "operators.interface",
+    **dict.fromkeys(("Classification", "OperatorContext", "OperatorWindow"), "operators.interface"),
+    "OperatorHarness": "operators.testing",
 }
 
 
