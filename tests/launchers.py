@@ -53,7 +53,7 @@ class InlineLauncher:
         self.processes, self.evaluation_count = [], 0
 
     def set_kinds(self, kinds):
-        assert all(process.definition.kind in kinds for process in self.processes)
+        assert all(process.definition.versioned_kind in kinds for process in self.processes)
 
     def start_process(self, definition, on_reply):
         self.processes.append(InlineProcess(self, definition, on_reply))

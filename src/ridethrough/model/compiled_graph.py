@@ -55,6 +55,7 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     angle_metrics: tuple[str, ...] = ()
     source_name_blob: bytes = b""  # compressed; only the processes of the operators in `specs` decode it
     operator_schema_digest: bytes = b""  # of the pipeline name, source list, metrics and window length
+    code_versions: dict[str, str] = {}  # of users' kinds, when the pipeline was deployed; see `model.code_versions`
 
     @cached_property
     def is_angle(self) -> BoolArray:

@@ -10,6 +10,7 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
+from ridethrough.model.code_versions import find_code_versions
 from ridethrough.model.compiled_graph import CompiledGraph, OperatorSpec
 from ridethrough.model.data.operator_state import OperatorOutput
 from ridethrough.model.data.summary import Annotation
@@ -43,11 +44,17 @@ class Definition(msgspec.Struct, frozen=True, eq=False, dict=True):
     window_ms: int
     deadline_ms: int = 1000  # in no digest, because the instance does not see it
     parameter_digest: bytes = b""  # of `parameters`, if it is known
+    code_version: str = ""  # that the kind must have; empty for a built-in one, or if an earlier release deployed it
+
+    @property
+    def versioned_kind(self) -> str:
+        """The argument of `load_versioned_kind`. The name of an entry point has no equals sign."""
+        return f"{self.kind}=={self.code_version}" if self.code_version else self.kind
 
     @cached_property
     def digest(self) -> bytes:
         """Starts with the schema digest."""
-        fields = (self.kind, self.parameter_digest or self.parameters, self.input_names)
+        fields = (self.versioned_kind, self.parameter_digest or self.parameters, self.input_names)
         return self.schema_digest + compute_digest(msgspec.msgpack.encode(fields))
 
 
@@ -72,6 +79,7 @@ def build_definition(graph: CompiledGraph, spec: OperatorSpec) -> Definition:
         graph.window_ms,
         graph.deadline_ms,
         digests[spec.name],
+        graph.code_versions.get(spec.kind, ""),
     )
 
 
@@ -116,6 +124,23 @@ def load_kind(kind: str) -> Kind:
         loaded: Kind = entry_point.load()
         return loaded
     raise LookupError(f"operator kind {kind!r} is not installed on this worker")
+
+
+@cache
+def _check_code_version(kind: str, expected: str) -> None:
+    """A process that has passed this check keeps the code that it imports, whatever is installed later."""
+    if (installed := find_code_versions([kind]).get(kind, expected)) != expected:
+        raise LookupError(
+            f"operator kind {kind!r} has version {installed} on this worker, but was deployed with {expected}; "
+            "install the same version on every worker and placer, and run `ridethrough deploy`"
+        )
+
+
+def load_versioned_kind(versioned_kind: str) -> Kind:
+    kind, _, code_version = versioned_kind.partition("==")
+    if code_version:
+        _check_code_version(kind, code_version)
+    return load_kind(kind)
 
 
 @lru_cache(maxsize=4)

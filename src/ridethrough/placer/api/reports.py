@@ -37,6 +37,18 @@ def _list_changed_definitions(before: Specification, after: Specification) -> li
     return changed
 
 
+def _list_changed_code(base: State, state: State) -> list[str]:
+    changed = []
+    for deployment in state.epoch.deployments:
+        if previous := base.epoch.find_deployment(deployment.name):
+            old = base.record.graphs[previous.graph_digest]
+            kinds = {spec.kind for spec in old.specs.values()}
+            for kind, version in state.record.graphs[deployment.graph_digest].code_versions.items():
+                if kind in kinds and (old_version := old.code_versions.get(kind, "an unrecorded version")) != version:
+                    changed.append(f"{deployment.name}: code of {kind}, from {old_version} to {version}")
+    return changed
+
+
 def _list_workers(state: State) -> dict[str, str]:
     """Return the worker of each placed operator."""
     pipelines, slots = state.specification.pipelines, state.epoch.operator_slots.tolist()
@@ -68,7 +80,7 @@ def build_report(base: State, state: State, committed: bool) -> ChangeReport:
         epoch=state.epoch.number,
         committed=committed,
         added={name: cluster for name, cluster in after.items() if cluster and not before.get(name)},
-        changed=_list_changed_definitions(base.specification, state.specification),
+        changed=_list_changed_definitions(base.specification, state.specification) + _list_changed_code(base, state),
         removed=[name for name in before if name not in after],
         moved=_list_moves(base, state),
         shed=[name for name, cluster in after.items() if cluster is None],

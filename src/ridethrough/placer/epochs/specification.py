@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.code_versions import find_code_versions
 from ridethrough.model.compiled_graph import CompiledGraph, build_catalog, compile_graph
 from ridethrough.model.encoding import compress, compute_digest, decode_blob, decompress, encode_blob
 from ridethrough.model.epoch import UNASSIGNED, Deployment
@@ -77,7 +78,9 @@ def encode_document(document: Pipeline | Inventory) -> Blob:
 
 def encode_pipeline(pipeline: Pipeline) -> PipelineBlobs:
     graph = build_graph(pipeline)
-    return encode_document(pipeline), Blob(encode_blob(compile_graph(graph))), Blob(encode_blob(build_catalog(graph)))
+    code_versions = find_code_versions({operator.kind for operator in pipeline.operators})
+    compiled = replace(compile_graph(graph), code_versions=code_versions)
+    return encode_document(pipeline), Blob(encode_blob(compiled)), Blob(encode_blob(build_catalog(graph)))
 
 
 def compile_pipeline(pipeline: Pipeline) -> PipelineVersion:

@@ -25,6 +25,7 @@ class Condition(NamedTuple):
     incarnation: int  # of the replica that must be ready
     primary_incarnation: int
     needs_update: bool  # whether the replica must have loaded the staged version
+    changes_code: bool = False  # its worker may then have only the staged version's code
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,10 +40,12 @@ class Handover:
 
     def find_pending(self, reports: ReportTable, epoch_number: int, elapsed_seconds: float) -> OperatorKey | None:
         """Return an operator that is not ready in the preparation epoch. Raises if only its new replica is failing."""
-        for key, incarnation, primary_incarnation, needs_update in self.conditions:
+        for key, incarnation, primary_incarnation, needs_update, changes_code in self.conditions:
             report = reports.find_report(incarnation, key, epoch_number)
             primary = reports.find_report(primary_incarnation, key)
-            is_loaded = report is not None and report.phase is OperatorPhase.READY and report.holds_state
+            is_loaded = (
+                report is not None and (changes_code or report.phase is OperatorPhase.READY) and report.holds_state
+            )
             if report is not None and is_loaded and (report.is_update_ready or not needs_update):
                 continue
             error = report.update_error if report is not None and needs_update else ""
@@ -53,7 +56,7 @@ class Handover:
                 if elapsed_seconds >= UNREADY_PRIMARY_TIMEOUT and not error and not is_state_unchecked:
                     continue
             elif report is not None and report.phase is OperatorPhase.FAILING and report.restart_count > 1:
-                error = report.error
+                error = error if changes_code else report.error
             if error:
                 raise RidethroughError(f"nothing was changed: the new instance of {'/'.join(key)} fails: {error}")
             return key
@@ -79,12 +82,13 @@ def _get_incarnations(epoch: Epoch, operator: int) -> tuple[int, int]:
     return primary, standby
 
 
-def _describe_instance(state: State, operator: int) -> object:
-    """Return a value that differs between two states if the operator needs a new instance."""
+def _describe_instance(state: State, operator: int) -> tuple[str | None, object]:
+    """Return the code version, and a value that differs between two states if another change needs a new instance."""
     deployment = state.epoch.find_deployment(state.specification.operator_keys[operator][0])
     assert deployment is not None
     graph = state.record.graphs[deployment.graph_digest]
-    return graph.operator_schema_digest, graph.specs[operator - deployment.operator_offset].parameters
+    spec = graph.specs[operator - deployment.operator_offset]
+    return graph.code_versions.get(spec.kind), (graph.operator_schema_digest, spec.parameters)
 
 
 def plan_handover(base: State, target: State) -> Handover:
@@ -99,15 +103,21 @@ def plan_handover(base: State, target: State) -> Handover:
         holders, (primary, standby) = _get_incarnations(base.epoch, previous), _get_incarnations(target.epoch, operator)
         if not (holders[0] and primary):
             continue
-        needs_update = _describe_instance(base, previous) != _describe_instance(target, operator)
+        before, after = _describe_instance(base, previous), _describe_instance(target, operator)
+        needs_update, changes_code = before != after, before[0] != after[0]
         is_promoted[previous] = primary == holders[1]
         if primary != holders[0] or needs_update:
-            conditions.append(Condition(key, primary, holders[0], needs_update))
+            conditions.append(Condition(key, primary, holders[0], needs_update, changes_code))
+        is_warm = base.epoch.warm_standbys is not None and base.epoch.warm_standbys[previous]
+        if changes_code and standby and (standby == holders[0] or (standby == holders[1] and is_warm)):
+            conditions.append(
+                Condition(key, standby, holders[0], needs_update, changes_code)
+            )  # its worker may lack the new code
         if primary not in holders:
             learner_slots[previous] = slots[primary]
         elif standby and holders[1] and standby not in holders:
             learner_slots[previous] = slots[standby]
-            conditions.append(Condition(key, standby, holders[0], needs_update))
+            conditions.append(Condition(key, standby, holders[0], needs_update, changes_code))
         elif standby and not holders[1]:
             added_standby_slots[previous] = slots[standby]
     problem = base.specification.problem

@@ -1,7 +1,7 @@
 """The main functions of a worker's child processes.
 
-A worker forks one *fork server* for each kind. It imports the kind once and forks the operators' processes, so
-those share the imported modules' memory and start in milliseconds.
+A worker forks one *fork server* for each version of a kind. It imports that once and forks the operators' processes,
+so those share the imported modules' memory and start in milliseconds.
 """
 
 import contextlib
@@ -120,7 +120,7 @@ def run_fork_server(kind: str, imports_kind: bool, connection: socket.socket) ->
     start_time = time.monotonic()
     if imports_kind:
         with contextlib.suppress(BaseException):  # each operator's process repeats the import and reports the error
-            execution.load_kind(kind)
+            execution.load_versioned_kind(kind)
         if len(os.listdir("/proc/self/task")) > 1:
             return THREADED_IMPORT_STATUS
     import_seconds = time.monotonic() - start_time
@@ -180,7 +180,8 @@ def _run_call(executors: dict[int, Executor], call: OperatorCall, buffers: list[
         executors.pop(call.identifier, None)
         return Reply()
     try:
-        executor = Executor(execution.load_kind(call.definition.kind), execution.build_context(call.definition))
+        kind = execution.load_versioned_kind(call.definition.versioned_kind)
+        executor = Executor(kind, execution.build_context(call.definition))
     except BaseException as error:
         return execution.describe_exception("loading", error)
     executors[call.identifier] = executor

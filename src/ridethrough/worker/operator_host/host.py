@@ -205,7 +205,7 @@ class OperatorHost:
             self._check_time, self._is_report_stale = now.monotonic, True
             for name in [name for name, time in self._removal_times.items() if time <= now.monotonic]:
                 self._remove_replica(name)
-                self._update_kinds()
+            self._update_kinds()
             self._streams.slow_operator_count = 0
             for replica in self.replicas.values():
                 self._streams.slow_operator_count += replica.schedule.is_slow and replica.runner.is_primary
@@ -307,4 +307,8 @@ class OperatorHost:
         self._next_time = -math.inf  # other streams may be waiting for its share of flow control
 
     def _update_kinds(self) -> None:
-        self._launcher.set_kinds({replica.config.definition.kind for replica in self.replicas.values()})
+        """A replaced version stays imported while an instance uses it, because it may no longer be installed."""
+        definitions = [replica.config.definition for replica in self.replicas.values()]
+        for replica in self.replicas.values():
+            definitions += (instance.definition for instance in replica.runner.instances.values())
+        self._launcher.set_kinds({definition.versioned_kind for definition in definitions})

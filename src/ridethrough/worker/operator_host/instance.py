@@ -40,7 +40,7 @@ class OperatorProcess(Protocol):
 
 class ProcessLauncher(Protocol):
     def set_kinds(self, kinds: Collection[str]) -> None:
-        """Import `kinds` ahead of `start_process`, and release every other kind."""
+        """Import `kinds` ahead of `start_process`, and release every other. See `Definition.versioned_kind`."""
 
     def start_process(self, definition: Definition, on_reply: Callable[[Reply], None]) -> OperatorProcess:
         """Load the operator. `on_reply` receives one reply for that and for each request, or a fatal one."""

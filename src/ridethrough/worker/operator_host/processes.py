@@ -54,15 +54,20 @@ class ForkLauncher:
     def set_kinds(self, kinds: Collection[str]) -> None:
         for kind in self._pools.keys() - kinds:
             self._pools.pop(kind).server.stop()
-        for kind in set(kinds) - self._pools.keys():
+        for kind in kinds:
+            self._open_pool(kind)
+
+    def start_process(self, definition: Definition, on_reply: Callable[[Reply], None]) -> OperatorHandle:
+        pool = self._open_pool(definition.versioned_kind)
+        operator = OperatorHandle(pool, definition, on_reply)
+        pool.assign_process(operator, is_exclusive=definition.name in pool.failed_names)
+        return operator
+
+    def _open_pool(self, kind: str) -> ProcessPool:
+        if kind not in self._pools:
             self._pools[kind] = ProcessPool(kind, self._queues, self._schedule_advance)
             try:
                 self._pools[kind].server.start()
             except OSError as error:
                 logger.warning("cannot start a fork server", extra={"kind": kind, "reason": str(error)})
-
-    def start_process(self, definition: Definition, on_reply: Callable[[Reply], None]) -> OperatorHandle:
-        pool = self._pools[definition.kind]
-        operator = OperatorHandle(pool, definition, on_reply)
-        pool.assign_process(operator, is_exclusive=definition.name in pool.failed_names)
-        return operator
+        return self._pools[kind]

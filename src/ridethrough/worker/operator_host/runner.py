@@ -129,6 +129,8 @@ class Runner:
                 self.is_stateless = not instance.is_stateful
                 if self.is_stateless and self.log is not None:  # the kind's package has changed
                     self._replace_log(None, "the operator no longer has state methods")
+            elif instance.is_loaded and self._is_staged(instance) and self.log is None and self.error:
+                self.is_stateless = not instance.is_stateful  # the current version may no longer be installed
 
     def start_evaluation(self, item: WindowInput) -> bool:
         """Evaluate `item` on the whole log, or return False if no instance can do that now."""
