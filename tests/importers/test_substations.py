@@ -101,6 +101,7 @@ def test_invalid_names_are_converted_and_reported(read_text):
     table = read_text("name\nOld Town - 2\nZ\xfcrich (Ost)\nvalid_1")
     assert [source.name for source in table.sources] == ["Old-Town-2", "Zurich-Ost", "valid_1"]
     assert table.renamed_sources == {"Old Town - 2": "Old-Town-2", "Z\xfcrich (Ost)": "Zurich-Ost"}
+    assert [source.aliases for source in table.sources] == [("Old Town - 2",), ("Z\xfcrich (Ost)",), ()]
 
 
 def test_columns_and_levels_can_be_selected(read_text):
@@ -114,13 +115,14 @@ def test_columns_and_levels_can_be_selected(read_text):
     "content", ["name#value\nO'Hare#1\nb#2", "'name','value'\n'O''Hare','1'\n'b','2'", "name,value\n'O,Hare',1\nb,2"]
 )
 def test_hash_separator_and_single_quotes_need_no_option(read_text, content):
-    assert read_text(content).sources == [Source("O-Hare", 1), Source("b", 2)]
+    alias = "O,Hare" if "O,Hare" in content else "O'Hare"
+    assert read_text(content).sources == [Source("O-Hare", 1, aliases=(alias,)), Source("b", 2)]
 
 
 def test_leading_apostrophes_are_not_quotes(read_text):
     assert read_text("name,value\n's-Hertogenbosch,1\n't Zand,2").sources == [
-        Source("s-Hertogenbosch", 1),
-        Source("t-Zand", 2),
+        Source("s-Hertogenbosch", 1, aliases=("'s-Hertogenbosch",)),
+        Source("t-Zand", 2, aliases=("'t Zand",)),
     ]
 
 

@@ -136,7 +136,8 @@ class PipelineInput:
         self._metric_indices: IndexArray | None = None  # the producer's for each of the schema's, if they differ
         self._early_slots = NO_INDICES
         self._newest_unknown_ns = 0  # among the readings that were refused with an unknown source or metric
-        self._added_sources = NO_INDICES  # that the latest schema has added, or given a further metric
+        self._added_sources = NO_INDICES  # that the latest schema has added, or given a metric or other aliases
+        self._aliases: dict[str, int] = {}
         self._logged_hints: set[str] = set()
         self._get_reading_counter = cache(partial(context.metrics.readings.labels, name))
         self.get_schema()
@@ -185,7 +186,9 @@ class PipelineInput:
         schema, view, names = self._schema, self.producer.view, self.producer.source_names
         was_required = self.required_metrics
         catalog_indices = self.producer.catalog_indices
-        schema.update_names(names, view.graph.metrics, {names[index] for index in np.flatnonzero(catalog_indices < 0)})
+        previous_aliases, self._aliases = self._aliases, self.producer.alias_indices
+        removed = {names[index] for index in np.flatnonzero(catalog_indices < 0)}
+        schema.update_names(names, view.graph.metrics, removed, self._aliases)
         schema.angle_metrics = view.graph.angle_metrics
         if len(schema.is_shed):
             schema.is_shed = np.pad(schema.is_shed, (0, len(names) - len(schema.is_shed)))
@@ -209,6 +212,7 @@ class PipelineInput:
         else:  # readings with the added names were refused until now, possibly also of a window that has not begun
             is_added = self.required_metrics.copy()
             is_added[: was_required.shape[0], : was_required.shape[1]] &= ~was_required
+            is_added[[index for _, index in previous_aliases.items() ^ self._aliases.items()]] = True
             until_ns = max(self.read_time_ns(), self._newest_unknown_ns + 1)
             self._added_sources = np.flatnonzero(is_added.any(axis=1))
             self.declare_gap(until_ns, self._added_sources)

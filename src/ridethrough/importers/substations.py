@@ -17,6 +17,7 @@ from ridethrough.importers.numbers import infer_decimal_mark, parse_attributes, 
 from ridethrough.importers.summary_rows import reject_placeholders, reject_summary_rows, reject_summed_values
 from ridethrough.importers.table import Table, normalize_header, read_table
 from ridethrough.model.documents.messages import prefix_errors, quote_value
+from ridethrough.model.documents.validation import is_valid_alias
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.fields import MAX_MAGNITUDE, MAX_NAME_LENGTH, NAME_PATTERN
 from ridethrough.model.pipeline import MAX_ATTRIBUTE_COUNT, MAX_RATE, Source
@@ -172,7 +173,11 @@ def _read_sources(table: Table, names: list[str], decimal_mark: DecimalMark) -> 
     if "rate" in table.columns:
         rates = parse_numbers(table, "rate", decimal_mark, MAX_RATE)
     metrics = _read_metrics(table) if "metrics" in table.columns else [None] * len(names)
-    return list(map(Source, names, values, rates, metrics))
+    sources = map(Source, names, values, rates, metrics)
+    return [
+        replace(source, aliases=(cell,)) if cell != source.name and is_valid_alias(cell) else source
+        for source, cell in zip(sources, table.columns["name"], strict=True)
+    ]
 
 
 def _name_attributes(columns: Sequence[str]) -> dict[str, str]:

@@ -177,6 +177,8 @@ class Catalog(msgspec.Struct, frozen=True, eq=False):
     required_counts: IntArray  # below this count a source-window is incomplete
     operator_names: tuple[str, ...]
     has_metrics: BoolArray | None = None  # source by metric, flattened; None if every source has every metric
+    # The source of each alias. An unset field is not encoded, so a catalog without aliases keeps its stored digest.
+    aliases: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
     def get_rate_counts(self, sources: IndexArray) -> IntArray:
         """Return a row of the required and the declared count for each of `sources`."""
@@ -262,11 +264,13 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
         for subset in {source.metrics for source in pipeline.sources}
     }
     required_counts = pipeline.min_completeness * counts
+    aliases = {alias: index for index, source in enumerate(pipeline.sources) for alias in source.aliases}
     return Catalog(
         source_names=tuple(source.name for source in pipeline.sources),
         source_values=graph.source_values,
         declared_counts=np.floor(counts + tolerance).astype(np.int64),
         required_counts=np.maximum(np.floor(required_counts + tolerance), 1).astype(np.int64),
         operator_names=tuple(operator.name for operator in pipeline.operators),
+        aliases=aliases or msgspec.UNSET,
         has_metrics=np.ravel([masks[source.metrics] for source in pipeline.sources]) if any(masks) else None,
     )

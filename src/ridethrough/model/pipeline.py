@@ -20,6 +20,7 @@ MAX_SOURCE_COUNT = 4_000_000
 MAX_OPERATOR_COUNT = 1_000_000
 MAX_METRIC_COUNT = 64
 MAX_ATTRIBUTE_COUNT = 64  # of one source
+MAX_ALIAS_COUNT = 16  # of one source
 MAX_ANALYTIC_COUNT = 1000
 MAX_RANKING_LENGTH = 1000
 MAX_QUANTILE_COUNT = 1001
@@ -51,6 +52,7 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     rate: Annotated[float, Meta(ge=0, le=MAX_RATE)] | None = None
     metrics: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None for all of the pipeline's
     attributes: Annotated[dict[str, int | float | str], Meta(max_length=MAX_ATTRIBUTE_COUNT)] | None = None
+    aliases: Annotated[tuple[str, ...], Meta(max_length=MAX_ALIAS_COUNT)] = ()  # that senders may use for `name`
 
 
 class Operator(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

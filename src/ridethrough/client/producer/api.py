@@ -14,7 +14,7 @@ from ridethrough.client.driver import ClientDriver
 from ridethrough.client.producer.columns import SourceResolver, Sources, convert_column
 from ridethrough.client.producer.reports import ProducerCounters, SendReport, describe_timestamp_unit
 from ridethrough.model.arrays import FloatArray, IndexArray, IntArray
-from ridethrough.model.compiled_graph import MAX_LEAD_MS
+from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch.owners import InputKey
 from ridethrough.model.errors import InvalidInputError, RidethroughError
@@ -54,11 +54,18 @@ class Producer:
         self._network = network
         self._flush_budget = IMPLICIT_FLUSH_BUDGET
         self._resolver = SourceResolver()
+        self._resolver_catalog: Catalog | None = None
 
     @property
     def source_names(self) -> tuple[str, ...]:
         """The name of each source index. A pipeline update appends new sources and never renumbers."""
         return tuple(self.core.source_indices)
+
+    @property
+    def alias_indices(self) -> dict[str, int]:
+        """The source index of each alias."""
+        catalog, known = self.view.catalog, self.core.source_indices
+        return {alias: known[catalog.source_names[index]] for alias, index in (catalog.aliases or {}).items()}
 
     @property
     def view(self) -> PipelineView:
@@ -275,4 +282,7 @@ class Producer:
             self._flush_budget -= time.monotonic() - start
 
     def _resolve_sources(self, sources: Sources) -> IntArray:
+        if self.view.catalog is not self._resolver_catalog:
+            self._resolver_catalog = self.view.catalog
+            self._resolver.set_aliases(self.core.source_indices, self.alias_indices)
         return self._resolver.resolve_sources(sources, self.core.source_indices)

@@ -39,6 +39,13 @@ class SourceResolver:
     def __init__(self) -> None:
         self._cache: dict[object, tuple[object, IntArray]] = {}  # a copy of each column, and its indices
         self._cached_count = 0
+        self._indices: Mapping[str, int] | None = None  # of the names and the aliases; None without an alias
+
+    def set_aliases(self, known: Mapping[str, int], aliases: Mapping[str, int]) -> None:
+        """An alias takes precedence, because `known` keeps the names of removed sources."""
+        if aliases or self._indices is not None:
+            self._indices = {**known, **aliases} if aliases else None
+            self._cache, self._cached_count = {}, 0
 
     def resolve_sources(self, sources: Sources, known: Mapping[str, int]) -> IntArray:
         """`known` has the index of each name, and only grows. The caller must not modify the result."""
@@ -46,7 +53,7 @@ class SourceResolver:
             if isinstance(sources, str) or not hasattr(sources, "__len__") or getattr(sources, "ndim", 1) == 0:
                 raise InvalidInputError(f"sources must be a sequence of names or indices, got {sources!r:.80}")
             if isinstance(first := next(iter(sources), None), str):
-                return self._resolve_names(sources, first, known)
+                return self._resolve_names(sources, first, self._indices or known)
             if isinstance(sources, Set | AbstractBitMap) or getattr(sources, "dtype", None) == np.object_:
                 sources = np.array(list(sources))
         indices = convert_column("sources", sources, "iu", "names or indices").astype(np.int64, copy=False)

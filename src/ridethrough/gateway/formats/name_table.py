@@ -1,6 +1,6 @@
 """Looks up encoded names without creating a Python object for each."""
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,6 +25,7 @@ class NameTable(NamedTuple):
     data: ByteArray  # the names, concatenated
     offsets: IntArray
     slots: IndexArray  # each holds a name's index, or UNKNOWN
+    targets: IndexArray  # what `find_names` returns for each name, and last for none; empty without aliases
 
 
 class ColumnCache:
@@ -44,12 +45,14 @@ class ColumnCache:
         self._size += len(indices) + _ENTRY_OVERHEAD
 
 
-def build_name_table(names: Sequence[str | None]) -> NameTable:
-    """None reserves an index."""
+def build_name_table(names: Sequence[str | None], aliases: Mapping[str, int] | None = None) -> NameTable:
+    """None reserves an index. `aliases` has further names of the indices, which only `find_names` resolves."""
+    targets = np.array([*range(len(names)), *aliases.values(), UNKNOWN] if aliases else [], np.int32)
+    names = [*names, *aliases] if aliases else names
     encoded = [(name or "").encode() for name in names]
     offsets = compute_offsets(np.fromiter(map(len, encoded), np.int64, len(encoded)))
     slots = np.full(2 ** (len(names) * _SLOTS_PER_NAME).bit_length(), UNKNOWN, np.int32)
-    table = NameTable(np.frombuffer(b"".join(encoded), np.uint8), offsets, slots)
+    table = NameTable(np.frombuffer(b"".join(encoded), np.uint8), offsets, slots, targets)
     _fill_slots(table, np.flatnonzero([name is not None for name in names]))
     return table
 
@@ -118,4 +121,4 @@ def find_names(table: NameTable, data: Any, starts: IntArray, ends: IntArray) ->
     """Return the index of each name in the buffer `data`, or UNKNOWN."""
     indices = np.empty(len(starts), np.int32)
     _find_names(table, np.frombuffer(memoryview(data).toreadonly(), np.uint8), starts, ends, indices)
-    return indices
+    return table.targets.take(indices) if len(table.targets) else indices

@@ -1,6 +1,6 @@
 """The columnar form to which every input format is decoded."""
 
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import islice, repeat
 from typing import NamedTuple
@@ -35,7 +35,7 @@ class Schema:
     So does a metric's, which therefore refers to `metric_names` and not to the pipeline's current list.
     """
 
-    sources: dict[str | None, int] = field(default_factory=dict)
+    sources: dict[str | None, int] = field(default_factory=dict)  # by name and by alias
     metrics: dict[str | None, int] = field(default_factory=dict)  # the key None is the metric of unlabelled readings
     metric_names: list[str] = field(default_factory=list)
     version: int = 0
@@ -49,17 +49,23 @@ class Schema:
     expiry_ms: int = 0  # the start of the first window that is not past its deadline
 
     def update_names(
-        self, source_names: Sequence[str], metric_names: Sequence[str], removed_sources: Container[str] = ()
+        self,
+        source_names: Sequence[str],
+        metric_names: Sequence[str],
+        removed_sources: Container[str] = (),
+        aliases: Mapping[str, int] | None = None,
     ) -> None:
         """Adopt a producer's names. `source_names` extends the previous list; `metric_names` may be any list."""
         self.version += 1
-        self.sources = {name: index for index, name in enumerate(source_names) if name not in removed_sources}
+        live_names = [None if name in removed_sources else name for name in source_names]
+        self.sources = {name: index for index, name in enumerate(live_names) if name is not None}
+        self.sources.update((aliases or {}).items())
         self.metric_names += [name for name in metric_names if name not in self.metric_names]
         metrics: dict[str | None, int] = {name: self.metric_names.index(name) for name in metric_names}
         if (default_name := metric_names[0] if len(metric_names) == 1 else "value") in metrics:
             metrics[None] = metrics[default_name]
         self.metrics = metrics
-        self.source_table = build_name_table([name if name in self.sources else None for name in source_names])
+        self.source_table = build_name_table(live_names, aliases)
         self.metric_table = build_name_table([name if name in metrics else None for name in self.metric_names])
         self.source_columns, self.metric_columns = ColumnCache(), ColumnCache()  # last, as a decoder reads them first
 

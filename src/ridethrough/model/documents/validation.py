@@ -68,6 +68,7 @@ def validate_pipeline_structure(pipeline: Pipeline) -> None:
             _reject_operator(pipeline, index, str(error))
     shared_sources = _check_leaves(pipeline, source_indices)
     _check_sources(pipeline)
+    _check_aliases(pipeline, source_indices)
     inputs = [[operator_indices[name] for name in operator.inputs] for operator in pipeline.operators]
     order = _sort_operators(pipeline, inputs)
     _check_anomaly_consumers(pipeline, inputs)
@@ -327,6 +328,28 @@ def _check_sources(pipeline: Pipeline) -> None:
                 )
         except InvalidInputError as error:
             raise InvalidInputError(f"{format_entry('sources', index, source.name)}: {error}") from None
+
+
+def _check_aliases(pipeline: Pipeline, source_indices: Mapping[str, int]) -> None:
+    alias_indices: dict[str, int] = {}
+    for index, source in enumerate(pipeline.sources):
+        for alias in source.aliases:
+            if not is_valid_alias(alias):
+                cause = f"must be text of 1 to {MAX_NAME_LENGTH} bytes in UTF-8"
+            elif (other := source_indices.get(alias, alias_indices.get(alias))) is not None:
+                cause = f"already names {format_entry('sources', other, pipeline.sources[other].name)}; remove it"
+            else:
+                alias_indices[alias] = index
+                continue
+            entry = format_entry("sources", index, source.name)
+            raise InvalidInputError(f"{entry}: aliases: {quote_value(alias)} {cause}")
+
+
+def is_valid_alias(text: str) -> bool:
+    try:
+        return 0 < len(text.encode()) <= MAX_NAME_LENGTH
+    except UnicodeEncodeError:  # a lone surrogate
+        return False
 
 
 def _check_attributes(attributes: Mapping[str, object], valid_names: set[str]) -> None:

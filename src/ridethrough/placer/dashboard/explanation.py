@@ -29,6 +29,8 @@ def _find_source(view: PipelineView, name: str) -> int:
     names = view.catalog.source_names
     if name in names:
         return names.index(name)
+    if name in (aliases := view.catalog.aliases or {}):
+        return aliases[name]
     part = name.strip().lower()
     similar = ", ".join(itertools.islice((item for item in names if part in item.lower()), MAX_SUGGESTED_NAMES))
     hint = f"; similar names: {similar}" if similar else ""
@@ -78,6 +80,7 @@ def explain_source(
 ) -> Explanation:
     """`table` is None before the output's first result. While `is_pending`, that result is not due yet."""
     graph, epoch, source = view.graph, view.record.epoch, _find_source(view, name)
+    name = view.catalog.source_names[source]
     operator, is_assigned = graph.outputs[output], epoch.operator_slots[view.deployment.operators] != UNASSIGNED
     is_upstream = graph.find_upstream(operator, np.ones_like(is_assigned)).tolist()
     paths = list(itertools.islice(_generate_paths(graph, source, operator, is_upstream), MAX_LISTED_PATHS + 1))

@@ -28,7 +28,9 @@ def check_connectors(version: ConnectorVersion, base: State) -> None:
     validate_allowed_groups(version.document, specification.inventory)
     deployed = {
         name: PipelineNames(
-            set(get_source_table(item).decode_names()), item.graph.pipeline.metrics, item.graph.pipeline.angle_metrics
+            get_source_table(item).decode_accepted_names(),
+            item.graph.pipeline.metrics,
+            item.graph.pipeline.angle_metrics,
         )
         for name, item in specification.pipelines.items()
     }

@@ -21,6 +21,7 @@ class _CatalogCounts(msgspec.Struct):
 
 class _CatalogNames(msgspec.Struct):
     source_names: list[str]
+    aliases: dict[str, int] = {}
 
 
 class SourceTable:
@@ -32,6 +33,11 @@ class SourceTable:
     def decode_names(self) -> list[str]:
         """The result is not cached, because it has an object for each source."""
         return decode_blob(self._data, _CatalogNames).source_names
+
+    def decode_accepted_names(self) -> set[str]:
+        """Return the names and the aliases."""
+        catalog = decode_blob(self._data, _CatalogNames)
+        return {*catalog.source_names, *catalog.aliases}
 
     @cached_property
     def rates(self) -> FloatArray:

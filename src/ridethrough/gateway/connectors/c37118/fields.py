@@ -93,7 +93,7 @@ def build_field_table(
     refusals = find_refused_channels(config, schema)
     problems = [cause for metric, cause in refusals.items() if metric in schema.metrics or not is_shared]
     source_names = _map_stations(configuration.stations, config.sources)
-    name_counts = Counter(source_names) if len(source_names) > 1 else dict.fromkeys(source_names, 1)
+    station_counts = Counter(map(schema.sources.get, source_names))  # by source, which may have several names
     for station, source_name in zip(configuration.stations, source_names, strict=True):
         rows.append((UNKNOWN, 0, station.status_offset, 0, 0, 0, 0, 0.0, 0.0))
         if source_name is None:
@@ -105,7 +105,7 @@ def build_field_table(
             if not is_shared:
                 problems.append(f"{_format_station(station)}: the pipeline has no source {quote_value(source_name)}")
             continue
-        if name_counts[source_name] > 1:
+        if station_counts[schema.sources[source_name]] > 1:
             problems.append(
                 f"{_format_station(station)}: another station also maps to source {quote_value(source_name)}"
             )
