@@ -122,7 +122,7 @@ class VirtualCluster:
             result = subscriber.last_result
             if epoch.find_deployment(subscriber.pipeline_name) and not (
                 result is not None
-                and result.epoch == epoch.number
+                and result.commit_epoch == epoch.number
                 and result.window_end_ms > start_wall_time * 1000
                 and result.coverage >= subscriber.expected_coverage
                 and result.on_time

@@ -75,8 +75,9 @@ class Monitor(logging.Handler):
         self.is_restored = False
         self.on_time_coverages = defaultdict(dict)  # by the subscriber's host name, then window
         self._scheduler = scheduler
-        self._sent_coverage = defaultdict(BitMap)  # by epoch number, pipeline, window and operator
+        self._sent_coverage = defaultdict(BitMap)  # by commit number, pipeline, window and instance
         self._graphs = {}  # by digest
+        self._records = {}  # by digest
         self._decoders = {}  # by placement digest and pipeline
         self._refused_sources = defaultdict(set)  # by pipeline, window, and metric or None for all
 
@@ -133,6 +134,7 @@ class Monitor(logging.Handler):
         # A restore loses an epoch whose blobs the backup lacks. Only then may the checker's chain have a gap.
         may_skip_epochs = self.is_restored and not has_blobs(values, self.head)
         self.head = self.epochs[compute_digest(data)] = epoch
+        self._records[compute_digest(data)] = EpochRecord(epoch, data, compute_digest(data), self._graphs, {})
         self.backups.append(dict(values))
         if not may_skip_epochs or self.epochs[epoch.previous_digest].number == get_first_number(epoch) - 1:
             self.history.append(records.EpochObserved("store", self._scheduler.wall_time, data))
@@ -155,29 +157,32 @@ class Monitor(logging.Handler):
                 sender, contents = open_envelope(PlainKeychain(Role.PRODUCER, message.receiver), message)
             for content in contents if sender == process.identity.incarnation else ():
                 self.observe_message(process, content)
-        elif type(message) is Partials and (epoch := self.epochs.get(message.epoch_digest)):
+        elif type(message) is Partials and (commit := self._records.get(message.epoch_digest)):
+            deployment = commit.epoch.find_deployment(message.pipeline)
             for partial in message.partials:
-                self._observe_partial(process, epoch, epoch.find_deployment(message.pipeline), message.window, partial)
-        elif type(message) is RecordFrame and (epoch := self.epochs.get(message.epoch_digest)):
-            for deployment, partial in self._decode_records(epoch, message):
-                self._observe_partial(process, epoch, deployment, message.window, partial)
+                self._observe_partial(process, commit, deployment, message.window, partial)
+        elif type(message) is RecordFrame and (commit := self._records.get(message.epoch_digest)):
+            for deployment, partial in self._decode_records(commit, message):
+                self._observe_partial(process, commit, deployment, message.window, partial)
 
-    def _decode_records(self, epoch, frame):
+    def _decode_records(self, commit, frame):
         """Yield each record's deployment and partial."""
-        words = np.frombuffer(frame.records, np.int64)
+        epoch, words = commit.epoch, np.frombuffer(frame.records, np.int64)
         metric_count = len(self._graphs[epoch.deployments[frame.table].graph_digest].metrics)
         while len(words):
             size = wire.RECORD_HEADER_WIDTH + metric_count * wire.MOMENT_WIDTH + words[wire.RECORD_ENTRY_COUNT]
             record, words = np.split(words, [size + words[wire.RECORD_MEAN_COUNT] * (1 + metric_count)])
-            *_, deployment = (item for item in epoch.deployments if item.operator_offset <= record[0])
-            decoder = RecordDecoder(EpochRecord(epoch, b"", frame.epoch_digest, self._graphs, {}), deployment)
-            decoder = self._decoders.setdefault((frame.epoch_digest, deployment.name), decoder)
-            yield deployment, *decoder.decode_records(record.tobytes())
+            *_, deployment = (item for item in epoch.deployments if commit.get_instances(item).offset <= record[0])
+            if (key := (frame.epoch_digest, deployment.name)) not in self._decoders:
+                self._decoders[key] = RecordDecoder(commit, deployment)
+            yield deployment, *self._decoders[key].decode_records(record.tobytes())
 
-    def _observe_partial(self, process, epoch, deployment, window, partial):
-        slot = epoch.operator_slots[deployment.operators][partial.operator]
+    def _observe_partial(self, process, commit, deployment, window, partial):
+        epoch, operator = commit.epoch, commit.get_instances(deployment).get_operator(partial.operator)
+        number = epoch.number - (operator != partial.operator)
+        slot = list_assignments(epoch)[number][deployment.operators][operator]
         if slot == UNASSIGNED or epoch.incarnations[slot] != process.identity.incarnation:
-            description = f"{process.host.name} ran operator {partial.operator} of epoch {epoch.number}"
+            description = f"{process.host.name} ran operator {operator} of epoch {number}"
             self.report_violation(Promise.EXACTLY_ONCE, f"{description}, which assigns it to slot {slot}")
         self._sent_coverage[epoch.number, deployment.name, window, partial.operator] |= partial.summary.covered
 
@@ -188,7 +193,8 @@ class Monitor(logging.Handler):
         self.history.append(observation.describe_result(observer, self._scheduler.wall_time, result))
         self.on_time_coverages[observer.partition("#")[0]][window] = result.coverage * result.on_time
         view = result._view
-        if foreign := result.covered - self._find_computed_sources(view, window, view.graph.outputs[result.output]):
+        computed = self._find_computed_sources(view, result.epoch, window, view.graph.outputs[result.output])
+        if foreign := result.covered - computed:
             self.report_violation(Promise.FAILOVER, f"{description}: sources {list(foreign)} are from another epoch")
         names = {result.source_names[index] for index in result.covered}
         start_ns, end_ns = result.window_start_ms * 10**6, result.window_end_ms * 10**6
@@ -201,18 +207,22 @@ class Monitor(logging.Handler):
             if all(map(names.isdisjoint, refused)) and statistics.count < READINGS_PER_WINDOW * len(names):
                 self.report_violation(Promise.EXACT_COVERAGE, f"{description}: a covered source lacks readings")
 
-    def _find_computed_sources(self, view, window, operator):
-        """Return the sources that can have reached `operator` through partials of the view's own placement."""
-        graph, epoch = view.graph, view.record.epoch
+    def _find_computed_sources(self, view, number, window, operator):
+        """Return the sources that can have reached `operator` through partials of epoch `number`.
+
+        The walk uses the pipeline's own edges. The instances only translate an operator to its index in a frame.
+        """
+        graph, epoch, instances = view.graph, view.record.epoch, view.instances
         if graph.leaf_sizes[operator]:
             return BitMap(graph.mark_sources(np.arange(len(graph.levels)) == operator).nonzero()[0].tolist())
-        slots, sources = epoch.operator_slots[view.deployment.operators], BitMap()
+        slots, sources = list_assignments(epoch)[number][view.deployment.operators], BitMap()
         children = graph.input_operators[graph.input_offsets[operator] : graph.input_offsets[operator + 1]]
         for child in children.tolist():
-            computed = self._find_computed_sources(view, window, child)
+            computed = self._find_computed_sources(view, number, window, child)
             if slots[child] != slots[operator]:
-                group = fuse_operators(graph, slots).groups.item(child)  # siblings on one worker may share a record
-                sender = child if group == NO_GROUP else group
+                instance = child if number == epoch.number else instances.get_secondary_instance(child)
+                group = fuse_operators(instances.graph, instances.slots).groups.item(instance)
+                sender = instance if group == NO_GROUP else group  # siblings on one worker may share a record
                 computed &= self._sent_coverage[epoch.placement.number, view.deployment.name, window, sender]
             sources |= computed
         return sources

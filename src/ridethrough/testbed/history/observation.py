@@ -117,4 +117,5 @@ def describe_result(observer: str, time: float, result: Result) -> ResultReceive
         payload=result.payload,
         provisional=result.provisional,
         state=result.state,
+        commit_epoch=result.commit_epoch,
     )
