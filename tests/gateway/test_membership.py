@@ -118,3 +118,12 @@ def test_heartbeats_report_a_leave_and_for_a_while_an_unreachable_peer():
     membership.leave_cluster()
     report = get_report(membership, links, 2 + UNREACHABLE_PERIOD)
     assert (report.unreachable, report.is_leaving) == ((), True)
+
+
+def test_a_stall_that_outlasts_the_lease_causes_no_refusal_but_unanswered_pings_do():
+    membership, links = start_membership()
+    assert not membership.has_lost_lease(0)
+    answer_pings(membership, links, PLACER_ADDRESSES, 0)
+    for round_index in range(4):
+        membership.advance(Instant(now := 5 + round_index * (RENEWAL_INTERVAL + 1e-6), now))
+        assert not membership.has_lease(now) and membership.has_lost_lease(now) == (round_index >= 2)

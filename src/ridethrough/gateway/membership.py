@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 LEASE = LEASE_MS / 1000
 RENEWAL_INTERVAL = LEASE / 5
+LEASE_GRACE_PERIOD = 0.5  # seconds of unanswered pings for which requests wait for an expired lease
 CONFIRMATION_TIMEOUT = 6.0  # without a lease; above the time in which the probe notices a partition
 LOADING_SECONDS_PER_SOURCE = 2e-5  # five times what an idle core needs to index a catalog, without heartbeats
 UNREACHABLE_PERIOD = 30.0  # for which a report outlasts the partition, so that a flapping link moves few shards
@@ -83,6 +84,10 @@ class Membership:
 
     def has_lease(self, now: float) -> bool:
         return now < self._lease_time + LEASE
+
+    def has_lost_lease(self, now: float) -> bool:
+        """False if the lease has expired only because this process has stalled or has just started."""
+        return not self.has_lease(now) and self._unanswered_count * RENEWAL_INTERVAL > LEASE_GRACE_PERIOD
 
     def is_connected(self) -> bool:
         return self.probe.reaches_majority
@@ -182,7 +187,8 @@ class Membership:
     def _renew_lease(self, address: str, request_time: float) -> None:
         self._answer_times[address] = request_time
         groups = self.network.keychain.placer_addresses, self._follower.relay_addresses
-        self._lease_time = max(self._lease_time, *(_find_majority_time(self._answer_times, group) for group in groups))
+        if (lease_time := max(_find_majority_time(self._answer_times, group) for group in groups)) > self._lease_time:
+            self._lease_time, self._unanswered_count = lease_time, 0
 
     def _expect_catalogs(self, record: EpochRecord, now: float) -> None:
         """All members load a new catalog at once, so a timeout would remove both owners of a shard."""

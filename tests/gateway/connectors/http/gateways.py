@@ -11,6 +11,7 @@ from ridethrough.client.producer.core import ProducerCore
 from ridethrough.gateway.connectors.http.forwarder import Forwarder
 from ridethrough.gateway.connectors.http.operations import Operation
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
+from ridethrough.gateway.membership import LEASE_GRACE_PERIOD
 from ridethrough.model.config import Role
 from ridethrough.model.encoding import ENCODER, make_decoder
 from ridethrough.model.epoch.membership import LEASE_MS
@@ -51,7 +52,8 @@ def make_operation(sources, times_ms, watermark_ms=None, metric=0):
 
 def make_lone_membership(record):
     """Of a gateway that is no member and always has a lease."""
-    return Mock(is_enabled=False, owner=1, record=record, has_lease=lambda _: True, hears_placers=lambda _: True)
+    methods = {"has_lease": lambda _: True, "hears_placers": lambda _: True, "has_lost_lease": lambda _: False}
+    return Mock(is_enabled=False, owner=1, record=record, **methods)
 
 
 class PeerLink:
@@ -113,6 +115,9 @@ class Gateway:
         return now < self.lease_time + LEASE_MS / 1000
 
     hears_placers = has_lease
+
+    def has_lost_lease(self, now):
+        return not self.has_lease(now - LEASE_GRACE_PERIOD)
 
     @property
     def is_member(self):

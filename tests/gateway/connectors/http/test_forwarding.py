@@ -323,3 +323,73 @@ def test_a_malformed_frame_is_a_protocol_error(cluster, fields):
         frame = replace(frame, readings=replace(frame.readings, **fields))
         gateway.forwarder.handle_message(RecordingLink(), frame, cluster.now)
     assert not gateway.core.counters.accepted
+
+
+def hold_replies(cluster, gateway):
+    cluster.is_delayed = lambda item: getattr(item, "receiver", None) is gateway
+
+
+def test_a_join_repeats_no_request_that_the_gateway_has_in_progress():
+    cluster = Cluster(1)
+    primary, joining = cluster.gateways[0], cluster.start_gateway(1)
+    cluster.run_for(200)
+    hold_replies(cluster, joining)
+    completions = joining.submit_request(make_operation([0], [-5000, 200]))
+    cluster.deliver_events()
+    cluster.commit(reported=[joining.member])
+    cluster.deliver_events()
+    cluster.is_delayed = lambda item: False
+    cluster.run_for(200)
+    assert (completions[0].error, completions[0].outcomes.tolist()) == (None, [Outcome.LATE, Outcome.ACCEPTED])
+    assert primary.core.counters.late == 1
+
+
+@pytest.mark.parametrize("late_ms", [-5000, 500], ids=["due", "sealed"])
+@pytest.mark.parametrize("interruption", ["reset", "failover"])
+def test_a_repeated_forward_reports_a_reading_as_late_if_no_attempt_can_have_counted(cluster, late_ms, interruption):
+    primary, backup = cluster.list_owners(0)
+    [entry] = set(cluster.gateways) - {primary, backup}
+    cluster.run_for(1000)
+    entry.submit_request(make_operation([0], [0], watermark_ms=1000))
+    cluster.deliver_events()
+    hold_replies(cluster, entry)
+    completions = entry.submit_request(make_operation([0], [late_ms, 1000]))
+    cluster.deliver_events()
+    if interruption == "reset":
+        for link in [link for link in cluster.links if link.receiver is entry]:
+            cluster.reset_link(link)
+    else:
+        cluster.crash_gateway(primary)
+        cluster.commit(failed=[primary.owner])
+        cluster.deliver_events()
+    cluster.is_delayed = lambda item: False
+    cluster.run_for(300)
+    assert (completions[0].error, completions[0].outcomes.tolist()) == (None, [Outcome.LATE, Outcome.ACCEPTED])
+
+
+def test_a_repeated_forward_is_uncertain_if_its_window_became_due_after_the_first_attempt(cluster):
+    primary, backup = cluster.list_owners(0)
+    [entry] = set(cluster.gateways) - {primary, backup}
+    cluster.run_for(1800)
+    hold_replies(cluster, entry)
+    completions = entry.submit_request(make_operation([0], [0], watermark_ms=1000))
+    cluster.run_for(300)
+    for link in [link for link in cluster.links if link.receiver is entry]:
+        cluster.reset_link(link)
+    cluster.is_delayed = lambda item: False
+    cluster.run_for(300)
+    assert completions[0].is_uncertain and cluster.rows == {(0, "sub-0"): {(1, 1)}}
+
+
+def test_a_gateway_s_own_stall_makes_no_peer_unreachable(cluster):
+    entry = cluster.gateways[0]
+    hold_replies(cluster, entry)
+    cluster.run_for(200)
+    entry.is_running = False
+    cluster.run_for(800)
+    entry.is_running = True
+    cluster.deliver_events()
+    completions = entry.submit_request(make_operation(SOURCES, [1000]))
+    cluster.is_delayed = lambda item: False
+    cluster.run_for(100)
+    assert is_accepted(completions)

@@ -12,6 +12,7 @@ import numpy as np
 
 from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
 from ridethrough.gateway.connectors.http.operations import (
+    NEVER_ACCEPTED,
     REPLAYED,
     Completion,
     Operation,
@@ -31,6 +32,7 @@ MAX_FRAME_READINGS = 2**21  # 48 MiB
 class _Request:
     row_count: int
     timeout_time: float
+    expiry_ns: int  # the windows before this time were due before the first attempt
     on_done: Callable[[Completion], None]
     part_count: int = 0  # without an answer
     outcomes: OutcomeArray = field(default_factory=lambda: NO_OUTCOMES)
@@ -66,7 +68,9 @@ class Dispatcher:
         self._attempts: dict[int, _Part] = {}  # by sequence
         self._reading_count = 0
 
-    def submit_request(self, operation: Operation, now: float, on_done: Callable[[Completion], None]) -> None:
+    def submit_request(
+        self, operation: Operation, now: float, on_done: Callable[[Completion], None], expiry_ns: int = 0
+    ) -> None:
         if self._reading_count > MAX_PENDING_READINGS:
             on_done(Completion(error=f"over {MAX_PENDING_READINGS} readings wait for their owners"))
             return
@@ -74,7 +78,7 @@ class Dispatcher:
             on_done(Completion(error=UNREACHABLE_REASON))
             return
         timeout = min(max(self._map.view.graph.deadline_ms / 1000, MIN_REQUEST_TIMEOUT), MAX_REQUEST_TIMEOUT)
-        request = _Request(row_count := len(operation.sources), now + timeout, on_done)
+        request = _Request(row_count := len(operation.sources), now + timeout, expiry_ns, on_done)
         self._reading_count += row_count
         if row_count <= MAX_FRAME_READINGS:
             self._add_parts(request, None, operation, is_repeat=False)
@@ -110,7 +114,7 @@ class Dispatcher:
             outcomes = np.where(outcomes == REPLAYED, np.uint8(Outcome.ACCEPTED), outcomes)
             # The earlier attempt may have counted: a log omits due windows, and a non-member has no backup.
             unknown = (Outcome.LATE,) if self._map.is_member else (Outcome.LATE, Outcome.NOT_OWNER)
-            if np.isin(outcomes, unknown).any():
+            if (np.isin(outcomes, unknown) & (part.operation.timestamps >= part.request.expiry_ns)).any():
                 part.request.error = UNREACHABLE_REASON
         self._record_outcomes(part.request, part.rows, outcomes)
         del self._attempts[sequence], self._parts[part]
@@ -165,6 +169,7 @@ class Dispatcher:
         if len(outcomes):
             if not len(request.outcomes):
                 request.outcomes = np.zeros(request.row_count, np.uint8)
+            outcomes = np.where(outcomes == NEVER_ACCEPTED, np.uint8(Outcome.LATE), outcomes)
             request.outcomes[slice(None) if rows is None else rows] = outcomes
 
     def _complete_if_answered(self, request: _Request) -> None:

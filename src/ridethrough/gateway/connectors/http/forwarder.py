@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 CUT_OFF_REASON = "the gateway is cut off: neither most placers nor most relays have confirmed its epoch"
 HOLD_TIMEOUT = 2.0  # seconds for which a frame may wait for an epoch or a lease; this bounds their memory
-LEASE_GRACE_PERIOD = 0.5  # seconds for which requests wait for a lease that a stall has let expire
+MAX_CLOCK_SKEW = 1.0  # seconds between two gateways' estimates of fleet time; a generous bound
 BACKLOG_END = 0  # the `sequence` of an empty frame that follows the operations that waited for an epoch
 CLAIM_POLL_INTERVAL = 0.005
 
@@ -94,6 +94,10 @@ class PipelineForwarder:
             self._compared = record, self.map, shards == self.map.shards
         return self._compared[2]
 
+    def find_expiry_ns(self, now: Instant) -> int:
+        """Return the end of the windows that are due by every owner's clock."""
+        return self._producer.sealer.find_expiry_ns(now.wall - MAX_CLOCK_SKEW)
+
     def has_digest(self, digest: bytes) -> bool:
         return self.primary.log.has_digest(digest) or self.backup.log.has_digest(digest)
 
@@ -110,7 +114,7 @@ class PipelineForwarder:
             self._incoming.add_operation(self.map.decode_operation(frame.readings), reply)
 
     def advance(self, now: Instant) -> float:
-        if not self._membership.has_lease(now.monotonic - LEASE_GRACE_PERIOD):
+        if self._membership.has_lost_lease(now.monotonic):
             self.dispatcher.fail_requests(CUT_OFF_REASON)
         elif self.may_accept(now.monotonic):
             self.dispatcher.send_parts()
@@ -243,7 +247,7 @@ class Forwarder:
         """Call `advance` afterwards, unless `on_done` has been called. `on_done` must not call back."""
         pipeline, self._peers.has_http_readings = self._pipelines[name], True
         pipeline.update_map(now)
-        pipeline.dispatcher.submit_request(operation, now.monotonic, on_done)
+        pipeline.dispatcher.submit_request(operation, now.monotonic, on_done, pipeline.find_expiry_ns(now))
         if not pipeline.map.peers:  # saves an iteration of the event loop
             pipeline.advance(now)
 

@@ -27,6 +27,7 @@ class OperationLog:
         """`on_overflow` gets the oldest readings when they are removed before they are due."""
         self.max_size, self.max_digest_count = MAX_LOGGED_READINGS, MAX_RECENT_DIGESTS
         self.expiry_ns = 0  # earlier readings may have been removed
+        self.unidentified_ns = 0  # earlier readings may lack their request's digest, as those of a snapshot do
         self._on_overflow = on_overflow
         self._entries: deque[_Entry] = deque()
         self._by_digest: dict[bytes, list[_Entry]] = {}
@@ -41,6 +42,8 @@ class OperationLog:
         if len(operation.sources):
             self._entries.append(entry := _Entry(operation, int(operation.timestamps.max())))
             self._by_digest.setdefault(operation.digest, []).append(entry)
+            if not operation.digest:
+                self.unidentified_ns = max(self.unidentified_ns, entry.newest_ns + 1)
             self._size += len(operation.sources) + _ENTRY_OVERHEAD
         while self._size > self.max_size:
             self._on_overflow(self._remove_oldest())

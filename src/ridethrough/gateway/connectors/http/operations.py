@@ -9,6 +9,7 @@ from ridethrough.client.producer.reports import NO_OUTCOMES, OutcomeArray
 from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray
 
 # Outcomes besides those of `Outcome`.
+NEVER_ACCEPTED = 252  # late, and the primary's log shows that no earlier attempt was accepted
 FAILED = 253  # the primary could apply no reading of the operation
 SHED = 254
 REPLAYED = 255  # an earlier attempt of the same request was accepted

@@ -109,6 +109,8 @@ class PeerLinks:
         if self._peers and now.monotonic >= self._next_probe_time:
             if now.monotonic > self._next_probe_time + MAX_TIMER_DELAY:  # answers may be waiting to be read
                 self._isolation_time = now.monotonic
+                for peer in self._peers.values():
+                    peer.probe_time += now.monotonic - self._next_probe_time
             self._next_probe_time = now.find_next_multiple(self._probe_interval)
             self._find_unreachable(now)
             for owner, peer in self._peers.items():
@@ -206,9 +208,9 @@ class PeerLinks:
         members = (item for item in record.epoch.gateways if item.incarnation or item.last_incarnation in owners)
         addresses = {item.incarnation or item.last_incarnation: item.address for item in members}
         addresses.pop(self._membership.owner, None)
-        has_returned = self._membership.is_member and not self._was_member  # its links may be stalled or backing off
+        has_returned = self._membership.is_member and not self._was_member  # a silent link may be backing off
         for owner, peer in list(self._peers.items()):
-            if has_returned or addresses.get(owner) != peer.address:
+            if (has_returned and peer.direct_probe_time + TUNNEL_TIMEOUT < now) or addresses.get(owner) != peer.address:
                 self._remove_peer(owner)
         self._pool.retain_addresses({peer.address or "" for peer in self._peers.values()})
         self._peers = {owner: self._peers.get(owner) or _Peer(address) for owner, address in addresses.items()}

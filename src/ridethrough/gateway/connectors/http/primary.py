@@ -23,6 +23,7 @@ from ridethrough.gateway.connectors.http.dispatcher import MAX_FRAME_READINGS, M
 from ridethrough.gateway.connectors.http.operation_log import OperationLog
 from ridethrough.gateway.connectors.http.operations import (
     FAILED,
+    NEVER_ACCEPTED,
     NO_READINGS,
     REPLAYED,
     SHED,
@@ -159,6 +160,7 @@ class Primary:
                 return
             if shard_map.peers or operation.origin is None:  # its gateway may be about to join
                 self._replicate_readings(new, new_outcomes, labels, now)
+                new_outcomes = self._mark_never_accepted(new, new_outcomes)
             if rows is None:
                 outcomes = new_outcomes
             elif len(new_outcomes):
@@ -248,6 +250,14 @@ class Primary:
             for label, _, part in parts:
                 if session := self._sessions.get(label):
                     session.unsent.append(part)
+
+    def _mark_never_accepted(self, operation: Operation, outcomes: OutcomeArray) -> OutcomeArray:
+        """`operation` has no logged reading. A gap stands for whatever a predecessor may have accepted."""
+        if len(outcomes) and len(rows := (outcomes == Outcome.LATE).nonzero()[0]):
+            sources, log_start_ns = operation.sources[rows], max(self.log.expiry_ns, self.log.unidentified_ns)
+            start_times = np.maximum(self._unlogged_ends[sources], self._producer.sealer.gap_ends[sources])
+            outcomes[rows[operation.timestamps[rows] >= start_times.clip(log_start_ns)]] = NEVER_ACCEPTED
+        return outcomes
 
     def _find_required_sequence(self, session: _Session) -> int:
         """Without a link, that is any later one, because the next frame is a snapshot."""

@@ -12,7 +12,6 @@ from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
 from ridethrough.gateway.connectors.http.forwarder import (
     CLAIM_POLL_INTERVAL,
-    CUT_OFF_REASON,
     Forwarder,
 )
 from ridethrough.gateway.connectors.http.operations import FAILED, NO_READINGS, REPLAYED, SHED, Completion, Operation
@@ -42,7 +41,6 @@ NOT_OWNER_HINT = (
     "members or none, and if each gateway gets every reading, add ?redundant=true"
 )
 _LOG_INTERVAL_S = 60.0
-_LEASE_POLL_INTERVAL_S, _MAX_LEASE_POLL_COUNT = 0.01, 20  # after a stall, the lease takes a round trip to renew
 
 
 def _apply_readings(pipeline: PipelineInput, stream: InputStream, operation: Operation) -> OutcomeArray:
@@ -184,7 +182,6 @@ class HttpInput:
         await self._apply_operation(Operation(*NO_READINGS[:4], timestamp_ns, distinct, b"", stream), stream)
 
     async def _acquire_sources(self, sources: IndexArray, stream: InputStream) -> None:
-        """A gateway that is no member must not accept a source that the placers may have given to another."""
         self._check_open()
         if stream.input.is_redundant:
             await self._producer.acquire_sources(sources, stream.input)
@@ -194,11 +191,6 @@ class HttpInput:
             if self._shards.claim_sources(sources, now):
                 break
             await asyncio.sleep(CLAIM_POLL_INTERVAL)
-        for _ in range(_MAX_LEASE_POLL_COUNT):
-            if self._has_lease():
-                return
-            await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
-        raise HttpError(503, f"{CUT_OFF_REASON}; the request was not applied")
 
     def _explain_refusal(self, report: IngestReport) -> None:
         """A sender that ignores its reports would otherwise not notice that results lack these readings."""
@@ -206,9 +198,6 @@ class HttpInput:
         if (now := self._network.read_clock().monotonic) >= self._next_log_time:
             self._next_log_time = now + _LOG_INTERVAL_S
             logger.warning("readings were refused", extra={"pipeline": self.pipeline.name, "hint": NOT_OWNER_HINT})
-
-    def _has_lease(self) -> bool:
-        return self._membership.has_lease(self._network.read_clock().monotonic)
 
     def _check_open(self) -> None:
         if self._is_closed:
