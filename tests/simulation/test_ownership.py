@@ -129,6 +129,29 @@ def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_
     assert all(item.promise == Promise.EXACT_COVERAGE and item.time < due_time for item in outcome.violations)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W145: both sides acknowledge a source")
+@pytest.mark.parametrize("epoch_delay", [0.0, 4.0])
+def test_former_owners_that_reach_their_successor_but_no_placer_stop_before_it_counts(epoch_delay):
+    """With an `epoch_delay`, the successor skips the epoch of the takeover, and learns of it after `Shard.start_ns`."""
+    acknowledgements = []
+
+    def isolate_placers(cluster):
+        cluster.scheduler.run_for(WARMUP_SECONDS)
+        successor, *former_owners = cluster.receivers
+        source = find_source_without_owner(cluster, successor)
+        others = [*cluster.workers, *former_owners]
+        cluster.network.block_routes(routes := [*product(cluster.placers, others), *product(others, cluster.placers)])
+        cluster.network.block_routes(delayed_routes := list(product(cluster.placers, [successor])))
+        cluster.scheduler.run_for(epoch_delay)
+        cluster.network.unblock_routes(delayed_routes)
+        cluster.scheduler.run_for(6.0)
+        acknowledgements.extend(post_next_reading(cluster, host, source) for host in cluster.receivers)
+        cluster.network.unblock_routes(routes)
+
+    outcome = run_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
+    assert acknowledgements == [True, False, False] and not outcome.violations
+
+
 def test_members_that_reach_each_other_lose_no_coverage_without_placers():
     def crash_placers(cluster):
         cluster.scheduler.run_for(WARMUP_SECONDS)

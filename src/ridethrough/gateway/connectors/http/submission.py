@@ -12,6 +12,7 @@ from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.reports import NO_OUTCOMES, Outcome, OutcomeArray
 from ridethrough.gateway.connectors.http.forwarder import (
     CLAIM_POLL_INTERVAL,
+    CUT_OFF_REASON,
     Forwarder,
 )
 from ridethrough.gateway.connectors.http.operations import FAILED, NO_READINGS, REPLAYED, SHED, Completion, Operation
@@ -191,6 +192,8 @@ class HttpInput:
             if self._shards.claim_sources(sources, now):
                 break
             await asyncio.sleep(CLAIM_POLL_INTERVAL)
+        if self._membership.has_lost_lease(self._network.read_clock().monotonic):
+            raise HttpError(503, f"{CUT_OFF_REASON}; the request was not applied")
 
     def _explain_refusal(self, report: IngestReport) -> None:
         """A sender that ignores its reports would otherwise not notice that results lack these readings."""
