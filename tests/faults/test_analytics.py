@@ -13,6 +13,7 @@ from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from tests.analytics import PayloadChecker, list_source_names
 from tests.faults.test_estimate import INVENTORY
 from tests.polling import wait_until
+from tests.replay.recordings import assert_equal_results, run_replay, write_parquet
 
 pytestmark = pytest.mark.cluster
 
@@ -84,7 +85,24 @@ async def send_readings(producer, is_sending, senders_by_window):
         await producer.advance_watermark((window + 1) * WINDOW_MS * 10**6)
 
 
-async def test_every_kind_is_exact_through_silent_sources_and_the_loss_of_a_domain():
+def check_replay(path, senders_by_window, results):
+    """A replay of the sent readings equals each live result that has the same covered set."""
+    rows = []
+    for window, senders in senders_by_window.items():
+        for metric in METRICS[:2]:
+            values, time_ns = compute_values(window, metric).tolist(), window * WINDOW_MS * 10**6
+            selected = (index for index in senders if metric == "angle" or HAS_VOLTAGE[index])
+            rows += [(NAMES[index], metric, time_ns, values[index]) for index in selected]
+    replayed = {(item.output, item.window_start_ms): item for item in run_replay(PIPELINE, write_parquet(path, rows))}
+    for output, live in results.items():
+        pairs = ((item, replayed[output, item.window_start_ms]) for item in live)
+        comparable = [pair for pair in pairs if pair[0].covered == pair[1].covered]
+        assert len(comparable) >= 12, output  # three for each of the test's phases
+        for pair in comparable:
+            assert_equal_results(*pair)
+
+
+async def test_every_kind_is_exact_through_silent_sources_and_the_loss_of_a_domain(tmp_path):
     results, is_sending, senders_by_window = {item.name: [] for item in ANALYTICS}, np.ones(SOURCE_COUNT, bool), {}
     scopes = {item.name: {n for root in item.roots for n in list_source_names(PIPELINE, root)} for item in ANALYTICS}
 
@@ -127,6 +145,7 @@ async def test_every_kind_is_exact_through_silent_sources_and_the_loss_of_a_doma
 
     for analytic in ANALYTICS:
         check_results(analytic, results[analytic.name])
+    check_replay(tmp_path / "readings.parquet", senders_by_window, results)
     assert not any(result.state and result.state.restarted for result in results["slip"][first_index:])
     narrowed = []
     for result in results["slip"]:

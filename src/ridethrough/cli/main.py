@@ -14,6 +14,7 @@ from ridethrough.cli import (
     loadgen,
     planning,
     processes,
+    replay,
     testbed,
     testbed_fleet,
 )
@@ -29,6 +30,7 @@ for module in (
     testbed_fleet,
     planning,
     importers,
+    replay,
     clients,
     connectors,
     loadgen,

@@ -1,7 +1,6 @@
 """Passes decoded readings to one producer per pipeline, which every input adapter shares."""
 
 import codecs
-import importlib
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -15,6 +14,7 @@ from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.reports import Outcome, OutcomeArray, describe_timestamp_unit
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
+from ridethrough.gateway.extras import require_extra
 from ridethrough.gateway.formats.digest import compute_fingerprint
 from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.formats.readings import (
@@ -68,15 +68,6 @@ class IngestReport(msgspec.Struct):
 class Watermark(msgspec.Struct):
     timestamp_ns: TimestampNs
     sources: msgspec.Raw  # names; required, so that a sender cannot seal the windows of other senders by omission
-
-
-def require_extra(module_name: str, extra: str) -> None:
-    try:
-        importlib.import_module(module_name)
-    except ModuleNotFoundError:
-        raise InvalidInputError(
-            f"{module_name} is not installed; install ridethrough with the extra [{extra}]"
-        ) from None
 
 
 def load_decoder(input_format: InputFormat) -> Decoder:

@@ -16,8 +16,8 @@ from prometheus_client import generate_latest
 
 from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
+from ridethrough.gateway.extras import require_extra
 from ridethrough.gateway.http_errors import HttpError
-from ridethrough.gateway.ingest import require_extra
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink

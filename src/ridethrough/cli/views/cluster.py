@@ -195,7 +195,8 @@ def format_result(result: "Result") -> str:
         f"{format_timestamp(result.window_start_ms)}  epoch {result.epoch}  coverage {format_coverage(result.coverage)}"
     ]
     parts += [
-        f"{name}: count {row.count} mean {row.mean:.6g} total {row.total:.6g}" for name, row in result.metrics.items()
+        f"{name}: count {row.count} mean {'none' if row.mean is None else f'{row.mean:.6g}'} total {row.total:.6g}"
+        for name, row in result.metrics.items()
     ]
     if result.missing:
         largest = ", ".join(f"{name} {reason}" for name, reason in list(result.missing_reasons.items())[:3])

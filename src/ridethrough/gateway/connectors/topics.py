@@ -9,7 +9,8 @@ from typing import TYPE_CHECKING
 from msgspec.structs import asdict, replace
 
 from ridethrough.gateway.config import GatewayConfig, KafkaConfig
-from ridethrough.gateway.ingest import PipelineInput, load_decoder, require_extra
+from ridethrough.gateway.extras import require_extra
+from ridethrough.gateway.ingest import PipelineInput, load_decoder
 from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.retry import RetriedService

@@ -31,7 +31,7 @@ MAX_EXPANSION_FACTOR = 16
 _RECORD_BATCH_HEADER = 3
 _MIN_CACHED_NAME_COUNT = 256
 _REQUIRED_COLUMNS = ["source", "timestamp_ns", "value"]
-_USED_COLUMNS = ["metric", *_REQUIRED_COLUMNS]  # any other is ignored
+USED_COLUMNS = ["metric", *_REQUIRED_COLUMNS]  # any other is ignored
 
 
 async def decode_arrow(data: bytes, schema: Schema) -> Readings:
@@ -46,28 +46,32 @@ def _decode_stream(data: bytes, schema: Schema) -> Readings:
         raise InvalidInputError("the body has the Arrow file format; send the Arrow streaming format")
     try:
         _check_messages(data)
-        table = _read_table(data)
-        if not table.num_rows:
-            return concatenate_readings([])
-        timestamps = _get_column_without_nulls(table, "timestamp_ns")
-        if pa.types.is_timestamp(timestamps.type):
-            timestamps = timestamps.cast(pa.timestamp("ns", timestamps.type.tz))
-        values = table["value"]
-        if pa.types.is_decimal(values.type):
-            values = values.cast(pa.string())  # a direct cast does not give the nearest float
-        timestamps, values = _convert_numbers(timestamps, pa.int64()), _convert_numbers(values, pa.float64())
-        if _is_expired(timestamps, schema):
-            sources = np.full(len(values), EXPIRED, np.int32)
-            return Readings(sources, sources, timestamps, values)
-        sources, unknown_sources = _find_column_names(table, "source", schema.source_columns, schema.source_table)
-        if "metric" in table.column_names:
-            metrics, unknown_metrics = _find_column_names(table, "metric", schema.metric_columns, schema.metric_table)
-        else:
-            metrics, unknown_metrics = resolve_names(schema.metrics, [None])
-            metrics = metrics.repeat(table.num_rows)
-        return Readings(sources, metrics, timestamps, values, unknown_sources + unknown_metrics)
+        return convert_table(_read_table(data), schema)
     except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidInputError(f"invalid Arrow stream: {str(error)[:200]}") from None
+
+
+def convert_table(table: pa.Table, schema: Schema) -> Readings:
+    """`table` has passed `check_columns`."""
+    if not table.num_rows:
+        return concatenate_readings([])
+    timestamps = _get_column_without_nulls(table, "timestamp_ns")
+    if pa.types.is_timestamp(timestamps.type):
+        timestamps = timestamps.cast(pa.timestamp("ns", timestamps.type.tz))
+    values = table["value"]
+    if pa.types.is_decimal(values.type):
+        values = values.cast(pa.string())  # a direct cast does not give the nearest float
+    timestamps, values = _convert_numbers(timestamps, pa.int64()), _convert_numbers(values, pa.float64())
+    if _is_expired(timestamps, schema):
+        sources = np.full(len(values), EXPIRED, np.int32)
+        return Readings(sources, sources, timestamps, values)
+    sources, unknown_sources = _find_column_names(table, "source", schema.source_columns, schema.source_table)
+    if "metric" in table.column_names:
+        metrics, unknown_metrics = _find_column_names(table, "metric", schema.metric_columns, schema.metric_table)
+    else:
+        metrics, unknown_metrics = resolve_names(schema.metrics, [None])
+        metrics = metrics.repeat(table.num_rows)
+    return Readings(sources, metrics, timestamps, values, unknown_sources + unknown_metrics)
 
 
 def _is_expired(timestamps: IntArray, schema: Schema) -> bool:
@@ -123,7 +127,7 @@ def _is_compressed(metadata: bytes) -> bool:
 
 def _read_table(data: bytes) -> pa.Table:
     reader = pa.ipc.open_stream(data)
-    _check_columns(reader.schema)
+    check_columns(reader.schema)
     batches = []
     byte_budget, dictionary_keys = MAX_EXPANSION_FACTOR * len(data), set()
     for batch in reader:
@@ -142,7 +146,7 @@ def _read_table(data: bytes) -> pa.Table:
                 "send fewer, larger batches"
             )
         for name, array in arrays:
-            if name in _USED_COLUMNS:
+            if name in USED_COLUMNS:
                 _check_view_lengths(array)
         batches.append(batch)
     return pa.Table.from_batches(batches, reader.schema)
@@ -154,9 +158,9 @@ def _identify_dictionary(column: pa.DictionaryArray) -> Hashable:
     return column.type, len(column.dictionary), *filter(None, buffers)
 
 
-def _check_columns(schema: pa.Schema) -> None:
-    columns = [column for column in schema if column.name in _USED_COLUMNS]
-    if sorted(column.name for column in columns) not in (_REQUIRED_COLUMNS, _USED_COLUMNS):
+def check_columns(schema: pa.Schema) -> None:
+    columns = [column for column in schema if column.name in USED_COLUMNS]
+    if sorted(column.name for column in columns) not in (_REQUIRED_COLUMNS, USED_COLUMNS):
         raise InvalidInputError(
             f"the columns are {quote_value(', '.join(schema.names))}; "
             "expected source, timestamp_ns, value and optionally metric"

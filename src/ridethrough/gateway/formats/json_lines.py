@@ -19,8 +19,14 @@ _MAX_ERROR_LENGTH = 200
 _MILLISECONDS_PATTERN = re.compile(rb'"timestamp_ns": ?(\d{13})\d{6}')
 
 
+class LineError(InvalidInputError):
+    def __init__(self, line_number: int, reason: str) -> None:
+        super().__init__(f"line {line_number}: {reason}")
+        self.line_number, self.reason = line_number, reason
+
+
 async def decode_json_lines(data: bytes, schema: Schema) -> Readings:
-    """Decode `data` in chunks, between which other tasks run. Raise InvalidInputError if any line is invalid."""
+    """Decode `data` in chunks, between which other tasks run. Raise `LineError` if any line is invalid."""
     parts: list[Readings] = []
     first = len(codecs.BOM_UTF8) if data.startswith(codecs.BOM_UTF8) else 0
     for start, end in _split_chunks(data, first, len(data), CHUNK_BYTES):
@@ -70,6 +76,5 @@ def _decode_chunk(data: bytes, start: int, end: int, schema: Schema) -> Readings
         raise _build_line_error(data, start, str(chunk_error)) from None
 
 
-def _build_line_error(data: bytes, offset: int, message: str) -> InvalidInputError:
-    line_number = data.count(b"\n", 0, offset) + 1
-    return InvalidInputError(f"line {line_number}: {message[:_MAX_ERROR_LENGTH]}")
+def _build_line_error(data: bytes, offset: int, message: str) -> LineError:
+    return LineError(data.count(b"\n", 0, offset) + 1, message[:_MAX_ERROR_LENGTH])
