@@ -56,7 +56,7 @@ class DeviceTable(NamedTuple):
 
 
 def parse_channels(entries: Sequence[str]) -> dict[str, PmuChannel]:
-    """Each entry is `METRIC=QUANTITY[:CHANNEL]`, or a quantity that is also the metric's name."""
+    """Each entry is `METRIC=QUANTITY[:CHANNEL]`, or a quantity that is also the metric's name. `#N` is a position."""
     channels = {}
     for entry in entries:
         metric, _, field = (part.strip() for part in entry.partition("="))
@@ -66,7 +66,8 @@ def parse_channels(entries: Sequence[str]) -> dict[str, PmuChannel]:
                 f"the channel {quote_value(entry)} is not METRIC=QUANTITY[:CHANNEL] with a metric of its own; "
                 f"the quantities are {', '.join(get_args(Quantity))}"
             )
-        channels[metric] = convert_document({"quantity": quantity.lower(), "name": name or None}, PmuChannel)
+        selection = {"position": int(name[1:])} if re.fullmatch(r"#[0-9]{1,9}", name) else {"name": name or None}
+        channels[metric] = convert_document({"quantity": quantity.lower(), **selection}, PmuChannel)
     return channels
 
 

@@ -15,6 +15,9 @@ MAX_REPLICA_COUNT = 4
 MAX_TOPIC_SHARD_COUNT = 256
 
 Quantity = Literal["frequency", "rocof", "magnitude", "angle", "analog"]
+ConfigurationChoice = Literal["auto", "cfg2", "cfg3"]
+ChannelPosition = Annotated[int, Meta(ge=1, le=65535)]
+Scale = Annotated[float, Meta(ge=-1e100, le=1e100)]
 MessageFormat = Literal["json", "arrow", "avro", "protobuf"]
 RegistryUrl = Annotated[str, Meta(pattern=r"^https?://[^@,\s]+$", max_length=1000)]  # without credentials
 Names = Annotated[tuple[str, ...], Meta(min_length=1)]
@@ -22,17 +25,35 @@ ReplicaCount = Annotated[int, Meta(ge=1, le=MAX_REPLICA_COUNT)]
 Rate = Annotated[float, Meta(ge=0, le=MAX_RATE)]
 
 
+class StationChannel(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True, gc=False
+):
+    """Replaces a channel's `name` and `position`, its `scale`, or all three, for one station."""
+
+    name: str | None = None
+    position: ChannelPosition | None = None
+    scale: Scale | None = None
+
+
 class PmuChannel(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True, gc=False):
     """The field of each station's data block that supplies one metric."""
 
     quantity: Quantity
     name: str | None = None  # CHNAM of a phasor or an analog value
-    scale: Annotated[float, Meta(ge=-1e100, le=1e100)] = 1.0
+    position: ChannelPosition | None = None  # among the station's phasors or analog values; `name` must then match it
+    scale: Scale = 1.0
+    stations: dict[str, StationChannel] = {}  # by the keys that `PmuStream.sources` takes
 
     def __post_init__(self) -> None:
-        needs_name = self.quantity not in ("frequency", "rocof")
-        if needs_name != (self.name is not None):
-            raise ValueError(f"quantity {self.quantity!r} {'needs a' if needs_name else 'takes no'} channel name")
+        is_selected = self.name is not None or self.position is not None
+        is_selected |= any(item.name is not None or item.position is not None for item in self.stations.values())
+        if self.needs_selection != is_selected:
+            verb = "needs a" if self.needs_selection else "takes no"
+            raise ValueError(f"quantity {self.quantity!r} {verb} channel name or position")
+
+    @property
+    def needs_selection(self) -> bool:
+        return self.quantity not in ("frequency", "rocof")
 
 
 class PmuStream(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -41,6 +62,7 @@ class PmuStream(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     address: str
     id_code: Annotated[int, Meta(ge=1, le=65534)]
     transport: Literal["tcp", "udp"] = "tcp"
+    configuration: ConfigurationChoice = "auto"  # `auto` requests CFG-3 only from a device that sends no CFG-2
     channels: Annotated[dict[str, PmuChannel], Meta(min_length=1)]  # by metric
     sources: dict[str, str] = {}  # station IDCODE or name to source; by default the station name is the source
     max_time_error_s: PositiveFloat = 0.01

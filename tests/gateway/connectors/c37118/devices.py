@@ -83,15 +83,18 @@ class Device:
             while True:
                 command = CommonFrame.convert2frame(await reader.readexactly(18)).get_command()
                 self.commands.append(command)
-                if command == "cfg2":
-                    self._send_reply(writer, encode_frame(self._configuration))
-                elif command == "start" and self._make_blocks is not None and sender is None:
+                self.answer_command(command, writer)
+                if command == "start" and self._make_blocks is not None and sender is None:
                     sender = asyncio.create_task(self._send_frames(writer.write))
         except (asyncio.IncompleteReadError, ConnectionError):
             writer.close()
         finally:
             if sender is not None:
                 sender.cancel()
+
+    def answer_command(self, command, writer):
+        if command == "cfg2":
+            self._send_reply(writer, encode_frame(self._configuration))
 
     def _send_reply(self, writer, frame):
         writer.write(frame)

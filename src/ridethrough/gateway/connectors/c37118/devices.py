@@ -6,6 +6,7 @@ import socket
 import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from prometheus_client.core import GaugeMetricFamily
@@ -19,6 +20,7 @@ from ridethrough.model.connectors import PmuStream
 logger = logging.getLogger(__name__)
 
 PROTOCOL = "c37118"
+_get_endpoint = attrgetter("address", "id_code", "transport", "configuration")
 _MAX_LOG_RATE = 50  # lines per second and message; a line costs as much as a handshake
 
 # Whether it is placed, its position in the gateway's file, and its connector's name. The lower of two stations that
@@ -47,7 +49,7 @@ class Device:
 
 
 def has_same_endpoint(first: PmuStream, second: PmuStream) -> bool:
-    return (first.address, first.id_code, first.transport) == (second.address, second.id_code, second.transport)
+    return _get_endpoint(first) == _get_endpoint(second)
 
 
 class DeviceLog:

@@ -1,17 +1,22 @@
 """Compiles a device's configuration and its channel mapping to a table of offsets and scales."""
 
+import math
 from collections import Counter
-from collections.abc import Callable
-from typing import Any, NamedTuple
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from ridethrough.gateway.connectors.c37118.claims import Series
 from ridethrough.gateway.connectors.c37118.frames import Configuration, Station
 from ridethrough.gateway.formats.readings import UNKNOWN, Schema
-from ridethrough.model.connectors import PmuChannel, PmuStream
+from ridethrough.model.connectors import PmuChannel, PmuStream, StationChannel
 from ridethrough.model.documents.messages import quote_value
+
+ValueT = TypeVar("ValueT")
+_Field = tuple[int, int, int, float, float]  # the conversion, size, offset, scale and bias
 
 DATA_ERROR_BITS = 0xC000
 SYNC_LOST_BIT = 0x2000
@@ -34,6 +39,10 @@ FIELD_DTYPE = np.dtype(
         ("bias", "f8"),
     ]
 )
+
+
+class _ChannelError(Exception):
+    """A station lacks a channel. The message continues a sentence whose subject is that station."""
 
 
 class FieldTable(NamedTuple):
@@ -59,23 +68,61 @@ def _format_station(station: Station) -> str:
     return f"station {station.id_code} {quote_value(station.name)}"
 
 
-def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str | None]:
-    """Return each station's source, or None where reading the keys as IDCODEs and as names gives different ones."""
-    if not sources:
-        return [station.name for station in stations]
+def _look_up_stations(stations: list[Station], table: Mapping[str, ValueT]) -> list[set[ValueT] | None]:
+    """Return each station's value, if any; or None where reading the keys as IDCODEs and as names gives two."""
     mismatched = [station for station in stations if station.name != str(station.id_code)]
     ambiguous_keys = {station.name for station in mismatched} & {str(station.id_code) for station in stations}
     ambiguous_keys |= {station.name for station in stations} & {str(station.id_code) for station in mismatched}
-    source_names: list[str | None] = []
+    values: list[set[ValueT] | None] = []
     for station in stations:
-        keys = sources.keys() & {f"id:{station.id_code}", f"name:{station.name}"}
-        keys = keys or sources.keys() & {str(station.id_code), station.name}
+        keys = table.keys() & {f"id:{station.id_code}", f"name:{station.name}"}
+        keys = keys or table.keys() & {str(station.id_code), station.name}
         if station.name.isdecimal():
-            candidates = {sources[key] for key in keys}
+            candidates = {table[key] for key in keys}
         else:  # the key of such a name is no IDCODE, and the station's IDCODE takes precedence over it
-            candidates = {sources[key] for key in keys - {station.name} or keys}
-        source_names.append(None if keys & ambiguous_keys or len(candidates) > 1 else min(candidates or [station.name]))
-    return source_names
+            candidates = {table[key] for key in keys - {station.name} or keys}
+        values.append(None if keys & ambiguous_keys or len(candidates) > 1 else candidates)
+    return values
+
+
+def _map_stations(stations: list[Station], sources: dict[str, str]) -> list[str | None]:
+    """Return each station's source, or None if its key is ambiguous."""
+    if not sources:
+        return [station.name for station in stations]
+    pairs = zip(stations, _look_up_stations(stations, sources), strict=True)
+    return [None if names is None else min(names or [station.name]) for station, names in pairs]
+
+
+def _specialize_channel(channel: PmuChannel, overrides: set[StationChannel] | None) -> PmuChannel:
+    """Return the channel of a station whose entry in `channel.stations` is `overrides`."""
+    if overrides is None:
+        raise _ChannelError('has an ambiguous key in stations; write it as "id:IDCODE" or "name:NAME"')
+    for item in overrides:
+        selection = channel if item.name is None and item.position is None else item
+        scale = channel.scale if item.scale is None else item.scale
+        return replace(channel, name=selection.name, position=selection.position, scale=scale)
+    return channel
+
+
+def _locate_field(station: Station, channel: PmuChannel) -> _Field:
+    names, index = station.analog_names if channel.quantity == "analog" else station.phasor_names, 0
+    if (position := channel.position) is not None:
+        if (index := position - 1) >= len(names):
+            raise _ChannelError(f"has {len(names)} {channel.quantity} channels, and so none at position {position}")
+        if channel.name not in (None, names[index]):
+            actual = quote_value(names[index])
+            raise _ChannelError(f"has {actual} at position {position}, not {quote_value(channel.name)}")
+    elif channel.name is not None:
+        if (count := names.count(channel.name)) != 1:
+            remedy = "; select one by position" * (count > 1)
+            raise _ChannelError(f"has {count} {channel.quantity} channels named {quote_value(channel.name)}{remedy}")
+        index = names.index(channel.name)
+    elif channel.needs_selection:
+        raise _ChannelError(f"has no entry in the stations of a {channel.quantity} channel without a name or position")
+    *_, scale, bias = field = _describe_field(station, channel, index)
+    if not (scale and math.isfinite(scale + bias)):
+        raise _ChannelError(f"declares the scale {scale:g} and the offset {bias:g} for {quote_value(names[index])}")
+    return field
 
 
 def build_field_table(
@@ -94,7 +141,12 @@ def build_field_table(
     problems = [cause for metric, cause in refusals.items() if metric in schema.metrics or not is_shared]
     source_names = _map_stations(configuration.stations, config.sources)
     station_counts = Counter(map(schema.sources.get, source_names))  # by source, which may have several names
-    for station, source_name in zip(configuration.stations, source_names, strict=True):
+    overrides = {
+        metric: _look_up_stations(configuration.stations, channel.stations)
+        for metric, channel in config.channels.items()
+        if channel.stations
+    }
+    for station_index, (station, source_name) in enumerate(zip(configuration.stations, source_names, strict=True)):
         rows.append((UNKNOWN, 0, station.status_offset, 0, 0, 0, 0, 0.0, 0.0))
         if source_name is None:
             problems.append(
@@ -112,13 +164,13 @@ def build_field_table(
             continue
         for metric_name in config.channels.keys() - refusals:
             channel = config.channels[metric_name]
-            names = station.analog_names if channel.quantity == "analog" else station.phasor_names
-            if channel.name is not None and (count := names.count(channel.name)) != 1:
-                description = f"{count} {channel.quantity} channels named {quote_value(channel.name)}"
-                problems.append(f"{_format_station(station)} has {description}")
+            try:
+                if channel.stations:
+                    channel = _specialize_channel(channel, overrides[metric_name][station_index])
+                *location, scale, bias = _locate_field(station, channel)
+            except _ChannelError as error:
+                problems.append(f"{_format_station(station)} {error}")
                 continue
-            index = 0 if channel.name is None else names.index(channel.name)
-            *location, scale, bias = _describe_field(station, channel, index)
             # An angle is meaningless without synchronization: 26 microseconds are already a 1% error.
             refused_bits = DATA_ERROR_BITS | SORTED_BY_ARRIVAL_BIT | (channel.quantity == "angle") * SYNC_LOST_BIT
             indices = schema.sources[source_name], schema.metrics[metric_name]
@@ -136,10 +188,11 @@ def build_field_table(
     return FieldTable(np.array(rows, dtype=FIELD_DTYPE), problems)
 
 
-def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[int, int, int, float, float]:
-    """Return the conversion, size, offset, scale and bias that give `channel` in SI units."""
+def _describe_field(station: Station, channel: PmuChannel, index: int) -> _Field:
+    """Return the field that gives `channel` in SI units."""
     if channel.quantity == "analog":
-        return SCALAR, station.analog_field_size, station.get_analog_offset(index), 1.0, 0.0
+        scale, bias = station.analog_factors[2 * index : 2 * index + 2] or (1.0, 0.0)
+        return SCALAR, station.analog_field_size, station.get_analog_offset(index), scale, bias
     size = station.frequency_field_size
     if channel.quantity == "frequency":
         scale, bias = (1e-3, station.nominal_frequency) if size == 2 else (1.0, 0.0)
@@ -150,6 +203,7 @@ def _describe_field(station: Station, channel: PmuChannel, index: int) -> tuple[
     if channel.quantity == "magnitude":
         conversion = POLAR_MAGNITUDE if station.is_polar else RECTANGULAR_MAGNITUDE
         return conversion, size, offset, station.phasor_scales[index], 0.0
+    bias = -station.angle_offsets[index] if station.angle_offsets else 0.0
     if station.is_polar:
-        return SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, 0.0
-    return RECTANGULAR_ANGLE, size, offset, 1.0, 0.0
+        return SCALAR, size, offset + size, 1e-4 if size == 2 else 1.0, bias
+    return RECTANGULAR_ANGLE, size, offset, 1.0, bias

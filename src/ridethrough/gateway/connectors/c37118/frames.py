@@ -1,4 +1,4 @@
-"""IEEE C37.118.2 framing, commands, and CFG-2 frames. Performs no I/O.
+"""IEEE C37.118.2 framing, commands, and CFG-2 and CFG-3 frames. Performs no I/O.
 
 Upper-case names in comments are the standard's field names. All fields are big-endian.
 """
@@ -19,6 +19,8 @@ CHECKSUM_SEED = 0xFFFF
 _NAME_SIZE = 16
 _ID_CODE_OFFSET, _PREFIX_SIZE = 4, 6  # SYNC, FRAMESIZE and IDCODE
 _MAX_INVALID_BYTES = 2**20
+_MAX_FRAME_SIZE = _LAST_FRAGMENT = 0xFFFF
+MAX_CONFIGURATION_BYTES = 2**23
 
 
 class FrameError(Exception):
@@ -29,12 +31,14 @@ class FrameType(IntEnum):
     DATA = 0
     CONFIGURATION_2 = 3
     COMMAND = 4
+    CONFIGURATION_3 = 5
 
 
 class Command(IntEnum):
     STOP_DATA = 1
     START_DATA = 2
     SEND_CONFIGURATION_2 = 5
+    SEND_CONFIGURATION_3 = 6
 
 
 class Station(NamedTuple):
@@ -48,7 +52,9 @@ class Station(NamedTuple):
     analog_field_size: int
     phasor_names: tuple[str, ...]
     phasor_scales: tuple[float, ...]  # volts or amperes per transmitted unit
+    angle_offsets: tuple[float, ...]  # radians to subtract; empty in CFG-2
     analog_names: tuple[str, ...]
+    analog_factors: tuple[float, ...]  # each one's scale and bias; empty in CFG-2, whose ANUNIT is user-defined
     nominal_frequency: float
     status_offset: int
     frequency_offset: int
@@ -73,6 +79,7 @@ class Configuration(NamedTuple):
     data_frame_size: int
     data_rate: int  # frames per second, or if negative, seconds per frame
     digest: _Digest = _Digest()
+    frame_type: FrameType = FrameType.CONFIGURATION_2
 
 
 def get_frame_type(frame: bytes) -> int:
@@ -137,23 +144,54 @@ class FrameSplitter:
         return len(data) - _PREFIX_SIZE + 1
 
 
+class FragmentAssembler:
+    """Joins the frames of a CFG-3. CONT_IDX is 0 in an only frame; otherwise it counts from 1, and ends with 65535."""
+
+    def __init__(self) -> None:
+        self._body = bytearray()
+        self._next_index = 0  # 0 outside a sequence
+
+    def add_frame(self, frame: bytes) -> bytes | None:
+        """Return the body that `frame` completes. A sequence that lacks a frame is discarded."""
+        index = int.from_bytes(frame[HEADER.size : HEADER.size + 2])
+        if index <= 1:
+            self._body, self._next_index = bytearray(), 1
+        elif not self._next_index or index not in (self._next_index, _LAST_FRAGMENT):
+            self._body, self._next_index = bytearray(), 0
+            return None
+        self._body += frame[HEADER.size + 2 : -CHECKSUM_SIZE]
+        self._next_index += 1
+        if len(self._body) > MAX_CONFIGURATION_BYTES:
+            raise FrameError(f"a CFG-3 body exceeds the limit of {MAX_CONFIGURATION_BYTES} bytes")
+        if index not in (0, _LAST_FRAGMENT):
+            return None
+        body, self._body, self._next_index = bytes(self._body), bytearray(), 0
+        return body
+
+
 def decode_configuration(frame: bytes, known: Configuration | None = None) -> Configuration:
-    """Decode a CFG-2 frame whose checksum is valid. A concentrator's takes milliseconds, unless it repeats `known`."""
-    body = bytes(frame[HEADER.size : -CHECKSUM_SIZE])
+    """Decode a CFG-2 frame whose checksum is valid."""
+    return decode_configuration_body(bytes(frame[HEADER.size : -CHECKSUM_SIZE]), FrameType.CONFIGURATION_2, known)
+
+
+def decode_configuration_body(body: bytes, frame_type: FrameType, known: Configuration | None) -> Configuration:
+    """`body` starts with TIME_BASE. A concentrator's takes milliseconds, unless it repeats `known`."""
     digest = compute_digest(body)
     if known is not None and known.digest.value == digest:
         return known
-    return _ConfigurationReader(body).read_configuration()._replace(digest=_Digest(digest))
+    reader = _ConfigurationReader(body, frame_type is FrameType.CONFIGURATION_3)
+    return reader.read_configuration()._replace(digest=_Digest(digest), frame_type=frame_type)
 
 
 class _ConfigurationReader:
-    def __init__(self, body: bytes) -> None:
-        self._body = body
+    def __init__(self, body: bytes, is_extended: bool) -> None:
+        """`is_extended` selects CFG-3."""
+        self._body, self._is_extended = body, is_extended
         self._offset = 0
         self._data_offset = HEADER.size  # of the next station, in a data frame
 
     def read_configuration(self) -> Configuration:
-        label = f"a CFG-2 body of {len(self._body)} bytes"
+        label = f"a CFG-{3 if self._is_extended else 2} body of {len(self._body)} bytes"
         try:
             time_base, station_count = self._read_fields("IH")
             stations = [self._read_station() for _ in range(station_count)]
@@ -172,16 +210,30 @@ class _ConfigurationReader:
         return fields
 
     def _read_name(self) -> str:
-        name: bytes = self._read_fields(f"{_NAME_SIZE}s")[0]
+        size = self._read_fields("B")[0] if self._is_extended else _NAME_SIZE
+        name: bytes = self._read_fields(f"{size}s")[0]
         return name.partition(b"\0")[0].decode(errors="replace").strip()
 
     def _read_station(self) -> Station:
         name = self._read_name()
-        header = self._read_fields("5H")  # IDCODE, FORMAT, PHNMR, ANNMR, DGNMR
+        header = self._read_fields("H16x4H" if self._is_extended else "5H")  # IDCODE, FORMAT, PHNMR, ANNMR, DGNMR
         id_code, formats, phasor_count, analog_count, digital_count = header
         phasor_field_size, analog_field_size, frequency_field_size = (4 if formats & bit else 2 for bit in (2, 4, 8))
+        end_offset = (
+            self._data_offset + 2 + 2 * (phasor_count * phasor_field_size + frequency_field_size + digital_count)
+        )
+        if (end_offset := end_offset + analog_count * analog_field_size) + CHECKSUM_SIZE > _MAX_FRAME_SIZE:
+            raise FrameError(f"a configuration declares data frames of over {_MAX_FRAME_SIZE} bytes")
         names = tuple([self._read_name() for _ in range(phasor_count + analog_count + 16 * digital_count)])
-        units = self._read_fields(f"{phasor_count}I{4 * (analog_count + digital_count)}x")
+        if self._is_extended:
+            factors = self._read_fields(f"{3 * phasor_count}f")  # PHSCALE: flags, the scale and the angle offset
+            phasor_scales, angle_offsets = factors[1::3], factors[2::3]
+            # ANSCALE; then DIGUNIT, the location, SVC_CLASS, WINDOW and GRP_DLY
+            analog_factors = self._read_fields(f"{2 * analog_count}f{4 * digital_count + 21}x")
+        else:
+            units = self._read_fields(f"{phasor_count}I{4 * (analog_count + digital_count)}x")
+            phasor_scales = tuple([(unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0 for unit in units])
+            angle_offsets = analog_factors = ()
         frequency_code, _ = self._read_fields("HH")  # FNOM, CFGCNT
         station = Station(
             name=name,
@@ -191,11 +243,13 @@ class _ConfigurationReader:
             frequency_field_size=frequency_field_size,
             analog_field_size=analog_field_size,
             phasor_names=names[:phasor_count],
-            phasor_scales=tuple([(unit & 0xFFFFFF) * 1e-5 if phasor_field_size == 2 else 1.0 for unit in units]),
+            phasor_scales=phasor_scales,
+            angle_offsets=angle_offsets,
+            analog_factors=analog_factors,
             analog_names=names[phasor_count : phasor_count + analog_count],
             nominal_frequency=50.0 if frequency_code & 1 else 60.0,
             status_offset=self._data_offset,
             frequency_offset=self._data_offset + 2 + 2 * phasor_count * phasor_field_size,
         )
-        self._data_offset = station.get_analog_offset(analog_count) + 2 * digital_count
+        self._data_offset = end_offset
         return station

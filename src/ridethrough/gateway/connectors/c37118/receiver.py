@@ -69,7 +69,7 @@ class FrameReceiver:
         index, stream, now = device.index, device.definition.stream, time.monotonic()
         device.socket, device.session, device.request_time = (
             connected,
-            PmuSession(stream.id_code, device.configuration),
+            PmuSession(stream.id_code, device.configuration, stream.configuration),
             -math.inf,
         )
         self.connected[index], self.unconfigured[index] = device, None

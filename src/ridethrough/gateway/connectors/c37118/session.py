@@ -6,15 +6,24 @@ from typing import NamedTuple
 from ridethrough.gateway.connectors.c37118.frames import (
     Command,
     Configuration,
+    FragmentAssembler,
     FrameError,
     FrameSplitter,
     FrameType,
     decode_configuration,
+    decode_configuration_body,
     get_frame_type,
 )
+from ridethrough.model.connectors import ConfigurationChoice
 
 CONFIGURATION_CHANGE_BIT = 0x0400
 _MAX_HELD_FRAMES = 256
+_REQUESTS = {
+    FrameType.CONFIGURATION_2: Command.SEND_CONFIGURATION_2,
+    FrameType.CONFIGURATION_3: Command.SEND_CONFIGURATION_3,
+}
+_FRAME_TYPES = {"auto": tuple(_REQUESTS), "cfg2": (FrameType.CONFIGURATION_2,), "cfg3": (FrameType.CONFIGURATION_3,)}
+_MAX_REPEAT_COUNT = 1  # of the first request, before the other type of configuration is requested too
 
 
 class SessionOutput(NamedTuple):
@@ -31,12 +40,21 @@ class PmuSession:
     held, and belong to the next configuration that the device sends. A further change while the bit is set has no
     signal, nor has one before a connection's first data frame. So those frames are held too, and used only if the
     configurations before and after them are equal.
+
+    CFG-2 and CFG-3 of one device can differ in names and scales, so a connection uses only the type that answers first.
     """
 
-    def __init__(self, id_code: int, previous: Configuration | None = None) -> None:
-        """`previous` is that of the device's last connection. It only saves decoding an equal one."""
+    def __init__(
+        self, id_code: int, previous: Configuration | None = None, choice: ConfigurationChoice = "auto"
+    ) -> None:
+        """`previous` is that of the device's last connection. Its type is requested first, and it saves decoding."""
+        self._permitted_types = _FRAME_TYPES[choice]
+        is_permitted = previous is not None and previous.frame_type in self._permitted_types
+        self._frame_types = (previous.frame_type,) if previous and is_permitted else self._permitted_types[:1]
+        self._repeat_count = 0
+        self._assembler = FragmentAssembler()
         self._previous = previous
-        self.output = SessionOutput([Command.SEND_CONFIGURATION_2], [], Counter())
+        self.output = SessionOutput([_REQUESTS[self._frame_types[0]]], [], Counter())
         self.configuration: Configuration | None = None
         self._id_code = id_code.to_bytes(2)
         self._splitter = FrameSplitter(id_code)
@@ -81,8 +99,16 @@ class PmuSession:
                 raise FrameError(f"the device has IDCODE {received}, but id_code is {expected}")
             elif (frame_type := get_frame_type(frame)) == FrameType.DATA:
                 self._handle_data_frame(frame)
-            elif frame_type == FrameType.CONFIGURATION_2:
-                self._handle_configuration(decode_configuration(frame, self.configuration or self._previous))
+            elif frame_type in self._frame_types and (configuration := self._decode_configuration(frame)):
+                self._frame_types = (configuration.frame_type,)
+                self._handle_configuration(configuration)
+
+    def _decode_configuration(self, frame: bytes) -> Configuration | None:
+        known = self.configuration or self._previous
+        if get_frame_type(frame) == FrameType.CONFIGURATION_2:
+            return decode_configuration(frame, known)
+        body = self._assembler.add_frame(frame)
+        return None if body is None else decode_configuration_body(body, FrameType.CONFIGURATION_3, known)
 
     def receive_verified_frames(self, data: bytes) -> None:
         """Like `receive_data`, but for data frames with a valid checksum, the configured size and no bit 10."""
@@ -104,8 +130,11 @@ class PmuSession:
             self.output.commands.append(Command.START_DATA)
         elif self._held_frames:
             self.output.commands.append(Command.STOP_DATA)
+        self._repeat_count += 1
+        if self.configuration is None and self._repeat_count > _MAX_REPEAT_COUNT:
+            self._frame_types = self._permitted_types
         if self._is_requested:
-            self.output.commands.append(Command.SEND_CONFIGURATION_2)
+            self.output.commands.extend(_REQUESTS[item] for item in self._frame_types)
 
     def _end_run(self, is_confirmed: bool) -> None:
         """Output the held run, or else split it into held frames."""
@@ -147,7 +176,7 @@ class PmuSession:
     def _request_configuration(self) -> None:
         if not self._is_requested:
             self._is_requested = True
-            self.output.commands.append(Command.SEND_CONFIGURATION_2)
+            self.output.commands.append(_REQUESTS[self._frame_types[0]])
 
     def _release_frames(self, configuration: Configuration | None, count: int | None = None) -> None:
         """Output the first `count` held frames, by default all. Drop those that `configuration` does not describe."""
