@@ -49,9 +49,17 @@ With a 1 s deadline, the set-up already lost windows before the drain, on shared
 **The port on 2e1f414:** That release sends user-defined leaves 16 bytes per reading instead of about 8, which saturated the uplink
 before the drain. The port now gives it twice the uplink, for the same 57%. It then lost 44.5 of 60 windows, with 8 evictions.
 
-## It returned with the array data plane (open)
+## It returned with the array data plane
 
 With raw readings, a deadline of 10 s and an uplink that is 57% utilized, one drain lost 37 and 40 of 60 windows in two runs; the control lost none. After the rebalance the uplink stayed
 saturated, and in the traced run no later window arrived. The uplink had 11.3 Mbit/s instead of 6, because raw frames are no longer packed on loopback.
 
-The cause is unknown, and no fix was tried. The delivery, the pacing of replays and TCP's minimum retransmission timeout have all changed since the fix.
+A trace of the producer's frames showed no copies, and two causes in the replay.
+
+- **An optional replay waited only for its own worker.** The drain spread the leaves over ten workers. Each link that had won the uplink replayed old
+  windows, while the other links' new windows waited for up to 4 s.
+- **A window with any unacknowledged frame was replayed at once,** even if that frame was itself an optional replay, or was about to reach a running worker.
+  So the rebalance sent seven windows again, into an uplink that was already full.
+
+An optional frame now also waits until under 256 KiB are in flight to all workers, and a window is replayed at once only if its worker has failed or its
+link has an outage. The port lost 25 of 60 windows before, and none after; the slowest result took 3.2 s. The two changes were not measured separately.

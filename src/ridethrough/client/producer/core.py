@@ -269,7 +269,7 @@ class ProducerCore:
             self._outbox.send_frame(address, frame, now.monotonic, get_deadline(frame.window) + offset)
 
     def _replay_rows(self, received_windows: Container[int], now: Instant) -> None:
-        """Running workers have the rows of `received_windows`."""
+        """Running workers have or are receiving the rows of `received_windows`."""
         schedule = self.schedule
         for address, frame in self._router.replay_rows(now.wall):
             is_optional = bool(frame.raw) and frame.window in received_windows  # then acknowledgements set the pace
@@ -399,7 +399,9 @@ class ProducerCore:
         self._is_reported = np.zeros(len(self.source_indices), np.bool_)
         self._is_reported[self.convert_to_own(own)] = True
         has_raw = is_moved and view.graph.needs_raw_readings.any()
-        received_windows = self._router.list_received_windows(epoch.incarnations) if has_raw else ()
+        received_windows = (
+            self._router.list_received_windows(epoch.incarnations, self._endpoint.list_interrupted()) if has_raw else ()
+        )
         self._router.activate_epoch(view, self._pipeline_indices)
         self.claims.set_view(view, len(self.source_indices), now)  # a grant's fences apply before the replay
         self._replay_rows(received_windows, now)

@@ -5,7 +5,7 @@ that it grants to this owner. The edges that it removes still carry the windows 
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 import numpy as np
 
@@ -49,12 +49,19 @@ class TableRouter:
         if previous._release_limits is not None:
             self._release_limits = extend_array(previous._release_limits, len(self.is_owned), NEVER)
 
-    def list_received_windows(self, incarnations: IntArray) -> set[int]:
-        """Return the windows whose rows have all reached the current workers, if those are among `incarnations`."""
+    def list_received_windows(self, incarnations: IntArray, interrupted: Container[object]) -> set[int]:
+        """Return the windows whose rows the current workers have or are receiving, if those are among `incarnations`.
+
+        An unacknowledged frame to one of the `interrupted` addresses may never arrive.
+        """
         if not np.isin(list(self._table.incarnations.values()), incarnations).all():
             return set()
         has_all_rows = (item for item in self._windows.values() if self.is_owned[item.list_row_sources()].all())
-        return {retained.window for retained in has_all_rows if not retained.unacknowledged}
+        return {
+            item.window
+            for item in has_all_rows
+            if not any(sent.address in interrupted for sent in item.unacknowledged.values())
+        }
 
     def activate_epoch(self, view: PipelineView, pipeline_indices: IntArray) -> None:
         """`pipeline_indices` may have further sources, and -1 for removed ones. Call `replay_rows` afterwards."""

@@ -145,6 +145,14 @@ class Endpoint:
     def get_unacknowledged_bytes(self, destination: Destination) -> int:
         return self._peers[destination].unacknowledged_bytes if destination in self._peers else 0
 
+    def count_bytes_in_flight(self) -> int:
+        """Return the unacknowledged bytes on the direct links that have no outage."""
+        return sum(peer.unacknowledged_bytes for peer in self._peers.values() if peer.outage is None)
+
+    def list_interrupted(self) -> set[Destination]:
+        """Return the destinations whose direct link has an outage."""
+        return {destination for destination, peer in self._peers.items() if peer.outage is not None}
+
     @property
     def has_unacknowledged_frames(self) -> bool:
         return any(peer.frames for peer in self._peers.values())
