@@ -64,11 +64,15 @@ def list_identities(inventory):
     return [Register(name, index, slot + 1, f"localhost:{slot}") for slot, (name, index) in enumerate(machines)]
 
 
+def make_empty_state(inventory, **settings):
+    specification = Specification(encode_document(inventory), {}, ())
+    return apply_change(None, MembershipChange(joined=list_identities(inventory)), specification, **settings)
+
+
 def make_state(pipeline=None, inventory=None, **settings):
     pipeline, inventory = pipeline or make_pipeline(), inventory or make_inventory()
-    empty = Specification(encode_document(inventory), {}, ())
-    base = apply_change(None, MembershipChange(joined=list_identities(inventory)), empty, **settings)
-    specification = Specification(empty.inventory_blob, {pipeline.name: compile_pipeline(pipeline)}, ())
+    base = make_empty_state(inventory, **settings)
+    specification = Specification(base.specification.inventory_blob, {pipeline.name: compile_pipeline(pipeline)}, ())
     return apply_change(base, MembershipChange(cause="deploy"), specification, **settings)
 
 

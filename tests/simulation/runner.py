@@ -14,7 +14,9 @@ import numpy as np
 from ridethrough.model.encoding import ENCODER, compute_digest
 from ridethrough.model.epoch import CauseKind
 from ridethrough.placer.api import requests
+from ridethrough.placer.planning import allocation
 from ridethrough.solver import planner
+from ridethrough.solver.joint import search
 from ridethrough.testbed.history import observation, records
 from ridethrough.testbed.history.checker import check_history
 from tests.simulation import workload
@@ -86,6 +88,7 @@ def _capture_logs(handler):
         yield
 
 
+@contextlib.contextmanager
 def _replace_timed_search(generator):
     """The local search and the lower bound read the real clock. Repair, shedding and standbys run unchanged."""
     plan = planner.plan
@@ -97,9 +100,14 @@ def _replace_timed_search(generator):
         shuffled = np.array(generator.sample(previous.tolist(), len(previous)))
         return planner.Solution(planner.repair(problem, shuffled, capacities), 0.0, None, 1.0)
 
-    return mock.patch.multiple(
-        planner, plan=plan_spread, rebalance=rebalance_randomly, compute_lower_bound=lambda *_, **options: 0.0
-    )
+    with (
+        mock.patch.multiple(
+            planner, plan=plan_spread, rebalance=rebalance_randomly, compute_lower_bound=lambda *_, **options: 0.0
+        ),
+        mock.patch.object(allocation, "time", mock.Mock(perf_counter=lambda: 0.0)),  # for an epoch's `solve_seconds`
+        mock.patch.object(search, "_SCREENING_RUN_RANGE", (2, 2)),
+    ):
+        yield
 
 
 class Simulation:

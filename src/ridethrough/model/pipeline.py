@@ -139,3 +139,8 @@ class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     outputs: Annotated[tuple[Output, ...], Meta(min_length=1)]
     analytics: Annotated[tuple[Analytic, ...], Meta(max_length=MAX_ANALYTIC_COUNT)] | msgspec.UnsetType = msgspec.UNSET
     alarms: Annotated[tuple[Alarm, ...], Meta(max_length=MAX_ALARM_COUNT)] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def allows_standby_epoch(self) -> bool:
+        """Whether the spare capacity should run a second placement."""
+        return self.standby_epoch == "always"

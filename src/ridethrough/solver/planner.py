@@ -69,6 +69,7 @@ class Solution:
     lower_bound: float | None
     solve_seconds: float
     machines: IntArray | None = None  # with machine resources, the packing that `plan` found
+    copy_clusters: IntArray | None = None  # of a standby epoch's copies; SHED for an operator without one
 
 
 def _get_default_thread_count() -> int:
@@ -203,8 +204,8 @@ def rebalance(
     return Solution(clusters, compute_expected_loss(problem, clusters), None, time.perf_counter() - start)
 
 
-def warm_up(solvers: tuple[str, ...] = ("auto", "tree")) -> None:
-    """Compile, or load from Numba's cache, the kernels of repair, scoring and `solvers`. The default covers all."""
+def create_warm_up_problem() -> Problem:
+    """Return a leaf and a root on two clusters."""
     pipeline = Pipeline(
         name="warm-up",
         window_ms=1000,
@@ -218,7 +219,12 @@ def warm_up(solvers: tuple[str, ...] = ("auto", "tree")) -> None:
         target_coverage=0.5,
     )
     clusters = tuple(Cluster(name=name, machines=1, capacity=1, failure_probability=0.1) for name in ("a", "b"))
-    problem = Problem([build_graph(pipeline)], Inventory(clusters=clusters))
+    return Problem([build_graph(pipeline)], Inventory(clusters=clusters))
+
+
+def warm_up(solvers: tuple[str, ...] = ("auto", "tree")) -> None:
+    """Compile, or load from Numba's cache, the kernels of repair, scoring and `solvers`. The default covers all."""
+    problem = create_warm_up_problem()
     machine = Cluster(name="a", machines=1, capacity={"units": 2, "cpu": 1}, failure_probability=0.1)
     packed = Problem(problem.graphs, Inventory(clusters=(machine,)))
     repair(packed, np.full(2, SHED), packed.capacities)

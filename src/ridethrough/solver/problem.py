@@ -322,6 +322,12 @@ class Problem:
         """Return each pipeline's slice of an array with one element per operator."""
         return np.split(values, self.operator_offsets[1:])[:-1]
 
+    def spread_over_pipelines(self, is_selected: BoolArray) -> BoolArray:
+        """Return the operators of each pipeline that has a selected one."""
+        offsets = self.operator_offsets
+        is_member: BoolArray = np.logical_or.reduceat(is_selected, offsets[:-1]).repeat(np.diff(offsets))
+        return is_member
+
     def get_operator_name(self, operator: int) -> str:
         """Return the operator's name, prefixed with `PIPELINE/` if there are several pipelines."""
         index = int(np.searchsorted(self.operator_offsets, operator, side="right")) - 1

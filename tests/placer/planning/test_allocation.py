@@ -82,7 +82,7 @@ def test_a_moved_survivor_keeps_the_safest_state_that_fits(seed, is_vacated_work
 
     def create_planner(*arguments):
         planner = StandbyPlanner(*arguments)
-        planner._free[epoch.operator_slots[0]] *= not is_vacated_worker_full
+        planner.free_resources[epoch.operator_slots[0]] *= not is_vacated_worker_full
         return planner
 
     with monkeypatch.context() as patch:

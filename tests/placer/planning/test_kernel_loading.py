@@ -1,7 +1,7 @@
 import subprocess
 import sys
 
-from ridethrough.solver.planner import warm_up
+from ridethrough.placer.planning.kernel_loading import warm_up
 
 CACHED_SCRIPT = """
 import sys

@@ -116,7 +116,7 @@ class ChangeApplier:
 
     async def _commit_submissions(self, submissions: Sequence[Submission]) -> None:
         compute = self._runtime.compute
-        solved: tuple[Specification, IntArray] | None = None
+        solved: tuple[Specification, Solution] | None = None
         for _ in range(MAX_COMMIT_ATTEMPTS):
             if not (pending := [item for item in submissions if item.outcome is None]):
                 return
@@ -140,7 +140,7 @@ class ChangeApplier:
                 placement = await compute(
                     partial(_find_placement, proposal, specification, changing[0].request, solved)
                 )
-                solved = (specification, placement.clusters) if isinstance(placement, Solution) else solved
+                solved = (specification, placement) if isinstance(placement, Solution) else solved
                 await self._commit_changes(base, proposal, placement, {item: versions[item] for item in changing})
         raise RidethroughError(f"other epochs superseded the change {MAX_COMMIT_ATTEMPTS} times; try again")
 
@@ -270,15 +270,18 @@ def _find_placement(
     proposal: Proposal,
     specification: Specification,
     request: ChangeRequest,
-    solved: tuple[Specification, IntArray] | None,
+    solved: tuple[Specification, Solution] | None,
 ) -> IntArray | Solution:
     """`solved` is the solution of an attempt that another epoch superseded. A new solve could lose the race again."""
-    start = None if request.needs_solve else proposal.previous_clusters
+    start, copy_clusters = None if request.needs_solve else proposal.previous_clusters, None
     if solved is not None and solved[0].inventory == specification.inventory:  # its cluster indices are still valid
-        start = translate_indices(specification.map_operators(solved[0]), solved[1])
+        mapping, solution = specification.map_operators(solved[0]), solved[1]
+        start = translate_indices(mapping, solution.clusters)
         if solved[0].version != specification.version:  # that epoch has placed other operators
             start = np.where(proposal.previous_clusters == UNASSIGNED, start, proposal.previous_clusters)
-    placement = None if start is None else proposal.adapt_placement(start)
+        elif solution.copy_clusters is not None:
+            copy_clusters = translate_indices(mapping, solution.copy_clusters)
+    placement = None if start is None else proposal.adapt_placement(start, copy_clusters)
     return proposal.solve_placement() if placement is None else placement
 
 

@@ -57,7 +57,8 @@ class State:
             return False
         is_solved = epoch.placement.solve_seconds > 0 and len(epoch.deployments) == 1
         is_solved &= epoch.placement.cause_kind is not CauseKind.REBALANCE
-        return self.shed_count > 0 or (settings.solver == "auto" and not is_solved)
+        is_optimized = settings.solver == "auto" or bool(self.specification.allows_standby_epoch.any())
+        return self.shed_count > 0 or (is_optimized and not is_solved)
 
     @property
     def is_preparing(self) -> bool:
@@ -80,6 +81,11 @@ class State:
         return self.epoch.find_clusters(self.epoch.operator_slots)
 
     @cached_property
+    def is_paired(self) -> BoolArray:
+        """The operators of the pipelines that have a standby epoch."""
+        return self.specification.problem.spread_over_pipelines(self.record.is_copied)
+
+    @cached_property
     def live_counts(self) -> IntArray:
         """The schedulable workers of each cluster."""
         return np.add.reduceat(self.epoch.schedulable.astype(np.int64), self.epoch.slot_offsets[:-1])
@@ -90,9 +96,10 @@ class State:
 
     @cached_property
     def cluster_loads(self) -> IntArray:
-        """The `units` of the primaries and of all standbys that run."""
-        loads = self.record.compute_cluster_loads()
-        return loads + sum_by_index(self.warm_standbys, self.specification.units, len(loads))
+        """The `units` of both epochs' operators and of all standbys that run."""
+        loads, units = self.record.compute_cluster_loads(), self.specification.units
+        is_idle = self.epoch.get_operator_slots(True) != self.epoch.standby_slots
+        return loads + sum_by_index(self.warm_standbys, units * is_idle, len(loads))
 
     @cached_property
     def warm_standbys(self) -> IntArray:

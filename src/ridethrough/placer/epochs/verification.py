@@ -5,6 +5,7 @@ from pyroaring import BitMap
 
 from ridethrough.model.epoch import UNASSIGNED, EpochRecord
 from ridethrough.model.errors import RidethroughError
+from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.model.resources import list_machine_resources, tabulate_resources
 from ridethrough.placer.epochs.specification import Specification
 
@@ -23,7 +24,7 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
     live_incarnations = np.sort(epoch.incarnations[epoch.incarnations > 0])
     require(np.diff(live_incarnations).all(), "one incarnation holds two slots")
     require((epoch.incarnations[epoch.schedulable] > 0).all(), "a slot that is down is schedulable")
-    for slots in (epoch.operator_slots, epoch.standby_slots, epoch.learner_slots):
+    for slots in (epoch.operator_slots, epoch.secondary_slots, epoch.standby_slots, epoch.learner_slots):
         if slots is None:
             continue
         require(len(slots) == len(record.get_demands()), "the operator count differs from the pipelines'")
@@ -38,6 +39,15 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
                 cluster = clusters[index]
                 is_allowed = not allowed.isdisjoint((cluster.name, *cluster.domains))
                 require(is_allowed, f"an operator is not allowed on cluster {cluster.name}")
+
+    if (copy_slots := record.copy_slots) is not None:
+        is_copy = copy_slots != UNASSIGNED
+        require(specification.allows_standby_epoch[is_copy].all(), "a pipeline has a standby epoch against its setting")
+        require((epoch.operator_slots[is_copy] != UNASSIGNED).all(), "only the standby epoch runs an operator")
+        for operator in np.flatnonzero(is_copy & ~record.is_aggregate).tolist():
+            replica = epoch.find_replica(operator, copy_slots.item(operator))
+            is_standby = replica is not None and replica.role is OperatorRole.STANDBY and replica.is_warm
+            require(is_standby, "a copy in the standby epoch is not its operator's warm standby")
 
     for ownership in epoch.ownerships:
         name = ownership.pipeline
@@ -70,6 +80,7 @@ def verify_epoch(record: EpochRecord, specification: Specification) -> None:
     loads = record.compute_cluster_loads()
     if epoch.standby_slots is not None and epoch.warm_standbys is not None:
         is_warm = epoch.warm_standbys & ~record.is_aggregate & (epoch.standby_slots != UNASSIGNED)
+        is_warm &= epoch.standby_slots != epoch.get_operator_slots(True)  # `loads` has the copies
         np.add.at(loads, epoch.find_clusters(epoch.standby_slots[is_warm]), record.get_demands()[is_warm])
     rows = zip(clusters, loads.tolist(), epoch.capacities.tolist(), strict=True)
     for (cluster, load, capacity), live_count, size in zip(rows, live_counts, sizes, strict=True):

@@ -16,7 +16,8 @@ from ridethrough.placer.planning.history import finish_state
 def build_ownership_state(
     base: State, change: MembershipChange, updated: Mapping[str, Ownership], number: int, wall_time: float
 ) -> tuple[State, StoredHistoryEntry]:
-    """Return the verified successor of `base`, and its history entry."""
+    """Return the verified successor of `base`, and its history entry. A standby epoch takes `number`."""
+    number += base.epoch.secondary_slots is not None
     epoch = replace(
         base.epoch,
         number=number,

@@ -1,7 +1,9 @@
 """Assigns the primaries and the other replicas of the next epoch to workers. Runs outside the event loop."""
 
+import time
 from dataclasses import replace
 from functools import cached_property, partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,9 +21,10 @@ from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.measurements import SURGE_FACTOR, Measurements, inherit_demands
 from ridethrough.placer.planning.replicas import LEARNER, PRIMARY, STANDBY, read_replicas
 from ridethrough.placer.planning.requirements import find_required_operators
+from ridethrough.placer.planning.standby_epoch import StandbyEpochPlanner
 from ridethrough.placer.planning.standbys import StandbyPlanner, count_shared_risks, reserve_capacity
 from ridethrough.solver import planner
-from ridethrough.solver.objective import compute_expected_loss
+from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.packing.headroom import reserve_headroom
 from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
 from ridethrough.solver.problem import Problem
@@ -35,6 +38,12 @@ TARGET_TIME_FACTOR = 4  # on the time limit, if a pipeline has a `target_coverag
 SUFFICIENT_GAIN = 0.02  # a share of the expected loss; packing may cost a rebalance all of its gain beyond this
 MAX_STANDBYS_IN_REPAIR = 32  # loading and copying more would delay the replay, so an adjustment adds them
 WARM_STANDBY_PREFERENCE = 2.0  # a cold standby replaces a warm one only if it avoids this many times the loss
+
+
+class Allocation(NamedTuple):
+    slots: IntArray  # one row for each role
+    is_warm: BoolArray  # of each standby
+    secondary_slots: IntArray | None  # see `Epoch`
 
 
 class Allocator:
@@ -68,13 +77,25 @@ class Allocator:
         start_slots = self._slots
         if base is not None and change.failed:
             start_slots = self.translate_slots(base.select_repair_start(fleet.live_counts))
+        secondary_slots = self._slots
+        if previous is not None and previous.secondary_slots is not None:
+            secondary_slots = self.translate_slots(previous.secondary_slots)
+        self._ranks = compute_ranks(specification, self.graphs)
+        self.standby_epoch = pair = StandbyEpochPlanner(
+            self.problem, specification, fleet, self._ranks, np.stack([self._slots, secondary_slots])
+        )
+        start_slots = np.where(pair.is_paired, pair.start_slots[PRIMARY], start_slots)
         # An operator stays with its first replica that can still run. Any other worker would restart its state.
         holders = unassigned
         for slots in self.replicas.slots[::-1]:
             holders = np.where(self._find_runnable(slots), slots, holders)
         if self.problem.resources is not None and (change.failed or change.cause is CauseKind.ADJUSTMENT):
             holders = np.where(specification.is_aggregate, holders, self._find_fitting_holders())
-        self._is_pinned = (holders != UNASSIGNED) & (~specification.is_aggregate | (holders != self._slots))
+        is_running = pair.is_paired & self._find_runnable(start_slots) & (change.cause is not CauseKind.ADJUSTMENT)
+        holders = np.where(is_running & pair.is_swapped, start_slots, holders)
+        self._is_pinned = (holders != UNASSIGNED) & (
+            ~specification.is_aggregate | (holders != self._slots) | is_running
+        )
         self._was_shed = self.replicas.incarnations[PRIMARY] == 0
         self._is_pinned &= ~self._was_shed  # its standby sends the state to whichever worker restores it
         self._start_slots = np.where(self._is_pinned, holders, start_slots)
@@ -133,7 +154,7 @@ class Allocator:
         return self.adapt_slots(self.find_clusters(slots))
 
     def solve_slots(self) -> tuple[planner.Solution, IntArray]:
-        previous = self.find_clusters(self._slots)
+        previous = self.find_clusters(np.where(self.standby_epoch.is_paired, self._start_slots, self._slots))
         plan_placement = partial(
             planner.plan,
             capacities=self._capacities,
@@ -151,7 +172,7 @@ class Allocator:
             solution = plan_placement(self._configure_search(np.full_like(previous, UNASSIGNED)))
         slots = self.assign_slots(self._reserve_headroom(solution.clusters, previous))
         if solution.machines is not None and ((slots == UNASSIGNED) & (solution.machines != UNASSIGNED)).any():
-            slots = self._find_machine_slots(solution.machines)
+            slots = self._fleet.find_slots(solution.machines)
         return replace(solution, clusters=self.find_clusters(slots)), slots
 
     def rebalance_slots(
@@ -162,13 +183,12 @@ class Allocator:
             clusters = self.find_clusters(slots := self.repair_slots())
             restored = planner.Solution(clusters, compute_expected_loss(self.problem, clusters), None, 0.0)
             return None if np.array_equal(clusters, previous) else (restored, slots)
-        capacities = subtract_standbys(self.problem, previous, self._capacities, self._warm_standbys)
-        if (previous == UNASSIGNED).any() or (self.problem.compute_loads(previous) > capacities).any():
-            capacities = self._capacities
+        if (self.standby_epoch.is_paired & (previous != UNASSIGNED)).all():
+            return None
         solution = planner.rebalance(
             self._configure_search(self._fixed_clusters),
             previous,
-            capacities,
+            self._subtract_standbys(previous, self._warm_standbys),
             time_limit=self._compute_time_limit(),
             seed=seed,
             thread_count=self._settings.solver_thread_count,
@@ -182,20 +202,42 @@ class Allocator:
             return None
         return replace(solution, clusters=clusters), slots
 
+    def protect_slots(
+        self, slots: IntArray, seed: int, stop: NDArray[np.uint8]
+    ) -> tuple[planner.Solution, IntArray] | None:
+        """Plan the standby epoch together with the primaries `slots`. Return None if no better pair is found."""
+        is_eligible, pair, start_time = (
+            self._specification.allows_standby_epoch,
+            self.standby_epoch,
+            time.perf_counter(),
+        )
+        if not is_eligible.any():
+            return None
+        clusters = self.find_clusters(slots)
+        capacities = self._subtract_standbys(clusters, np.where(is_eligible, UNASSIGNED, self._warm_standbys))
+        time_limit = self._settings.solve_time_limit_s
+        if (found := pair.search_pair(slots, capacities, self._compute_move_weights(), time_limit, seed, stop)) is None:
+            return None
+        clusters, new_slots = found
+        if new_slots is None:
+            new_slots = self.assign_slots(clusters)
+        pair.request_standbys(new_slots, self.replicas.slots)
+        loss, seconds = compute_expected_loss(self.problem, clusters), time.perf_counter() - start_time
+        return planner.Solution(clusters, loss, None, seconds, copy_clusters=pair.copy_clusters), new_slots
+
     def assign_slots(self, clusters: IntArray) -> IntArray:
         """Give each operator a worker of its cluster. One that fits no machine there may get another, or none."""
         preferred, is_pinned = self._find_preferred_slots(clusters)
         if self.problem.resources is None:
-            ranks = compute_ranks(self._specification, self.graphs)
-            return self._fleet.assign_slots(clusters, self._specification.units, preferred, ranks, is_pinned)
-        packing = Packing(self.problem, self._capacities, clusters, self._find_slot_machines(preferred), is_pinned)
+            return self._fleet.assign_slots(clusters, self._specification.units, preferred, self._ranks, is_pinned)
+        packing = Packing(self.problem, self._capacities, clusters, self._fleet.find_machines(preferred), is_pinned)
         packing.insert_all(clusters != UNASSIGNED, EJECTION_WORK_LIMIT)
-        return self._find_machine_slots(packing.machines)
+        return self._fleet.find_slots(packing.machines)
 
     def assign_replicas(
         self, slots: IntArray, learners: IntArray | None = None, handover: Handover | None = None
-    ) -> tuple[IntArray, BoolArray]:
-        """Return the slots of each role, and the warm standbys.
+    ) -> Allocation:
+        """Allocate the standbys, the learners and the standby epoch's copies to what the primaries `slots` leave.
 
         A repair or a join moves no replica, and a repair adds standbys only if few are missing. An adjustment follows.
         """
@@ -208,6 +250,10 @@ class Allocator:
         units, is_urgent = self._specification.units, bool(change.failed)
         free_capacity = StandbyPlanner(self.problem, self._fleet, demands, slots, units, is_aggregate, is_urgent)
         standbys = preferred = self._select_kept_standbys(slots, keeps_replicas, excluded_slots=slots)
+        if (requested := self.standby_epoch.state_slots).max(initial=UNASSIGNED) != UNASSIGNED:
+            is_safe = self._count_shared_risks(slots, requested) <= self._count_shared_risks(slots, standbys)
+            is_requested = self._find_runnable(requested) & (requested != slots) & (is_safe | (standbys == UNASSIGNED))
+            standbys = np.where(is_requested, requested, standbys)
         if handover is not None:
             standbys = np.where(
                 self._find_runnable(handover.added_standby_slots), handover.added_standby_slots, standbys
@@ -232,18 +278,36 @@ class Allocator:
             priorities *= self._measurements.compute_start_seconds(self._specification)
             chosen = self._choose_standbys(free_capacity, slots, standbys, priorities)
             standbys = free_capacity.replace_standbys(standbys, chosen)
-        has_memory = free_capacity.warm_standbys(np.where(priorities > 0, standbys, UNASSIGNED), priorities)
-        is_warm = free_capacity.reserve_units(np.where(has_memory, standbys, UNASSIGNED), priorities)
+        # The standbys that a pipeline's standby epoch does not run get only the capacity that its copies leave.
+        pair, is_copied = self.standby_epoch, self.standby_epoch.find_state_copies(slots)
+        is_deferred = pair.find_planned() & ~is_copied & (True if handover is None else ~handover.is_promoted)
+        has_memory, is_warm = free_capacity.warm_standbys(standbys, priorities * ~is_deferred)
         if handover is not None:  # a standby whose cluster has room only after the change loads as the learner
             is_learner = handover.is_promoted & has_memory & ~is_warm
             learners, standbys = np.where(is_learner, standbys, learners), np.where(is_learner, UNASSIGNED, standbys)
         if change.cause is not CauseKind.FAILURE:  # the former holder of a shed state is running, and offers it
             standbys = free_capacity.add_state_holders(standbys, self.replicas.starts.max(axis=0) > 0)
-        if self._settings.standby_budget:
+        secondary_slots = None
+        if pair.find_planned().any():
+            state_slots = np.where(is_warm & is_copied, standbys, UNASSIGNED)
+            state_slots = free_capacity.reserve_slots(state_slots, demands.primary - demands.warm)
+            free = free_capacity.free_units, free_capacity.free_resources
+            slots, secondary_slots = pair.assign_copies(slots, state_slots, *free)
+            if (priorities * is_deferred).any():
+                free_capacity.subtract_copies(pair.find_aggregate_copies(slots, secondary_slots))
+                is_warm |= free_capacity.warm_standbys(standbys, priorities * is_deferred)[1]
+        if self._settings.standby_budget and secondary_slots is None:
             chosen = self._choose_aggregate_standbys(slots, free_capacity.free_units)
             budgeted = free_capacity.reserve_slots(chosen, demands.primary)
             standbys = np.where(is_aggregate, budgeted, standbys)
-        return np.array([slots, standbys, np.where(learners == standbys, UNASSIGNED, learners)]), is_warm
+        learners = np.where(learners == standbys, UNASSIGNED, learners)
+        return Allocation(np.array([slots, standbys, learners]), is_warm, secondary_slots)
+
+    def _subtract_standbys(self, clusters: IntArray, warm_standbys: IntArray) -> IntArray:
+        """Return the live capacities less `warm_standbys`, unless the primaries `clusters` need that capacity."""
+        capacities = subtract_standbys(self.problem, clusters, self._capacities, warm_standbys)
+        is_needed = (clusters == UNASSIGNED).any() or (self.problem.compute_loads(clusters) > capacities).any()
+        return self._capacities if is_needed else capacities
 
     def _follow_measurements(self) -> None:
         problem, capacities = self.problem, self.problem.machine_capacities
@@ -303,13 +367,14 @@ class Allocator:
     ) -> IntArray:
         """Add the missing standbys, and move those that a better worker can take.
 
-        A standby moves through the operator's learner. Where the primary needs that, only a standby that would fail
-        with it is replaced.
+        A standby moves through the operator's learner. Where the primary needs that, or the pipeline has a standby
+        epoch, only a standby that would fail with the primary is replaced.
         """
         needs_learner = (slots != self._slots) & (slots != self.replicas.slots[STANDBY]) & (slots != UNASSIGNED)
         is_movable = np.zeros(len(slots), np.bool_)
         if not (self._change.failed or self._change.joined):
-            is_movable = (~needs_learner | (self._count_shared_risks(slots, kept) > 0)) & ~self._was_shed
+            is_bound = needs_learner | self.standby_epoch.find_planned()
+            is_movable = (~is_bound | (self._count_shared_risks(slots, kept) > 0)) & ~self._was_shed
         return free_capacity.choose_standbys(kept, start_seconds, is_movable)
 
     def _count_shared_risks(self, slots: IntArray, other_slots: IntArray) -> IntArray:
@@ -362,34 +427,33 @@ class Allocator:
         """Return the slots of a repair of `start`. It moves a pinned operator only to avoid shedding."""
         preferred, is_pinned = self._find_preferred_slots(start)
         if self.problem.resources is not None:
-            machines = self._find_slot_machines(preferred)
-            return self._find_machine_slots(
-                repair_machines(self.problem, start, self._capacities, machines, is_pinned).machines
-            )
+            machines = self._fleet.find_machines(preferred)
+            repair_around = partial(repair_machines, self.problem, start, self._capacities, machines)
+            repairs = [repair_around(is_pinned).machines]
+            if (is_movable := self.standby_epoch.is_paired & self._specification.is_aggregate).any():
+                if (repairs[0] == UNASSIGNED).any():
+                    repairs.append(repair_around(is_pinned & ~is_movable).machines)
+                repairs.sort(key=lambda item: -round(compute_live_value(self.problem, item != UNASSIGNED), 12))
+            return self._fleet.find_slots(repairs[0])
         standbys = self._warm_standbys
         if not (self._change.failed or self._change.joined):  # a planned move may make the former primary the standby
             slots = np.where(is_pinned, preferred, translate_indices(start, self._fleet.slot_offsets[:-1]))
             kept = self.find_clusters(self._select_kept_standbys(slots, False, excluded_slots=slots))
             standbys = np.where((standbys != UNASSIGNED) & (slots != self._slots), kept, standbys)
+        pair = self.standby_epoch  # all copies upstream of an upper one depend on it
+        standbys = np.where(pair.is_paired, np.where(self.problem.is_leaf, UNASSIGNED, pair.copy_clusters), standbys)
         return self.assign_slots(repair_pinned(self.problem, start, self._capacities, is_pinned, standbys))
 
     def _find_preferred_slots(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
         """Return the slot that each operator should keep in its cluster, and whether a replica pins it there."""
         preferred, is_pinned = self._start_slots, np.zeros(len(clusters), np.bool_)
-        for slots in self.replicas.slots[::-1]:
+        for slots in (*self.replicas.slots[::-1], *self.standby_epoch.start_slots[::-1]):
             is_held = self._is_pinned & self._find_runnable(slots) & (self.find_clusters(slots) == clusters)
             preferred, is_pinned = np.where(is_held, slots, preferred), is_pinned | is_held
         return preferred, is_pinned
 
     def _find_runnable(self, slots: IntArray) -> BoolArray:
         return self._fleet.schedulable[slots] & self.problem.find_runnable(self.find_clusters(slots), self._capacities)
-
-    def _find_slot_machines(self, slots: IntArray) -> IntArray:
-        schedulable = self._fleet.schedulable
-        return translate_indices(slots, np.where(schedulable, schedulable.cumsum() - 1, UNASSIGNED))
-
-    def _find_machine_slots(self, machines: IntArray) -> IntArray:
-        return translate_indices(machines, self._fleet.schedulable.nonzero()[0])
 
     def _preserves_gain(self, previous: IntArray, solution: planner.Solution, packed: IntArray) -> bool:
         """Return whether `packed` keeps enough of the gain of `solution`, whose search did not know the machines."""
@@ -408,10 +472,12 @@ class Allocator:
     def _compute_time_limit(self) -> float:
         return self._settings.solve_time_limit_s * (TARGET_TIME_FACTOR if self.problem.target_coverages.any() else 1)
 
-    def _configure_search(self, pinned_clusters: IntArray) -> Problem:
+    def _compute_move_weights(self) -> FloatArray:
         weights = PROCESS_MOVE_WEIGHT + self._measurements.compute_start_seconds(self._specification)
-        weights[self._specification.is_aggregate] = 1.0
-        return self.problem.pin_operators(pinned_clusters).replace_move_weights(weights)
+        return np.where(self._specification.is_aggregate, 1.0, weights)
+
+    def _configure_search(self, pinned_clusters: IntArray) -> Problem:
+        return self.problem.pin_operators(pinned_clusters).replace_move_weights(self._compute_move_weights())
 
     @cached_property
     def _cold_operators(self) -> IntArray:
@@ -422,16 +488,17 @@ class Allocator:
 
     @cached_property
     def _fixed_clusters(self) -> IntArray:
-        """The clusters that the search must keep: those of `State.is_settled`, and those of the cold operators."""
+        """The clusters that the search must keep: of `State.is_settled`, of the cold operators, and of pairs."""
         is_running = self._is_same_kind & self._find_runnable(self._slots) & ~self._specification.is_aggregate
         running = np.where(is_running, self.find_clusters(self._slots), UNASSIGNED)
         is_settled = np.append(self._base.is_settled if self._base else False, False)[self._mapping]
         clusters = np.where(is_settled, running, UNASSIGNED)
         if len(cold := self._cold_operators):
             clusters = running.copy()  # the learner of any other move would take a warm standby's memory
-            machines = self._find_slot_machines(self._slots)
+            machines = self._fleet.find_machines(self._slots)
             clusters[cold] = place_cold_operators(self.problem, self._capacities, cold, running, machines)
-        return clusters
+        is_paired = self.standby_epoch.is_paired & self._find_runnable(self._start_slots)
+        return np.where(is_paired, self.find_clusters(self._start_slots), clusters)
 
     def _reserve_headroom(self, clusters: IntArray, previous: IntArray) -> IntArray:
         kept = np.where(self._fixed_clusters == UNASSIGNED, previous, self._fixed_clusters)

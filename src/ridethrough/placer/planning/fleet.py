@@ -86,7 +86,7 @@ class Fleet:
         np.maximum.at(largest, slots[is_kept], demands[is_kept])
         is_overloaded = np.append(loads - largest > shares, False)
         evictable = is_overloaded[slots].nonzero()[0]
-        limits = (self.capacities // np.maximum(self.live_counts, 1))[self.slot_clusters]
+        limits = self.compute_unit_shares()
         evictable = evictable[demands[evictable].argsort(kind="stable")]
         largest_operators = dict(zip(slots[evictable].tolist(), evictable.tolist(), strict=True))
         for operator in evictable[is_pinned[evictable].argsort(kind="stable")].tolist():
@@ -105,6 +105,18 @@ class Fleet:
         positions = free_offsets[self.slot_offsets[pending_clusters]] + demand_offsets
         slots[pending] = free_offsets.searchsorted(positions, side="right") - 1
         return slots
+
+    def compute_unit_shares(self) -> IntArray:
+        """Return each slot's even share of its cluster's live `units`."""
+        shares: IntArray = (self.capacities // np.maximum(self.live_counts, 1))[self.slot_clusters]
+        return shares
+
+    def find_machines(self, slots: IntArray) -> IntArray:
+        """Return the solver's machine index of each slot, or UNASSIGNED if it is not schedulable."""
+        return translate_indices(slots, np.where(self.schedulable, self.schedulable.cumsum() - 1, UNASSIGNED))
+
+    def find_slots(self, machines: IntArray) -> IntArray:
+        return translate_indices(machines, self.schedulable.nonzero()[0])
 
     def list_schedulable_slots(self, cluster: int) -> IntArray:
         start, stop = self.slot_offsets[cluster : cluster + 2].tolist()

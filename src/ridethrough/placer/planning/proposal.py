@@ -18,7 +18,7 @@ from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.ownership.transition import build_ownership_fields
-from ridethrough.placer.planning.allocation import Allocator
+from ridethrough.placer.planning.allocation import Allocation, Allocator
 from ridethrough.placer.planning.fleet import build_fleet, find_target_slots
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.history import describe_cause, finish_state
@@ -58,7 +58,7 @@ class Proposal:
         self.is_background = isinstance(change.cause, CauseKind)
         # By the bytes of a placement: the slots of its primaries, and the result of `Allocator.assign_replicas`.
         self._primary_slots: dict[bytes, IntArray] = {}
-        self._replica_slots: dict[bytes, tuple[IntArray, BoolArray]] = {}
+        self._replica_slots: dict[bytes, Allocation] = {}
         self.next_slots: IndexArray | None = None  # of a preparation; see `Epoch`
 
     def repair_placement(self) -> IntArray:
@@ -72,11 +72,14 @@ class Proposal:
         assert self._base is not None
         self._base.prepared_repairs[self._fleet.schedulable.tobytes()] = self._allocator.repair_slots()
 
-    def adapt_placement(self, clusters: IntArray) -> IntArray | None:
+    def adapt_placement(self, clusters: IntArray, copy_clusters: IntArray | None = None) -> IntArray | None:
         """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
         slots = self._allocator.adapt_slots(clusters)
         if slots is None:
             return None
+        if copy_clusters is not None:
+            self._allocator.standby_epoch.adopt_copies(copy_clusters)
+            self._allocator.standby_epoch.request_standbys(slots, self._allocator.replicas.slots)
         self._allocator.require_complete_placement(adapted := self._record_slots(slots))
         return adapted
 
@@ -87,9 +90,22 @@ class Proposal:
     def solve_placement(self) -> planner.Solution:
         solution, slots = self._allocator.solve_slots()
         self._allocator.require_complete_placement(self._record_slots(slots))
-        return solution
+        return self._protect_placement(solution, np.zeros(1, np.uint8)) or solution
 
     def rebalance_placement(self, stop: NDArray[np.uint8]) -> planner.Solution | None:
+        """Return a better placement or a better pair, or None if neither is worth its moves."""
+        solution = self._rebalance_primaries(stop)
+        return self._protect_placement(solution, stop) or solution
+
+    def _protect_placement(self, start: planner.Solution | None, stop: NDArray[np.uint8]) -> planner.Solution | None:
+        """Return a pair that improves on `start`, or else on the running placement, or None."""
+        slots = self._slots if start is None else self._primary_slots[start.clusters.tobytes()]
+        if (step := self._allocator.protect_slots(slots, self._base.epoch.number if self._base else 0, stop)) is None:
+            return None
+        self._record_slots(step[1])
+        return dataclasses.replace(step[0], solve_seconds=step[0].solve_seconds + (start.solve_seconds if start else 0))
+
+    def _rebalance_primaries(self, stop: NDArray[np.uint8]) -> planner.Solution | None:
         """Return the placement after two steps of the solver, or None if the first is not worth its moves."""
         assert self._base is not None
         number, allocator, settings = self._base.epoch.number, self._allocator, self._settings
@@ -123,8 +139,9 @@ class Proposal:
         """Return whether the epoch of `previous_clusters` has other replicas or staged pipelines than the base."""
         assert self._base is not None
         epoch, replicas = self._base.epoch, self._allocator.replicas
-        slots, is_warm = self._assign_replicas(self.previous_clusters)
+        slots, is_warm, secondary_slots = self._assign_replicas(self.previous_clusters)
         is_same = np.array_equal(slots, replicas.slots) and np.array_equal(is_warm, replicas.is_warm)
+        is_same &= secondary_slots is None or np.array_equal(secondary_slots, epoch.get_operator_slots(True))
         has_terms = epoch.terms is not None  # an epoch of the first release has none
         return not (is_same and has_terms and epoch.staged_deployments == self._specification.staged)
 
@@ -132,7 +149,7 @@ class Proposal:
         """Make `previous_clusters` a placement that only adds replicas. Return the learners that do not fit."""
         replicas = self._allocator.assign_replicas(self._slots, handover.learner_slots, handover)
         self._replica_slots[self.previous_clusters.tobytes()] = replicas
-        is_omitted: BoolArray = (replicas[0][LEARNER] != handover.learner_slots) & (
+        is_omitted: BoolArray = (replicas.slots[LEARNER] != handover.learner_slots) & (
             handover.learner_slots != UNASSIGNED
         )
         return is_omitted
@@ -156,7 +173,8 @@ class Proposal:
     ) -> tuple[State, StoredHistoryEntry]:
         """Return the verified epoch that runs `placement`, and its history entry, which lists `changes`.
 
-        `predecessor` is the epoch that it follows, if ownership epochs have followed the base.
+        A standby epoch takes `number`, and the primary the next one. `predecessor` is the epoch that they follow, if
+        ownership epochs have followed the base.
         """
         solution = placement if isinstance(placement, planner.Solution) else None
         clusters = placement.clusters if isinstance(placement, planner.Solution) else placement
@@ -164,7 +182,8 @@ class Proposal:
         planned = None
         if not self._settings.repair or (self._change.failed and not fleet.incarnations.any()):
             planned = self._allocator.planned if self._allocator.keeps_plan else clusters
-        slots, is_warm = self._assign_replicas(clusters)
+        slots, is_warm, secondary_slots = self._assign_replicas(clusters)
+        number += secondary_slots is not None
         complete = self._allocator.complete_clusters
         stores_complete = (clusters == UNASSIGNED).any() and (complete != UNASSIGNED).all()
         epoch = Epoch(
@@ -190,6 +209,7 @@ class Proposal:
             schedulable=fleet.schedulable,
             relay_slots=fleet.relay_slots.astype(np.int32),
             **self._allocator.replicas.build_epoch_fields(number, fleet, slots, is_warm, specification.is_aggregate),
+            secondary_slots=None if secondary_slots is None else secondary_slots.astype(np.int32),
             planned_clusters=None if planned is None else planned.astype(np.int32),
             complete_clusters=complete.astype(np.int32) if stores_complete else None,
             **self._build_resource_fields(),
@@ -210,13 +230,13 @@ class Proposal:
         settings = self._settings
         is_enabled = settings.fallback_links and settings.repair
         is_urgent = self._change.failed or (self._change.joined and len(self._slots) > MAX_OPERATORS_FOR_JOIN_FALLBACK)
-        if not is_enabled or is_urgent or not state.main_domain:
+        if not is_enabled or is_urgent or not state.main_domain or state.is_paired[state.specification.main_output]:
             return None
         failure = Proposal(
             state, state.specification, MembershipChange(state.list_members(state.main_domain)), settings
         )
         slots = failure._allocator.repair_slots()
-        return np.where(slots == state.epoch.operator_slots, UNASSIGNED, slots).astype(np.int32)
+        return np.where((slots == state.epoch.operator_slots) | state.is_paired, UNASSIGNED, slots).astype(np.int32)
 
     def _inherit_fallback(self, clusters: IntArray) -> IndexArray | None:
         """Return the usable part of the previous fallback after a membership change, unless the main output moves."""
@@ -234,7 +254,7 @@ class Proposal:
         self._replica_slots.pop(clusters.tobytes(), None)
         return clusters
 
-    def _assign_replicas(self, clusters: IntArray) -> tuple[IntArray, BoolArray]:
+    def _assign_replicas(self, clusters: IntArray) -> Allocation:
         key, allocator = clusters.tobytes(), self._allocator
         if key not in self._replica_slots:
             slots = self._primary_slots[key] if key in self._primary_slots else allocator.assign_slots(clusters)

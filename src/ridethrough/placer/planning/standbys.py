@@ -48,7 +48,7 @@ class StandbyPlanner:
         self._problem, self._fleet, self._demands = problem, fleet, demands
         self._slots, self._units, self._is_aggregate = slots, units, is_aggregate
         self._capacities = problem.machine_capacities[fleet.slot_clusters]
-        self._free = self._capacities - sum_by_index(slots, demands.primary, len(self._capacities))
+        self.free_resources = self._capacities - sum_by_index(slots, demands.primary, len(self._capacities))
         clusters = translate_indices(slots, fleet.slot_clusters)
         self.free_units = fleet.capacities - sum_by_index(clusters, units, len(fleet.capacities))  # by cluster
         # How much the objective would fall if each operator survived the failure of its cluster.
@@ -61,15 +61,15 @@ class StandbyPlanner:
         is_needed = (self._slots != UNASSIGNED) | ~self._is_aggregate  # a shed operator's standby keeps its state
         is_usable = self._fleet.schedulable[slots] & is_needed & (slots != self._slots)
         priorities = self._exposures if priorities is None else priorities
-        return reserve_capacity(np.where(is_usable, slots, UNASSIGNED), demands, self._free, priorities)
+        return reserve_capacity(np.where(is_usable, slots, UNASSIGNED), demands, self.free_resources, priorities)
 
     def choose_standbys(self, standby_slots: IntArray, start_seconds: FloatArray, is_movable: BoolArray) -> IntArray:
         """Return the reserved `standby_slots` after `choose_standby_machines`. Takes no capacity."""
-        fleet, demands, slots, slot_count = self._fleet, self._demands, self._slots, len(self._free)
+        fleet, demands, slots, slot_count = self._fleet, self._demands, self._slots, len(self.free_resources)
         units = self._units
         held_slots, standby_slots = standby_slots, np.where(slots == UNASSIGNED, UNASSIGNED, standby_slots)
         # For a promotion, `units` counts like a machine resource, because a worker checks its even share of them.
-        shares = (fleet.capacities // np.maximum(fleet.live_counts, 1))[fleet.slot_clusters]
+        shares = fleet.compute_unit_shares()
         promoted = _prepend_column(units, demands.primary)
         machines = StandbyMachines(
             clusters=fleet.slot_clusters,
@@ -78,7 +78,9 @@ class StandbyPlanner:
             pinned_loads=sum_by_index(np.where(self._is_aggregate, UNASSIGNED, slots), promoted, slot_count),
             loads=sum_by_index(slots, promoted, slot_count),
             process_counts=np.bincount(slots[~self._is_aggregate] + 1, minlength=slot_count + 1)[1:],
-            free=_prepend_column(0 * shares, self._free + sum_by_index(standby_slots, demands.cold, slot_count)),
+            free=_prepend_column(
+                0 * shares, self.free_resources + sum_by_index(standby_slots, demands.cold, slot_count)
+            ),
             free_units=self.free_units,
         )
         cold, warm = (_prepend_column(0 * units, table) for table in (demands.cold, demands.warm))
@@ -96,38 +98,40 @@ class StandbyPlanner:
         return np.where(slots == UNASSIGNED, held_slots, chosen)
 
     def replace_standbys(self, previous_slots: IntArray, standby_slots: IntArray) -> IntArray:
-        self._free += sum_by_index(previous_slots, self._demands.cold, len(self._free))
+        self.free_resources += sum_by_index(previous_slots, self._demands.cold, len(self.free_resources))
         return self.reserve_slots(standby_slots, self._demands.cold)
 
     def add_state_holders(self, standby_slots: IntArray, needs_holder: BoolArray) -> IntArray:
         """Return `standby_slots` with a cold standby for each shed operator of `needs_holder` that lacks one."""
         problem, fleet, standby_slots = self._problem, self._fleet, standby_slots.copy()
-        counts = np.bincount(standby_slots + 1, minlength=len(self._free) + 1)[1:]
+        counts = np.bincount(standby_slots + 1, minlength=len(self.free_resources) + 1)[1:]
         for operator in np.flatnonzero(needs_holder & (self._slots == UNASSIGNED) & (standby_slots == UNASSIGNED)):
             demands = self._demands.cold[operator]
             is_allowed = problem.allowed_masks[problem.allowed_classes[operator], fleet.slot_clusters]
-            candidates = np.flatnonzero(fleet.schedulable & is_allowed & (demands <= self._free).all(axis=1))
+            candidates = np.flatnonzero(fleet.schedulable & is_allowed & (demands <= self.free_resources).all(axis=1))
             if len(candidates):
                 slot = standby_slots[operator] = candidates[counts[candidates].argmin()]
                 counts[slot] += 1
-                self._free[slot] -= demands
+                self.free_resources[slot] -= demands
         return standby_slots
 
-    def warm_standbys(self, standby_slots: IntArray, start_seconds: FloatArray) -> BoolArray:
-        """Return which standbys are warm. `start_seconds` is the time that a cold one takes to produce a result."""
-        increments = self._demands.warm - self._demands.cold
-        slots = self.reserve_slots(standby_slots, increments, self._rank_warming(standby_slots, start_seconds))
-        is_warm: BoolArray = slots != UNASSIGNED
-        return is_warm
+    def warm_standbys(self, standby_slots: IntArray, start_seconds: FloatArray) -> tuple[BoolArray, BoolArray]:
+        """Return which standbys fit their machines when warm, and which of those also fit their cluster's `units`.
 
-    def reserve_units(self, standby_slots: IntArray, start_seconds: FloatArray) -> BoolArray:
-        """Return which of `standby_slots` fit their cluster's `units` with their whole demand."""
-        clusters = translate_indices(standby_slots, self._fleet.slot_clusters)
-        ranks = self._rank_warming(standby_slots, start_seconds)
-        fits: BoolArray = (
-            reserve_capacity(clusters, self._units[:, None], self.free_units[:, None], ranks) != UNASSIGNED
-        )
-        return fits
+        `start_seconds` is the time that a cold one takes to produce a result. With 0, it stays cold.
+        """
+        slots = np.where(start_seconds > 0, standby_slots, UNASSIGNED)
+        ranks = self._rank_warming(slots, start_seconds)
+        slots = self.reserve_slots(slots, self._demands.warm - self._demands.cold, ranks)
+        clusters = translate_indices(slots, self._fleet.slot_clusters)
+        clusters = reserve_capacity(clusters, self._units[:, None], self.free_units[:, None], ranks)
+        return slots != UNASSIGNED, clusters != UNASSIGNED
+
+    def subtract_copies(self, copy_slots: IntArray) -> None:
+        """Take the capacity of copies that are known to fit."""
+        clusters = translate_indices(copy_slots, self._fleet.slot_clusters)
+        self.free_units -= sum_by_index(clusters, self._units, len(self.free_units))
+        self.free_resources -= sum_by_index(copy_slots, self._demands.primary, len(self.free_resources))
 
     def _rank_warming(self, slots: IntArray, start_seconds: FloatArray) -> FloatArray:
         """Return the expected LCS that each warm standby avoids, per share of its worker in `slots`."""

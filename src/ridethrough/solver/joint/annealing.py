@@ -155,7 +155,7 @@ class PairAnnealer:
         for sweep in range(sweep_count):
             if budget.is_exhausted():
                 break
-            progress = max(sweep / sweep_count, (time.perf_counter() - start) / duration)
+            progress = max((sweep + 1) / sweep_count, (time.perf_counter() - start) / duration)
             self._set_penalties(progress)
             for rows, step in ((self._loads, _LOAD_STEP), (self._losses, _LOSS_STEP)):
                 slopes = rows.multipliers + rows.penalties * (rows.levels - rows.limits)

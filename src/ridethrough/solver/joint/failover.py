@@ -1,16 +1,38 @@
-"""The repair of a pair. It is deterministic, and it takes the standby's capacity before it sheds anything."""
+"""The repair of a pair. It is deterministic, and it takes the standby's capacity before it sheds anything.
+
+A *copy* is the standby's instance of an operator that is not shared. A placer runs the same steps on workers.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.model.arrays import BoolArray, IntArray, sum_by_index
 from ridethrough.solver.greedy import assign_in_order
-from ridethrough.solver.joint.instances import PRIMARY, STANDBY, EpochPair, Instances, number_machines
-from ridethrough.solver.joint.scoring import compute_scenario_losses
+from ridethrough.solver.joint.instances import (
+    PRIMARY,
+    STANDBY,
+    EpochPair,
+    create_packed_pair,
+    find_copied,
+    number_machines,
+)
+from ridethrough.solver.joint.scoring import compute_risk_losses, compute_scenario_losses
 from ridethrough.solver.objective import compute_live_value
-from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
+from ridethrough.solver.packing.machines import Packing
 from ridethrough.solver.packing.overloads import evict_overflow
 from ridethrough.solver.problem import SHED, Problem, compute_flows
 from ridethrough.solver.repair.failover import repair, repair_machines
+
+_MIN_SWAP_GAIN = 0.01  # of coverage. A swap promotes every state's standby, which one leaf's machine does not justify.
+
+
+class FreeCapacity(NamedTuple):
+    """What remains for the copies."""
+
+    units: IntArray  # by cluster
+    machines: IntArray  # [live machine, resource]; unused without machine resources
+    is_counted: BoolArray  # the operators whose copies are already subtracted; those stay where they are
 
 
 def repair_pair(problem: Problem, previous: EpochPair, capacities: IntArray) -> EpochPair:
@@ -26,9 +48,7 @@ def repair_pair(problem: Problem, previous: EpochPair, capacities: IntArray) -> 
     if problem.resources is not None:
         machines = number_machines(problem, previous, capacities)
         is_live &= machines != SHED
-    survivors = np.where(is_live, previous.clusters, SHED)
-    epochs = _choose_epochs(problem, survivors).repeat(np.diff(problem.operator_offsets))
-    is_swapped = np.where(epochs == PRIMARY, ~is_live[PRIMARY], is_live[STANDBY])
+    is_swapped, survivors = find_swapped(problem, is_live, is_live), np.where(is_live, previous.clusters, SHED)
     survivors, machines = (np.where(is_swapped, array[::-1], array) for array in (survivors, machines))
 
     def repair_primary(is_pinned: bool) -> tuple[IntArray, IntArray]:
@@ -43,47 +63,95 @@ def repair_pair(problem: Problem, previous: EpochPair, capacities: IntArray) -> 
     if (repairs[0][0] == SHED).any():
         repairs.append(repair_primary(False))
     primary, machines[PRIMARY] = max(repairs, key=lambda item: round(compute_live_value(problem, item[0] != SHED), 12))
-    return _retain_standby(problem, primary, survivors[STANDBY], machines, capacities)
+    standby = np.where(find_copied(problem, previous.clusters), survivors[STANDBY], primary)
+    clusters, machines = retain_copies(problem, np.stack([primary, standby]), machines, capacities)
+    if problem.resources is None:
+        return EpochPair(clusters)
+    return create_packed_pair(problem, clusters, machines, capacities)
 
 
-def _choose_epochs(problem: Problem, survivors: IntArray) -> IntArray:
-    """Return each pipeline's epoch with the better coverage: of the first output, or else of all outputs."""
+def find_swapped(problem: Problem, is_running: BoolArray, is_usable: BoolArray) -> BoolArray:
+    """Return the operators whose standby instance becomes the primary's.
+
+    Both arguments are `[epoch, operator]`: whether the instance runs, and whether its cluster can still hold it.
+    """
+    survivors = np.where(is_running, 0, SHED)
     losses = compute_scenario_losses(problem, survivors, np.zeros((problem.cluster_count, 1), bool))
     first_gains, gains = (
         array[PRIMARY, :, 0] - array[STANDBY, :, 0] for array in (losses.first_outputs, losses.epochs)
     )
-    return np.where(np.where(abs(first_gains) > 1e-9, first_gains, gains) > 1e-9, STANDBY, PRIMARY)
+    is_better = np.where(abs(first_gains) > _MIN_SWAP_GAIN, first_gains, gains) > _MIN_SWAP_GAIN
+    prefers_standby = is_better.repeat(np.diff(problem.operator_offsets))
+    is_swapped: BoolArray = np.where(prefers_standby, is_usable[STANDBY], is_running[STANDBY] & ~is_usable[PRIMARY])
+    return is_swapped
+
+
+def retain_copies(
+    problem: Problem, pair: IntArray, machines: IntArray, capacities: IntArray, free: FreeCapacity | None = None
+) -> tuple[IntArray, IntArray]:
+    """Return `pair` and its `machines`, in the numbering of `Packing`, with only the copies that fit.
+
+    `pair[PRIMARY]` must be valid, and is not changed. `pair[STANDBY]` is SHED for a copy that has lost its cluster.
+    """
+    primary, free = pair[PRIMARY], free or _compute_free_capacity(problem, pair[PRIMARY], machines[PRIMARY], capacities)
+    is_displaced = ~problem.find_runnable(pair[STANDBY], capacities)
+    standby = np.where(is_displaced | (primary == SHED), primary, pair[STANDBY])
+    is_copy = find_copied(problem, np.stack([primary, standby])) & ~free.is_counted
+    limits = free.units if problem.resources is None else capacities - problem.compute_loads(primary)
+    # A displaced copy may take the capacity of leaves' copies, because all copies upstream of it depend on it.
+    is_upper = is_copy & ~problem.is_leaf
+    copies = np.where(is_upper & ~is_displaced, standby, SHED)
+    evict_overflow(problem, copies, limits, is_upper)
+    if (is_pending := is_upper & (copies == SHED)).any():
+        placed = _place_upper_copies(problem, primary, np.where(is_pending, SHED, standby), copies, limits)
+        copies[is_pending] = placed[is_pending]
+    copies = np.where(is_copy & problem.is_leaf, standby, copies)
+    evict_overflow(problem, copies, limits, is_upper)
+    packed = machines[STANDBY]
+    if problem.resources is not None:
+        packing = Packing(problem, capacities, np.full_like(primary, SHED))
+        packing.limit_free_capacity(free.units, free.machines)
+        packing.add_operators(np.where(is_upper, copies, SHED), packed)
+        packing.insert_all(is_upper, 0)
+        packing.add_operators(np.where(is_upper, SHED, copies), packed)
+        copies, packed = packing.get_clusters(), np.where(free.is_counted, packed, packing.machines)
+    # An operator needs no copy only if all that feed it have none.
+    is_shared = _find_upstream(problem, is_copy & (copies == SHED))
+    pair = np.stack([primary, np.where(is_shared, primary, np.where(is_copy, copies, standby))])
+    return pair, np.stack([machines[PRIMARY], np.where(find_copied(problem, pair), packed, machines[PRIMARY])])
+
+
+def _compute_free_capacity(
+    problem: Problem, clusters: IntArray, machines: IntArray, capacities: IntArray
+) -> FreeCapacity:
+    is_counted = np.zeros(len(clusters), bool)
+    if (resources := problem.resources) is None:
+        return FreeCapacity(capacities - problem.compute_loads(clusters), np.zeros((0, 0), np.int64), is_counted)
+    units = resources.compute_live_units(capacities) - sum_by_index(clusters, resources.demands[:, 0], len(capacities))
+    shares = resources.shares.repeat(resources.count_live_machines(capacities), axis=0)
+    return FreeCapacity(units, shares - sum_by_index(machines, resources.demands[:, 1:], len(shares)), is_counted)
+
+
+def _place_upper_copies(
+    problem: Problem, primary: IntArray, standby: IntArray, copies: IntArray, limits: IntArray
+) -> IntArray:
+    """Return `standby` with its unplaced operators, preferably on the clusters whose failures cost `primary` least."""
+    is_pending = (standby == SHED) & (primary != SHED)
+    pipelines = np.logical_or.reduceat(is_pending, problem.operator_offsets[:-1])
+    losses = compute_risk_losses(problem, np.stack([primary, primary])).epochs[PRIMARY, pipelines].max(axis=0)
+    exposures, free = losses[problem.cluster_risks].max(axis=1), limits - problem.compute_loads(copies)
+    standby, order = standby.copy(), problem.topology.topological_order[::-1]
+    for limit in (np.median(exposures[free > 0]) if (free > 0).any() else 0.0, np.inf):
+        is_placed, usable = standby != SHED, np.where(exposures <= limit, free, 0)
+        loads = problem.compute_loads(standby)
+        assign_in_order(problem, standby, (usable + loads) * (usable > 0), order[(is_pending & ~is_placed)[order]])
+        added = np.where(is_placed, SHED, standby)
+        evict_overflow(problem, added, usable, is_placed)
+        standby, free = np.where(is_placed, standby, added), free - problem.compute_loads(added)
+    return standby
 
 
 def _find_upstream(problem: Problem, is_selected: BoolArray) -> BoolArray:
     """Return the selected operators and all that feed them."""
     topology = problem.topology._replace(is_output=is_selected)
     return compute_flows(topology, np.ones(problem.operator_count, bool)).is_connected
-
-
-def _retain_standby(
-    problem: Problem, primary: IntArray, standby: IntArray, machines: IntArray, capacities: IntArray
-) -> EpochPair:
-    """Return the pair of the valid placement `primary` and of the copies in the partial `standby` that fit."""
-    pair = np.stack([primary, np.where((standby == SHED) | (primary == SHED), primary, standby)])
-    instances = Instances(problem, pair)
-    expanded, clusters, is_primary = instances.problem, instances.clusters.copy(), instances.epochs == PRIMARY
-    is_displaced = ~is_primary & (standby == SHED)[instances.operators]
-    # A displaced instance may take the capacity of leaves' copies, because all copies upstream of it depend on it.
-    is_yielding = ~is_primary & ~is_displaced & expanded.is_leaf
-    clusters[is_displaced | is_yielding] = SHED
-    evict_overflow(expanded, clusters, capacities, is_primary)
-    is_displaced, order = ~is_primary & ~is_yielding & (clusters == SHED), expanded.density_order[::-1]
-    assign_in_order(expanded, clusters, capacities, order[is_displaced[order]])
-    clusters[is_yielding] = instances.clusters[is_yielding]
-    evict_overflow(expanded, clusters, capacities, is_primary)
-    packed = None
-    if problem.resources is not None:
-        packing = Packing(expanded, capacities, clusters, machines[instances.epochs, instances.operators], is_primary)
-        ranks = expanded.densities + 2 * is_primary  # a density is at most 1, so a copy ejects no primary instance
-        packing.insert_by_density(instances.clusters != SHED, expanded.flows.importances, ranks, EJECTION_WORK_LIMIT)
-        clusters, packed = packing.get_clusters(), packing.machines
-    # An operator needs no second instance only if all that feed it have none.
-    is_shared = _find_upstream(problem, (clusters[instances.indices[STANDBY]] == SHED) & (primary != SHED))
-    clusters[instances.indices[STANDBY, is_shared]] = primary[is_shared]
-    return instances.extract_pair(clusters, packed, capacities)

@@ -4,12 +4,15 @@ import time
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ridethrough.model.arrays import FloatArray, IntArray
 from ridethrough.solver import planner
+from ridethrough.solver.jit import create_random_state
+from ridethrough.solver.joint.annealing import PairAnnealer
 from ridethrough.solver.joint.bound import compute_coverage_bounds
 from ridethrough.solver.joint.deadlines import Deadlines
-from ridethrough.solver.joint.instances import PRIMARY, STANDBY, EpochPair, Instances, create_packed_pair
+from ridethrough.solver.joint.instances import PRIMARY, EpochPair, Instances, create_packed_pair
 from ridethrough.solver.joint.objective import PairObjective
 from ridethrough.solver.joint.scoring import (
     compute_pair_losses,
@@ -23,6 +26,7 @@ from ridethrough.solver.search.budget import Budget
 
 _START_SHARE = 0.05  # of the time limit, for the single placement
 _SEARCH_SHARE = 0.92  # the rest is for scoring
+_MIN_GAIN = 0.002  # of the objective, times the least pipeline weight; runs of the search differ by about half of it
 
 
 @dataclass(frozen=True, eq=False)
@@ -73,6 +77,52 @@ def restore_protection(
     return _search_pair(objective, previous, start, time_limit, seed)
 
 
+def improve_pair(
+    problem: Problem,
+    start: EpochPair,
+    capacities: IntArray,
+    is_running: bool,
+    *,
+    time_limit: float,
+    seed: int = 0,
+    stop: NDArray[np.uint8] | None = None,
+) -> EpochPair | None:
+    """Return a pair with copies that is clearly better than the valid `start`, or None. It computes no bound.
+
+    With `is_running`, moves have a price. Another thread preempts the search by setting `stop[0]`.
+    """
+    budget = Budget(time.perf_counter() + time_limit, np.zeros(1, np.uint8) if stop is None else stop)
+    if not (is_placed := start.clusters[PRIMARY] != SHED).any():
+        return None
+    objective = PairObjective(problem, capacities, is_placed, None, start.clusters if is_running else None)
+    search = PairSearch(objective, start, seed)
+    initial_loss = search.best.cost.loss
+    search.run(budget)
+    pair, gain = search.best.pair, initial_loss - search.best.cost.loss
+    if gain < _MIN_GAIN * problem.pipeline_weights.min() or np.array_equal(*pair.clusters) or budget.stop[0]:
+        return None
+    return pair if is_running else _orient_pair(problem, pair)
+
+
+def warm_up_pairs() -> None:
+    """Compile, or load from Numba's cache, the kernels that `planner.warm_up` does not."""
+    problem = planner.create_warm_up_problem()
+    pair = np.array([[0, 1], [0, 1]])
+    objective = PairObjective(problem, problem.capacities, np.ones(2, bool), None, None)
+    annealer = PairAnnealer(objective, create_random_state(0))
+    annealer.reset(pair, np.zeros(problem.padding_risk + 1, np.int64))
+    annealer.anneal(1, Budget(np.inf))
+    compute_risk_losses(problem, pair)
+
+
+def _orient_pair(problem: Problem, pair: EpochPair) -> EpochPair:
+    """The epochs are interchangeable in each pipeline, and the more reliable one becomes the primary."""
+    primary_losses, standby_losses = (np.array(compute_pipeline_losses(problem, row)) for row in pair.clusters)
+    swaps = (standby_losses < primary_losses).repeat(np.diff(problem.operator_offsets))
+    machines = None if pair.machines is None else np.where(swaps, pair.machines[::-1], pair.machines)
+    return EpochPair(np.ascontiguousarray(np.where(swaps, pair.clusters[::-1], pair.clusters)), machines)
+
+
 def _check_pair(problem: Problem, pair: EpochPair, capacities: IntArray) -> None:
     is_placed, instances = pair.clusters[PRIMARY] != SHED, Instances(problem, pair.clusters)
     is_valid = all(np.array_equal(problem.find_runnable(row, capacities), is_placed) for row in pair.clusters)
@@ -86,24 +136,18 @@ def _search_pair(
 ) -> PairSolution:
     problem, capacities, deadlines = objective.problem, objective.capacities, objective.deadlines
     bounds = compute_coverage_bounds(problem, capacities, objective.is_placed)
-    clusters, machines = initial.clusters, initial.machines
+    pair = initial
     if objective.is_placed.any():
         search = PairSearch(objective, initial, seed)
         search.run(Budget(start + _SEARCH_SHARE * time_limit))
-        clusters, machines = search.best.pair.clusters, search.best.pair.machines
-    own_losses = np.array([compute_pipeline_losses(problem, row) for row in clusters])
-    # The epochs are interchangeable in each pipeline, and the more reliable one becomes the primary.
-    is_swapped = (own_losses[STANDBY] < own_losses[PRIMARY]) & (not objective.has_previous)
-    swaps = is_swapped.repeat(np.diff(problem.operator_offsets))
-    if machines is not None:
-        machines = np.where(swaps, machines[::-1], machines)
-    clusters = np.ascontiguousarray(np.where(swaps, clusters[::-1], clusters))
+        pair = search.best.pair if objective.has_previous else _orient_pair(problem, search.best.pair)
+    clusters = pair.clusters
     return PairSolution(
-        pair=EpochPair(clusters, machines),
+        pair=pair,
         worst_case_coverages=compute_worst_coverages(compute_risk_losses(problem, clusters)),
         coverage_bounds=bounds,
         expected_losses=compute_pair_losses(problem, clusters),
-        primary_losses=np.where(is_swapped, own_losses[STANDBY], own_losses[PRIMARY]),
+        primary_losses=np.array(compute_pipeline_losses(problem, clusters[PRIMARY])),
         missed_deadlines=[] if deadlines is None else deadlines.describe_misses(clusters, capacities),
         solve_seconds=time.perf_counter() - start,
     )

@@ -232,9 +232,16 @@ class Packing:
         self._value_order = order = order_operators(problem, np.arange(problem.operator_count), is_backbone)
         keys = (-(sizes * (sizes > LARGE_SHARE))[order], ~is_backbone[order], ~self.is_pinned[order])
         self._fit_order = order[np.lexsort(keys)]
-        machines = self.machines if machines is None else machines
-        machines = np.where(np.append(machine_clusters, SHED)[machines] == clusters, machines, SHED)
+        self.add_operators(clusters, self.machines if machines is None else machines)
+
+    def add_operators(self, clusters: IntArray, machines: IntArray) -> None:
+        """Assign each operator of `clusters`, which must have no machine yet, as the constructor does."""
+        machines = np.where(np.append(self._state.clusters, SHED)[machines] == clusters, machines, SHED)
         _assign_targets(self._state, self._fit_order, machines, clusters)
+
+    def limit_free_capacity(self, cluster_units: IntArray, machine_resources: IntArray) -> None:
+        """Leave only these amounts free, because the rest is used by something that this packing does not contain."""
+        self._state.free_units[:], self._state.free[:, 1:] = cluster_units, machine_resources
 
     def get_clusters(self) -> IntArray:
         clusters: IntArray = np.append(self._state.clusters, SHED)[self.machines]

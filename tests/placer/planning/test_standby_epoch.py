@@ -1,0 +1,181 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.placement.workloads import add_machine_resources
+from ridethrough.model.epoch import CauseKind
+from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.epochs.specification import Specification, compile_pipeline
+from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
+from ridethrough.placer.ownership.epoch import build_ownership_state
+from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.testbed.workload import make_grid_workload
+from ridethrough.worker.dataflow.assignment import check_capacity
+from tests.epochs import apply_change, list_identities, make_empty_state, prepare_repairs, replace_epoch_fields
+from tests.solver.joint import pairs
+
+# The pair search of a small problem ends after a fixed number of sweeps.
+SETTINGS = PlacerSettings(solver="greedy", solve_time_limit_s=3600.0)
+
+
+def make_workload(seed, utilization=0.6, has_resources=False, standby_epoch="always"):
+    sizes = {"source_count": 500, "readings_per_second": 50_000, "operator_count": 100, "cluster_count": 10}
+    pipeline, inventory = make_grid_workload(seed, **sizes, machines=3, utilization=utilization)
+    if has_resources:
+        pipeline, inventory = add_machine_resources(pipeline, inventory, seed, machine_count=3)
+        capacities = [{**item.capacity, "cpu": round(1.4 * item.capacity["cpu"], 2)} for item in inventory.clusters]
+        capacities = [{**capacity, "memory_mib": int(1.3 * capacity["memory_mib"])} for capacity in capacities]
+        clusters = (replace(item, capacity=value) for item, value in zip(inventory.clusters, capacities, strict=True))
+        inventory = replace(inventory, clusters=tuple(clusters))
+    return replace(pipeline, standby_epoch=standby_epoch), inventory
+
+
+def deploy_pipeline(base, pipeline):
+    pipelines = base.specification.pipelines | {pipeline.name: compile_pipeline(pipeline)}
+    specification = Specification(base.specification.inventory_blob, pipelines, ())
+    proposal = Proposal(base, specification, MembershipChange(cause="deploy"), SETTINGS)
+    return proposal.build_state(proposal.solve_placement(), base.epoch.number + 1, 0)[0]
+
+
+def make_paired_state(*arguments, **options):
+    pipeline, inventory = make_workload(*arguments, **options)
+    return deploy_pipeline(make_empty_state(inventory), pipeline)
+
+
+def rebalance_state(state):
+    proposal = Proposal(state, state.specification, MembershipChange(cause=CauseKind.REBALANCE), SETTINGS)
+    solution = proposal.rebalance_placement(np.zeros(1, np.uint8))
+    return state if solution is None else proposal.build_state(solution, state.epoch.number + 1, 0)[0]
+
+
+def fail_clusters(state, clusters):
+    return apply_change(state, MembershipChange(state.list_members(clusters)))
+
+
+def get_slots(state):
+    return np.array([state.epoch.get_operator_slots(is_secondary) for is_secondary in (False, True)])
+
+
+def enumerate_worst_case(state):
+    problem, pair = state.specification.problem, state.epoch.find_clusters(get_slots(state))
+    return pairs.enumerate_worst_cases(problem, pair)[0]
+
+
+def assert_accepted(state):
+    """The commit check has passed already. Every worker must accept the epoch too."""
+    slots = np.flatnonzero(state.epoch.schedulable).tolist()
+    assert {check_capacity(state.record, slot) for slot in slots} <= {None}
+
+
+@pytest.fixture(scope="module", params=[False, True], ids=["units", "machine-resources"])
+def paired_state(request):
+    return make_paired_state(1, has_resources=request.param)
+
+
+def test_a_deployment_commits_two_epochs_that_survive_any_single_failure(paired_state):
+    assert (paired_state.epoch.first_number, paired_state.epoch.number) == (2, 3)
+    assert enumerate_worst_case(paired_state) > 0.85
+    assert_accepted(paired_state)
+
+
+def test_an_ownership_commit_has_two_numbers_too(paired_state):
+    change = MembershipChange(cause=CauseKind.OWNERSHIP)
+    epoch = build_ownership_state(paired_state, change, {}, 4, 0.0)[0].epoch
+    assert (epoch.first_number, epoch.number) == (4, 5)
+
+
+def test_the_copy_of_a_classifier_is_its_warm_standby(paired_state):
+    epoch, is_hosted = paired_state.epoch, ~paired_state.specification.is_aggregate
+    assert paired_state.record.is_copied[is_hosted].all() and epoch.warm_standbys[is_hosted].all()
+    assert np.array_equal(epoch.secondary_slots[is_hosted], epoch.standby_slots[is_hosted])
+
+
+def test_a_change_that_displaces_nothing_keeps_both_epochs(paired_state):
+    successor = apply_change(paired_state, MembershipChange(cause="conflict"))
+    assert np.array_equal(get_slots(successor), get_slots(paired_state))
+    proposal = Proposal(successor, successor.specification, MembershipChange(cause=CauseKind.ADJUSTMENT), SETTINGS)
+    assert proposal.adjust_placement(checks_standbys=True) is None
+
+
+@pytest.mark.parametrize("fails_machine", [False, True])
+@pytest.mark.parametrize("failed_epoch", [0, 1])
+def test_the_epoch_whose_root_survives_becomes_the_primary_and_keeps_its_workers(
+    paired_state, failed_epoch, fails_machine
+):
+    slots, epoch = get_slots(paired_state), paired_state.epoch
+    root_slot = slots[failed_epoch, paired_state.specification.main_output]
+    failed = {epoch.incarnations.item(root_slot)}
+    if not fails_machine:
+        failed = paired_state.list_members([epoch.find_cluster(root_slot)])
+    repaired = apply_change(paired_state, MembershipChange(failed))
+    is_live = repaired.epoch.schedulable[slots[1 - failed_epoch]]
+    assert np.array_equal(repaired.epoch.operator_slots[is_live], slots[1 - failed_epoch, is_live])
+    assert repaired.shed_count == 0 and enumerate_worst_case(repaired) > 0.5
+    assert_accepted(repaired)
+
+
+def test_a_prepared_repair_of_a_pair_equals_the_one_computed_at_the_failure():
+    state = make_paired_state(2)
+    expected = fail_clusters(state, state.domains[0])
+    prepare_repairs(state)
+    assert state.list_members(state.domains[0]) in state.prepared_failures
+    assert fail_clusters(state, state.domains[0]).record.data == expected.record.data
+
+
+def test_a_rebalance_restores_the_protection_after_a_return(paired_state):
+    repaired = fail_clusters(paired_state, paired_state.main_domain)
+    identities = list_identities(paired_state.specification.inventory)
+    joined = [item for item in identities if item.incarnation not in repaired.epoch.incarnations]
+    returned = apply_change(repaired, MembershipChange(joined=joined))
+    restored = rebalance_state(returned)
+    assert enumerate_worst_case(returned) < enumerate_worst_case(paired_state) - 0.05 < enumerate_worst_case(restored)
+    assert_accepted(restored)
+
+
+def test_a_later_pipeline_takes_the_capacity_of_the_copies():
+    state, (pipeline, _) = make_paired_state(3, 0.48), make_workload(3, standby_epoch="never")
+    assert state.cluster_loads.sum() > 0.8 * state.epoch.capacities.sum()
+    both = deploy_pipeline(state, replace(pipeline, name="later"))
+    assert both.shed_count == 0 and not both.is_paired[both.epoch.find_deployment("later").operators].any()
+    assert_accepted(both)
+
+
+def test_an_update_adds_and_removes_the_standby_epoch():
+    pipeline, inventory = make_workload(4, standby_epoch="never")
+    state = deploy_pipeline(make_empty_state(inventory), pipeline)
+    assert state.epoch.secondary_slots is None and state.epoch.number == 2
+    state = deploy_pipeline(state, replace(pipeline, standby_epoch="always"))
+    assert enumerate_worst_case(state) > 0.85
+    assert deploy_pipeline(state, pipeline).epoch.secondary_slots is None
+
+
+@pytest.mark.parametrize("has_resources", [False, True])
+@pytest.mark.parametrize("seed", range(2))
+def test_copies_cause_no_shedding_in_a_random_membership_history(seed, has_resources):
+    rng, state = np.random.default_rng(seed), make_paired_state(seed, has_resources=has_resources)
+    identities, paired_count = list_identities(state.specification.inventory), 0
+    for step in range(20):
+        failed = [item.incarnation for item in identities if rng.random() < 0.15]
+        joined = [item for item in identities if rng.random() < 0.5 and item.incarnation not in failed]
+        single = state.replace_record(replace_epoch_fields(state.record, secondary_slots=None))
+        state, single = (apply_change(item, MembershipChange(failed, joined)) for item in (state, single))
+        assert state.shed_count == 0 or single.shed_count > 0
+        state = rebalance_state(state) if step % 7 == 6 else state
+        paired_count += state.epoch.secondary_slots is not None
+        assert_accepted(state)
+    assert paired_count >= 10
+
+
+def test_the_commit_check_counts_both_epochs():
+    state = make_paired_state(1)
+    slots, is_aggregate = get_slots(state), state.specification.is_aggregate
+    cluster_slots = state.epoch.get_cluster_slots(state.cluster_loads.argmin())
+    overloaded = np.where(is_aggregate, cluster_slots.start, slots[1]).astype(np.int32)
+    with pytest.raises(InvalidEpochError, match="has load"):
+        verify_epoch(replace_epoch_fields(state.record, secondary_slots=overloaded), state.specification)
+    with pytest.raises(InvalidEpochError, match="warm standby"):
+        verify_epoch(replace_epoch_fields(state.record, warm_standbys=None), state.specification)
+    is_schedulable = np.arange(30) != np.setdiff1d(slots[1], slots[0])[0]
+    with pytest.raises(InvalidEpochError, match="down or drained"):
+        verify_epoch(replace_epoch_fields(state.record, schedulable=is_schedulable), state.specification)
