@@ -362,10 +362,11 @@ async def test_members_cover_no_window_that_lacks_an_early_reading_from_before_a
             return (await gateway.send_request("POST", path))[0] == 404
 
         await wait_until(is_undeployed)
-        last_ns = get_next_window_ns() + (LEASE_MS + 5000) * 10**6  # 5000 is max_lead_ms
         await deploy_pipeline(cluster, pipeline, gateway)
         async with gateway.open_stream("redeployed") as events:
             assert (await post_window(gateway, "redeployed", early_ns, dict.fromkeys("bcd", 1)))["late"] == 3
+            # A primary adds the delay with which it received the deployment, which has ended by this answer.
+            last_ns = get_next_window_ns() + (LEASE_MS + 5000) * 10**6  # 5000 is max_lead_ms
             await asyncio.sleep(last_ns / 1e9 - time.time() - 2)
             assert (await post_window(gateway, "redeployed", last_ns, dict.fromkeys("bcd", 1)))["accepted"] == 3
             result = await anext(data async for kind, _, data in events if kind == "result")
