@@ -75,6 +75,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} operators of {{ $labels.pipeline }} are shed"
+      - alert: RidethroughUnprotected
+        expr: >-
+          max by (job, pipeline) (
+            ridethrough_worst_case_coverage_ratio and on (job, instance) topk by (job) (1, ridethrough_epoch)
+          ) < 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "One failure can leave {{ $labels.pipeline }} {{ $value | humanizePercentage }} coverage until its repair"
       - alert: RidethroughClusterDown
         expr: >-
           max by (job, cluster) (ridethrough_cluster_workers_up and on (job, instance) topk by (job) (1, ridethrough_epoch))

@@ -90,6 +90,8 @@ tests:
       - {series: 'ridethrough_epoch{instance="b"}', values: 4x25}
       - {series: 'ridethrough_shed_operators{instance="a", pipeline="grid"}', values: 0x4 7x20}
       - {series: 'ridethrough_shed_operators{instance="b", pipeline="grid"}', values: 99x25}
+      - {series: 'ridethrough_worst_case_coverage_ratio{instance="a", pipeline="grid"}', values: 0.92x4 0.25x20}
+      - {series: 'ridethrough_worst_case_coverage_ratio{instance="b", pipeline="grid"}', values: 0x25}
       - {series: 'ridethrough_cluster_workers_up{instance="a", cluster="c0"}', values: 4x4 0x20}
       - {series: 'ridethrough_cluster_workers_up{instance="b", cluster="c0"}', values: 0x25}
       - {series: 'ridethrough_cluster_workers_up{instance="a", cluster="c1"}', values: 4x4 2x20}
@@ -97,6 +99,12 @@ tests:
       - {series: 'ridethrough_cluster_workers{instance="a", cluster="c1"}', values: 4x25}
     alert_rule_test:
       - {eval_time: 4m, alertname: RidethroughOperatorsShed, exp_alerts: []}
+      - {eval_time: 4m, alertname: RidethroughUnprotected, exp_alerts: []}
+      - eval_time: 7m
+        alertname: RidethroughUnprotected
+        exp_alerts:
+          - exp_labels: {severity: warning, pipeline: grid}
+            exp_annotations: {summary: "One failure can leave grid 25% coverage until its repair"}
       - {eval_time: 4m, alertname: RidethroughClusterDown, exp_alerts: []}
       - {eval_time: 7m, alertname: RidethroughWorkersDown, exp_alerts: []}
       - eval_time: 7m

@@ -14,8 +14,10 @@ from ridethrough.model.documents.messages import prefix_errors, quote_value
 from ridethrough.model.documents.placement import (
     Placement,
     RepairState,
+    StandbyEpoch,
     find_violations,
     index_placement,
+    index_standby_epoch,
     list_operator_names,
 )
 from ridethrough.model.documents.validation import validate_deployment
@@ -28,12 +30,16 @@ from ridethrough.solver.analysis.capacity import CapacityPlan, compute_capacity_
 from ridethrough.solver.analysis.gateways import create_equal_shards
 from ridethrough.solver.analysis.marginal import MachineGain, estimate_machine_gains
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
+from ridethrough.solver.joint.instances import PRIMARY, STANDBY, create_shared_pair, find_copied
+from ridethrough.solver.joint.planner import improve_pair, warm_up_pairs
+from ridethrough.solver.joint.scoring import compute_pair_losses, compute_risk_losses, compute_worst_coverages
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value, compute_pipeline_losses
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.repair.context import FailureRepair, RepairContext
 from ridethrough.solver.what_if import StartupTimes, WhatIfRow, compute_what_if, count_placer_hosts
 
 Pipelines = Pipeline | Sequence[Pipeline]  # several share the inventory, as on a placer
+_PAIR_TIME_SHARE = 0.6  # of the time limit, if a pipeline allows a standby epoch
 
 
 class PipelineEvaluation(msgspec.Struct, frozen=True):
@@ -52,6 +58,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     machine_gains: list[MachineGain]
     repaired_operator_count: int = 0  # on the clusters of `failed`; the other fields describe the repaired placement
     pipelines: dict[str, PipelineEvaluation] = {}
+    standby_epoch: StandbyEpoch | msgspec.UnsetType = msgspec.UNSET  # without its assignments
 
 
 def _list_pipelines(pipeline: Pipelines) -> list[Pipeline]:
@@ -103,6 +110,7 @@ def _read_repair_context(problem: Problem, placement: Placement, clusters: IntAr
         fallback=index_clusters(state.fallback),
         planned=index_clusters(state.planned),
         complete=index_clusters(state.complete, clusters),
+        standby_epoch=np.array(index_standby_epoch(placement, pipelines, problem.inventory)),
     )
 
 
@@ -118,20 +126,40 @@ def _compute_losses(problem: Problem, clusters: IntArray) -> dict[str, float]:
     return dict(zip(names, compute_pipeline_losses(problem, clusters), strict=True))
 
 
-def _describe_placement(problem: Problem, solution: planner.Solution, start_time: float) -> Placement:
-    solve_seconds, clusters = time.perf_counter() - start_time, problem.inventory.clusters
-    pipelines = [graph.pipeline for graph in problem.graphs]
-    pairs = list(zip(list_operator_names(pipelines), solution.clusters.tolist(), strict=True))
-    shed = tuple(name for name, cluster in pairs if cluster == SHED)
+def _name_clusters(problem: Problem, clusters: IntArray) -> dict[str, str]:
+    pairs = zip(list_operator_names([graph.pipeline for graph in problem.graphs]), clusters.tolist(), strict=True)
+    return {name: problem.inventory.clusters[cluster].name for name, cluster in pairs if cluster != SHED}
+
+
+def _describe_standby_epoch(
+    problem: Problem, pair: IntArray, assignments: dict[str, str]
+) -> StandbyEpoch | msgspec.UnsetType:
+    """With several pipelines, the worst case is the least of those that have a standby epoch."""
+    if not (is_paired := problem.spread_over_pipelines(pair[PRIMARY] != pair[STANDBY])).any():
+        return msgspec.UNSET
+    coverages = compute_worst_coverages(compute_risk_losses(problem, pair))[is_paired[problem.first_outputs]]
+    expected_loss = problem.pipeline_weights @ compute_pair_losses(problem, pair)
+    return StandbyEpoch(assignments, float(coverages.min()), float(expected_loss))
+
+
+def _describe_placement(
+    problem: Problem, pair: IntArray, start_time: float, solution: planner.Solution | None = None
+) -> Placement:
+    """`solution` is the single placement from which `pair` was derived."""
+    solve_seconds, clusters = time.perf_counter() - start_time, pair[PRIMARY]
+    assignments, pipelines = _name_clusters(problem, clusters), [graph.pipeline for graph in problem.graphs]
+    shed = tuple(name for name in list_operator_names(pipelines) if name not in assignments)
+    is_scored = solution is not None and np.array_equal(solution.clusters, clusters)
     return Placement(
-        assignments={name: clusters[cluster].name for name, cluster in pairs if cluster != SHED},
+        assignments=assignments,
         shed=shed,
-        shed_share=max(0.0, 1 - compute_live_value(problem, solution.clusters != SHED)) if shed else 0.0,
-        expected_loss=solution.expected_loss,
-        expected_losses=_compute_losses(problem, solution.clusters) if len(pipelines) > 1 else msgspec.UNSET,
-        lower_bound=solution.lower_bound,
+        shed_share=max(0.0, 1 - compute_live_value(problem, clusters != SHED)) if shed else 0.0,
+        expected_loss=solution.expected_loss if solution and is_scored else compute_expected_loss(problem, clusters),
+        expected_losses=_compute_losses(problem, clusters) if len(pipelines) > 1 else msgspec.UNSET,
+        lower_bound=solution.lower_bound if solution else None,
         solve_seconds=solve_seconds,
         expected_loss_is_estimate=not problem.is_loss_exact,
+        standby_epoch=_describe_standby_epoch(problem, pair, _name_clusters(problem, pair[STANDBY])),
     )
 
 
@@ -148,15 +176,22 @@ def plan_placement(
     """Place every operator, or raise `PlacementRefusedError`. `failed` names clusters and domains that are down."""
     if not (math.isfinite(time_limit) and time_limit >= 0):
         raise InvalidInputError(f"time_limit is {time_limit}; expected a finite number of seconds that is at least 0")
+    pipelines = _list_pipelines(pipeline)
     planner.warm_up((solver,))
+    if seeks_pair := any(item.allows_standby_epoch for item in pipelines):
+        warm_up_pairs()
     start_time = time.perf_counter()
-    problem = _build_problem(_list_pipelines(pipeline), inventory)
+    problem = _build_problem(pipelines, inventory)
     remaining = max(0.0, time_limit - (time.perf_counter() - start_time))
     capacities = compute_live_capacities(problem, failed)
+    pair_seconds = remaining * _PAIR_TIME_SHARE * seeks_pair
     solution = planner.plan(
-        problem, capacities, solver=solver, time_limit=remaining, seed=seed, thread_count=thread_count
+        problem, capacities, solver=solver, time_limit=remaining - pair_seconds, seed=seed, thread_count=thread_count
     )
-    return _describe_placement(problem, solution, start_time)
+    pair = create_shared_pair(problem, solution.clusters, solution.machines, capacities)
+    if seeks_pair:
+        pair = improve_pair(problem, pair, capacities, False, time_limit=pair_seconds, seed=seed) or pair
+    return _describe_placement(problem, pair.clusters, start_time, solution)
 
 
 def repair_placement(
@@ -166,13 +201,14 @@ def repair_placement(
     pipelines = _list_pipelines(pipeline)
     previous_clusters = np.array(index_placement(previous, pipelines, inventory))
     planner.warm_up(())
+    if previous.standby_epoch:
+        warm_up_pairs()
     start_time = time.perf_counter()
     problem = _build_problem(pipelines, inventory)
     capacities = np.minimum(compute_live_capacities(problem, failed), _compute_degraded_capacities(problem, previous))
     context = _read_repair_context(problem, previous, previous_clusters)
-    clusters = FailureRepair(problem, previous_clusters, capacities, context).compute_clusters()
-    solution = planner.Solution(clusters, compute_expected_loss(problem, clusters), None, 0.0)
-    return _describe_placement(problem, solution, start_time)
+    pair = FailureRepair(problem, previous_clusters, capacities, context).compute_pair()
+    return _describe_placement(problem, pair, start_time)
 
 
 def evaluate_placement(
@@ -211,8 +247,13 @@ def evaluate_placement(
     capacities = np.minimum(live_capacities, _compute_degraded_capacities(problem, placement))
     context = _read_repair_context(problem, placement, clusters)
     down = {index for name in failed for index in inventory.find_clusters(name)}
-    if repaired_count := sum(index in down for index in indices):
-        clusters = FailureRepair(problem, clusters, capacities, context).compute_clusters()
+    pair, repaired_count = np.stack([clusters, context.standby_epoch]), sum(index in down for index in indices)
+    copy_clusters = (
+        np.where(find_copied(problem, pair), pair[STANDBY], SHED).tolist() if placement.standby_epoch else ()
+    )
+    if not down.isdisjoint(pair.ravel().tolist()):
+        pair = FailureRepair(problem, clusters, capacities, context).compute_pair()
+        clusters, context = pair[PRIMARY], msgspec.structs.replace(context, standby_epoch=pair[STANDBY])
     down_names = {inventory.clusters[index].name for index in down}
     running_placers = [name for name in placers if name not in down_names]
     hosts = count_placer_hosts(inventory, running_placers, len(placers)) if placers else None
@@ -223,14 +264,14 @@ def evaluate_placement(
     losses, evaluations = _compute_losses(problem, clusters), {}
     for index, item in enumerate(pipelines):
         target = item.target_coverage or DEFAULT_TARGET_COVERAGE
-        shortfall = estimate_shortfall(problem, clusters, capacities, target, hosts, index, shards)
+        shortfall = estimate_shortfall(problem, clusters, capacities, target, hosts, index, shards, pair[STANDBY])
         evaluations[item.name] = PipelineEvaluation(losses[item.name], target, shortfall)
     return Evaluation(
         expected_loss=float((problem.pipeline_weights * list(losses.values())).sum()),
         expected_loss_is_estimate=not problem.is_loss_exact,
         target_coverage=evaluations[pipelines[0].name].target_coverage,
         shortfall_probability=evaluations[pipelines[0].name].shortfall_probability,
-        violations=find_violations(pipelines, inventory, indices),
+        violations=find_violations(pipelines, inventory, indices, copy_clusters),
         what_if=compute_what_if(
             problem,
             clusters,
@@ -244,6 +285,7 @@ def evaluate_placement(
         machine_gains=estimate_machine_gains(problem, clusters, live_capacities),
         repaired_operator_count=repaired_count,
         pipelines=evaluations,
+        standby_epoch=_describe_standby_epoch(problem, pair, {}),
     )
 
 

@@ -11,6 +11,7 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.model.errors import InvalidInputError
 from ridethrough.model.inventory import Inventory
 from ridethrough.solver.analysis.gateways import GatewayLosses, GatewayShard
+from ridethrough.solver.joint.scoring import compute_pair_value
 from ridethrough.solver.objective import compute_live_value
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.context import FailureRepair, RepairContext
@@ -40,7 +41,7 @@ class WhatIfRow(msgspec.Struct, frozen=True):
     name: str
     kind: str  # "cluster", or the kind of the failure domain
     failure_probability: float
-    operator_count: int  # operators that the failure displaces
+    operator_count: int  # operators of the primary epoch that the failure displaces
     cut_share: float  # share of the output value that is lost until the repair
     shed_operator_count: int  # operators that run now, and that the repair sheds
     shed_share: float  # share of the output value that is still lost after the repair
@@ -74,10 +75,14 @@ def compute_what_if(
 ) -> list[WhatIfRow]:
     """Return one row for each cluster and failure domain, by descending `cut_share`, or only the first `limit`.
 
-    Each of `gateways` is taken to carry the same share of every leaf's value.
+    Each of `gateways` is taken to carry the same share of every leaf's value. With a standby epoch in `context`, each
+    output counts in its better epoch until the repair.
     """
     inventory = problem.inventory
-    is_running = problem.find_runnable(clusters, capacities)
+    has_standby_epoch = context is not None and not np.array_equal(context.standby_epoch, clusters)
+    epochs = np.stack([clusters, context.standby_epoch] if context and has_standby_epoch else [clusters])
+    is_instance_running = problem.find_runnable(epochs, capacities)
+    is_running = is_instance_running[0]
     running_value = compute_live_value(problem, is_running)
     risks = [(cluster.name, "cluster", cluster.failure_probability) for cluster in inventory.clusters]
     risks += [(domain.name, domain.kind, domain.failure_probability) for domain in inventory.failure_domains]
@@ -95,21 +100,22 @@ def compute_what_if(
     def apply_failure(risk: int) -> tuple[BoolArray, BoolArray, float]:
         is_failed = np.count_nonzero(np.isin(problem.cluster_risks, members[risk]), axis=1) > 0
         share = losses.compute_cut_shares(csr_array(is_failed[None])).item() if gateways else 0.0
-        return is_failed, is_running & ~is_failed[clusters], share
+        return is_failed, is_instance_running & ~is_failed[epochs], share
 
     def compute_lost_value(is_live: BoolArray, gateway_share: float) -> float:
-        return max(0.0, running_value - (1.0 - gateway_share) * compute_live_value(problem, is_live))
+        return max(0.0, running_value - (1.0 - gateway_share) * compute_pair_value(problem, np.atleast_2d(is_live)))
 
     cut_shares = [compute_lost_value(*apply_failure(risk)[1:]) for risk in range(len(risks))]
     rows = []
     for risk in sorted(range(len(risks)), key=lambda risk: -cut_shares[risk])[:limit]:
         name, kind, probability = risks[risk]
-        is_failed, is_survivor, gateway_share = apply_failure(risk)
+        is_failed, is_instance_live, gateway_share = apply_failure(risk)
+        is_survivor = is_instance_live[0]
         displaced_count = int(np.count_nonzero(is_running & ~is_survivor))
         is_repaired = is_running
         loses_majority = placers is not None and bool(placers.counts @ is_failed > placers.spare_count)
-        if loses_majority or (placers is not None and not placers.repairs_failures):
-            is_repaired = is_survivor
+        if is_final := loses_majority or (placers is not None and not placers.repairs_failures):
+            is_repaired = is_instance_live.any(axis=0)
         elif displaced_count:
             is_repaired = FailureRepair(problem, clusters, np.where(is_failed, 0, capacities), context).find_placed()
         lasting_share = (
@@ -118,7 +124,7 @@ def compute_what_if(
         delays = np.zeros(len(clusters))
         if startup is not None:
             has_standby = problem.find_runnable(startup.warm_clusters, capacities * ~is_failed)
-            delays = startup.seconds * (is_running & is_repaired & ~is_survivor & ~has_standby)
+            delays = startup.seconds * (is_running & is_repaired & ~is_instance_live.any(axis=0) & ~has_standby)
         rows.append(
             WhatIfRow(
                 name=name,
@@ -127,7 +133,7 @@ def compute_what_if(
                 operator_count=displaced_count,
                 cut_share=cut_shares[risk],
                 shed_operator_count=int(np.count_nonzero(is_running & ~is_repaired)),
-                shed_share=compute_lost_value(is_repaired, lasting_share),
+                shed_share=compute_lost_value(is_instance_live if is_final else is_repaired, lasting_share),
                 loses_placer_majority=loses_majority,
                 gateway_share=gateway_share,
                 startup_seconds=float(delays.max(initial=0.0)),

@@ -1,15 +1,24 @@
+import functools
+
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.placement.workloads import add_machine_resources
+from ridethrough import evaluate_placement, plan_placement, repair_placement
+from ridethrough.model.documents.placement import Placement, StandbyEpoch, index_placement, index_standby_epoch
 from ridethrough.model.epoch import CauseKind
+from ridethrough.model.graph import build_graph
+from ridethrough.placer.api.status import build_pipeline_statuses
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.ownership.epoch import build_ownership_state
 from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.solver.problem import Problem
+from ridethrough.solver.what_if import compute_what_if
 from ridethrough.testbed.workload import make_grid_workload
 from ridethrough.worker.dataflow.assignment import check_capacity
 from tests.epochs import apply_change, list_identities, make_empty_state, prepare_repairs, replace_epoch_fields
@@ -38,6 +47,7 @@ def deploy_pipeline(base, pipeline):
     return proposal.build_state(proposal.solve_placement(), base.epoch.number + 1, 0)[0]
 
 
+@functools.cache
 def make_paired_state(*arguments, **options):
     pipeline, inventory = make_workload(*arguments, **options)
     return deploy_pipeline(make_empty_state(inventory), pipeline)
@@ -179,3 +189,47 @@ def test_the_commit_check_counts_both_epochs():
     is_schedulable = np.arange(30) != np.setdiff1d(slots[1], slots[0])[0]
     with pytest.raises(InvalidEpochError, match="down or drained"):
         verify_epoch(replace_epoch_fields(state.record, schedulable=is_schedulable), state.specification)
+
+
+def read_placement(state):
+    (status,) = build_pipeline_statuses(state).values()
+    return msgspec.json.decode(msgspec.json.encode(status), type=Placement)
+
+
+def test_the_status_has_the_standby_epoch_or_says_that_it_is_missing():
+    state = make_paired_state(1)
+    placement, names = read_placement(state), np.array(state.epoch.cluster_names)
+    assert list(placement.standby_epoch.assignments.values()) == names[state.pair[1]].tolist()
+    assert placement.standby_epoch.worst_case_coverage == pytest.approx(enumerate_worst_case(state))
+    assert placement.standby_epoch.expected_loss < placement.expected_loss and not placement.is_unprotected
+    degraded = read_placement(fail_clusters(state, list(range(6))))
+    assert degraded.standby_epoch is msgspec.UNSET and degraded.is_unprotected
+
+
+def test_the_what_if_table_and_the_offline_repair_follow_the_better_epoch():
+    (pipeline, inventory), state = make_workload(1), make_paired_state(1)
+    problem, placement = state.specification.problem, read_placement(state)
+    for row in compute_what_if(problem, state.clusters, state.epoch.capacities, context=state.repair_context):
+        clusters = inventory.find_clusters(row.name)
+        (coverages,) = pairs.enumerate_coverages(problem, state.pair, np.isin(np.arange(10), clusters)[None])
+        weights = problem.graphs[0].output_weights
+        assert row.cut_share == pytest.approx(1 - np.average(coverages[:, :, 0].max(axis=1), weights=weights), abs=1e-9)
+        repaired = read_placement(fail_clusters(state, clusters))
+        assert repair_placement(pipeline, inventory, placement, [row.name]).assignments == repaired.assignments
+
+
+def test_a_plan_has_a_standby_epoch_that_an_evaluation_counts():
+    pipeline, inventory = make_workload(5)
+    placement = plan_placement(pipeline, inventory, solver="greedy", time_limit=3600.0)
+    pair = np.array([index(placement, [pipeline], inventory) for index in (index_placement, index_standby_epoch)])
+    (worst_case,) = pairs.enumerate_worst_cases(Problem([build_graph(pipeline)], inventory), pair)
+    assert placement.standby_epoch.worst_case_coverage == pytest.approx(worst_case) and worst_case > 0.85
+    paired, single = (
+        evaluate_placement(pipeline, inventory, item)
+        for item in (placement, replace(placement, standby_epoch=msgspec.UNSET))
+    )
+    assert paired.violations == [] and paired.what_if[0].cut_share < 0.2 < single.what_if[0].cut_share
+    assert paired.shortfall_probability.until_repair < single.shortfall_probability.until_repair / 2
+    crowded = StandbyEpoch(dict.fromkeys(placement.assignments, inventory.clusters[0].name))
+    (violation,) = evaluate_placement(pipeline, inventory, replace(placement, standby_epoch=crowded)).violations
+    assert violation.startswith(f'cluster "{inventory.clusters[0].name}" has load')

@@ -10,7 +10,7 @@ from rich.console import Group, RenderableType
 from rich.live import Live
 from rich.text import Text
 
-from ridethrough.cli.views.formatting import format_coverage, format_shortfall, format_timestamp
+from ridethrough.cli.views.formatting import format_coverage, format_shortfall, format_standby_epoch, format_timestamp
 from ridethrough.cli.views.ingestion import describe_connector_changes, render_ingestion
 from ridethrough.cli.views.terminal import STATE_STYLES, console, create_table, error_console
 from ridethrough.client.admin import AdminClient
@@ -86,6 +86,13 @@ def render_status(status: Status) -> RenderableType:
         header.append("\nMore operators are failing or starting; --json lists them")
     for line in _describe_liveness(status.liveness):
         header.append(f"\n{line}", "yellow")
+    for name, pipeline in status.pipelines.items():
+        if pipeline.standby_epoch:
+            header.append(f"\nStandby epoch of {name}: {format_standby_epoch(pipeline.standby_epoch)}")
+        if pipeline.is_unprotected:
+            header.append(
+                f"\nUnprotected: {name} lacks the spare capacity or the domains for a standby epoch", "yellow"
+            )
     if status.drained:
         header.append(f"\nDrained: {', '.join(status.drained)}")
     header.append("".join(f"\n{line}" for line in _format_measured_demands(status.measured_demands)), "yellow")

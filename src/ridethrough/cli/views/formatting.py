@@ -1,6 +1,10 @@
 """Output formats that several commands share. Importing this module loads no third-party package."""
 
 from datetime import UTC, datetime
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from ridethrough.model.documents.placement import StandbyEpoch
 
 _MAX_PARTIAL_COVERAGE = 0.9999
 
@@ -18,6 +22,13 @@ def format_timestamp(unix_ms: int) -> str:
 def format_coverage(coverage: float) -> str:
     """Return a percentage of seven characters. Partial coverage is never rounded up to 100%."""
     return f"{min(coverage, _MAX_PARTIAL_COVERAGE) if coverage < 1 else 1:7.2%}"
+
+
+def format_standby_epoch(standby_epoch: "StandbyEpoch") -> str:
+    return (
+        f"one failure leaves at least {standby_epoch.worst_case_coverage:.1%} coverage until its repair; "
+        f"expected loss of the better epoch {standby_epoch.expected_loss:.3%}"
+    )
 
 
 def format_shortfall(target_coverage: float, until_repair: float, after_repair: float) -> str:

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from ridethrough.cli.views.formatting import format_shortfall
+from ridethrough.cli.views.formatting import format_shortfall, format_standby_epoch
 from ridethrough.cli.views.terminal import console, create_table
 from ridethrough.model.documents.placement import Placement, index_placement
 from ridethrough.model.graph import build_graph
@@ -63,6 +63,8 @@ def print_plan(
     console.print(summary, style="bold")
     for name, pipeline_loss in (placement.expected_losses or {}).items():
         console.print(f"{name}: {_format_loss(pipeline_loss, False)}")
+    if placement.standby_epoch:
+        console.print(f"With the standby epoch, {format_standby_epoch(placement.standby_epoch)}", style="bold")
     if previous is not None:
         is_moved = is_placed & (clusters != previous)
         survivor_count = np.count_nonzero(is_moved & problem.find_runnable(np.array(previous), capacities))
@@ -102,6 +104,8 @@ def print_evaluation(inventory: Inventory, evaluation: Evaluation) -> None:
     if count := evaluation.repaired_operator_count:
         console.print(f"After the repair of {count:,} operator(s) on failed clusters:")
     console.print(_format_loss(evaluation.expected_loss, evaluation.expected_loss_is_estimate), style="bold")
+    if evaluation.standby_epoch:
+        console.print(f"With the standby epoch, {format_standby_epoch(evaluation.standby_epoch)}", style="bold")
     for name, item in evaluation.pipelines.items():
         prefix = f"{name}: {_format_loss(item.expected_loss, False)}. " * (len(evaluation.pipelines) > 1)
         shortfall = item.shortfall_probability

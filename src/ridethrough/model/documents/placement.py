@@ -32,6 +32,14 @@ class RepairState(msgspec.Struct, frozen=True, kw_only=True):
     degraded: dict[str, tuple[_WorkerCount, _WorkerCount]] = {}
 
 
+class StandbyEpoch(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The second placement. Both figures are those of the better epoch, until the repair."""
+
+    assignments: dict[str, str]  # as in `Placement`, also for the operators that the epochs share
+    worst_case_coverage: float | None = None  # of the first output, over all failures of one cluster or domain
+    expected_loss: float | None = None
+
+
 class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     assignments: dict[str, str]  # operator name, as in `list_operator_names` -> cluster name
     shed: tuple[str, ...] = ()
@@ -45,6 +53,8 @@ class Placement(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     cold_standbys: tuple[str, ...] = ()  # operator names
     repair_state: RepairState | None = None  # only in a placer's status
     ingestion_loss: float | None = None  # likewise
+    is_unprotected: bool | msgspec.UnsetType = msgspec.UNSET  # likewise
+    standby_epoch: StandbyEpoch | msgspec.UnsetType = msgspec.UNSET
 
 
 class _ClusterStatus(msgspec.Struct, frozen=True):
@@ -81,6 +91,7 @@ def load_placement(path: Path | str, pipelines: Sequence[Pipeline], inventory: I
         else:
             file = PlacementFile(convert_document(content, Placement), pipelines)
         index_placement(file.placement, file.pipelines, inventory)
+        index_standby_epoch(file.placement, file.pipelines, inventory)
     return file
 
 
@@ -108,7 +119,12 @@ def _merge_placements(placements: dict[str, Placement]) -> Placement:
     if len(placements) == 1:
         return next(iter(placements.values()))
     tables = {field: merge_tables(states, field) for field in ("learners", "fallback", "planned", "complete")}
+    standby_epoch: StandbyEpoch | msgspec.UnsetType = msgspec.UNSET
+    if any(item.standby_epoch for item in placements.values()):
+        epochs = {name: item.standby_epoch or item for name, item in placements.items()}
+        standby_epoch = StandbyEpoch(merge_tables(epochs, "assignments"))
     return Placement(
+        standby_epoch=standby_epoch,
         assignments=merge_tables(placements, "assignments"),
         shed=merge_names("shed"),
         standbys=merge_tables(placements, "standbys"),
@@ -139,14 +155,32 @@ def index_placement(placement: Placement, pipelines: Sequence[Pipeline], invento
     return clusters
 
 
-def find_violations(pipelines: Sequence[Pipeline], inventory: Inventory, clusters: Sequence[int]) -> list[str]:
-    """Describe each capacity and each `allowed` list that the cluster indices `clusters` violate."""
-    violations, operators = [], [operator for pipeline in pipelines for operator in pipeline.operators]
+def index_standby_epoch(placement: Placement, pipelines: Sequence[Pipeline], inventory: Inventory) -> list[int]:
+    """Return `index_placement` of the standby epoch, or of the primary if there is none."""
+    if placement.standby_epoch is msgspec.UNSET:
+        return index_placement(placement, pipelines, inventory)
+    assignments = placement.standby_epoch.assignments
+    with prefix_errors("standby_epoch"):
+        if name := next((name for name in placement.shed if name in assignments), None):
+            raise InvalidInputError(f"assignments: operator {quote_value(name)} is shed in the primary epoch")
+        shed = tuple(name for name in list_operator_names(pipelines) if name not in assignments)
+        return index_placement(Placement(assignments=assignments, shed=shed), pipelines, inventory)
+
+
+def find_violations(
+    pipelines: Sequence[Pipeline], inventory: Inventory, clusters: Sequence[int], copy_clusters: Sequence[int] = ()
+) -> list[str]:
+    """Describe each capacity and each `allowed` list that the cluster indices `clusters` violate.
+
+    `copy_clusters` has those of the standby epoch's copies, and -1 for an operator without one.
+    """
+    epoch_count, clusters = 2 if copy_clusters else 1, [*clusters, *copy_clusters]
+    violations, operators = [], [operator for pipeline in pipelines for operator in pipeline.operators] * epoch_count
     names = list_machine_resources(cluster.capacity for cluster in inventory.clusters)
     demands = tabulate_resources([operator.demand for operator in operators], names)
     capacities = tabulate_resources([cluster.capacity for cluster in inventory.clusters], names)
     loads: Counter[int] = Counter()
-    for operator, name, index in zip(operators, list_operator_names(pipelines), clusters, strict=True):
+    for operator, name, index in zip(operators, list_operator_names(pipelines) * epoch_count, clusters, strict=True):
         loads[index] += operator.units
         cluster = inventory.clusters[index]
         if index >= 0 and operator.allowed and {cluster.name, *cluster.domains}.isdisjoint(operator.allowed):

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from ridethrough.model.documents.placement import RepairState
+from ridethrough.model.documents.placement import RepairState, StandbyEpoch
 from ridethrough.model.placers import PlacerSet
 from ridethrough.model.reports.operator_report import OperatorPhase, OperatorRole
 
@@ -57,6 +57,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     relays: tuple[int, ...]  # worker indices
     resources: dict[str, ResourceLoad] = {}  # other than `units`
     unheard_worker_count: int = 0  # of `workers_up`, which the epoch names: those that this placer does not hear
+    standby_epoch_load: int = 0  # the part of `load` that copies take, and give up before anything is shed
 
 
 class PipelineStatus(msgspec.Struct, frozen=True):
@@ -71,6 +72,8 @@ class PipelineStatus(msgspec.Struct, frozen=True):
     cold_standbys: tuple[str, ...] = ()  # operators whose standby only stores the state, and has no demand
     repair_state: RepairState | None = None
     ingestion_loss: float = 0.0  # the expected share of the sources' value whose owning gateways are all down
+    is_unprotected: bool = False  # it should have a standby epoch, but one failure can cut half of its first output
+    standby_epoch: StandbyEpoch | msgspec.UnsetType = msgspec.UNSET
 
 
 class PlacerStatus(msgspec.Struct, frozen=True):

@@ -65,11 +65,20 @@ def collect_placement_metrics(overview: Overview) -> Iterator[Metric]:
         clusters = overview.clusters.items()
         return create_family(name, description, ["cluster"], {(key,): get_value(item) for key, item in clusters})
 
-    def create_pipeline_family(name: str, description: str, get_value: Callable[[PipelineOverview], float]) -> Metric:
+    def create_pipeline_family(
+        name: str, description: str, get_value: Callable[[PipelineOverview], float | None]
+    ) -> Metric:
         pipelines = overview.pipelines
         return create_family(name, description, ["pipeline"], {(item.name,): get_value(item) for item in pipelines})
 
-    yield create_cluster_family("cluster_load", "Assigned demand, in resource units", lambda item: item.load)
+    yield create_cluster_family(
+        "cluster_load",
+        "Assigned demand without the standby epoch's copies, in resource units",
+        lambda item: item.load - item.standby_epoch_load,
+    )
+    yield create_cluster_family(
+        "cluster_standby_epoch_load", "Demand of those copies", lambda item: item.standby_epoch_load
+    )
     yield create_cluster_family("cluster_capacity", "Live capacity, in resource units", lambda item: item.capacity)
     loads = {(key, name): load for key, item in overview.clusters.items() for name, load in item.resources.items()}
     yield create_family(
@@ -100,6 +109,11 @@ def collect_placement_metrics(overview: Overview) -> Iterator[Metric]:
     yield create_pipeline_family("shed_operators", "Operators without a worker", lambda item: item.shed_count)
     yield create_pipeline_family(
         "expected_loss_ratio", "Expected loss of the placement", lambda item: item.expected_loss
+    )
+    yield create_pipeline_family(
+        "worst_case_coverage_ratio",
+        "Least coverage of the first output after one failure and before its repair, where a standby epoch is allowed",
+        lambda item: item.worst_case_coverage,
     )
 
 

@@ -44,6 +44,9 @@ class PipelineOverview(msgspec.Struct, frozen=True):
     warm_standby_count: int
     expected_loss: float
     ingestion_loss: float
+    copy_count: int  # in the standby epoch
+    worst_case_coverage: float | None  # as in `StandbyEpoch`; None if the pipeline allows no standby epoch
+    is_unprotected: bool
     output_count: int
     outputs: list[OutputOverview]  # the monitored ones
 
@@ -96,6 +99,9 @@ def _build_pipeline_overview(
         warm_standby_count=0 if epoch.warm_standbys is None else int(epoch.warm_standbys[operators].sum()),
         expected_loss=float(state.expected_losses[deployment.name]),
         ingestion_loss=ingestion_loss,
+        copy_count=int(state.record.is_copied[operators].sum()),
+        worst_case_coverage=state.worst_case_coverages.get(deployment.name),
+        is_unprotected=state.is_unprotected(deployment.name),
         output_count=len(graph.outputs) - (ALARM_OUTPUT in graph.outputs),
         outputs=[
             OutputOverview(

@@ -10,14 +10,14 @@ from ridethrough.placer.epochs.state import State
 from ridethrough.placer.gateways.exposure import compute_ingestion_losses, count_drained_sources
 
 
-def list_assignments(state: State) -> dict[str, dict[str, str | None]]:
+def list_assignments(state: State, is_secondary: bool = False) -> dict[str, dict[str, str | None]]:
     """Return the cluster name of each operator by pipeline, or None if the operator is shed."""
     cluster_names = dict(enumerate(state.epoch.cluster_names)) | {UNASSIGNED: None}
     return {
         deployment.name: dict(
             zip(
                 state.specification.pipelines[deployment.name].graph.operator_indices,
-                map(cluster_names.__getitem__, state.clusters[deployment.operators].tolist()),
+                map(cluster_names.__getitem__, state.pair[int(is_secondary), deployment.operators].tolist()),
                 strict=True,
             )
         )

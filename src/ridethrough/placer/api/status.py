@@ -1,9 +1,10 @@
 """Builds the health and status responses."""
 
+import msgspec
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, IntArray
-from ridethrough.model.documents.placement import RepairState
+from ridethrough.model.documents.placement import RepairState, StandbyEpoch
 from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.model.reports.status import ClusterState, ClusterStatus, Health, PipelineStatus, PlacerStatus, Status
 from ridethrough.placer.api.gateways import build_gateway_statuses
@@ -14,6 +15,7 @@ from ridethrough.placer.api.resources import list_measured_demands, list_resourc
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.gateways.exposure import compute_ingestion_losses
+from ridethrough.solver.joint.scoring import compute_pair_losses
 
 
 def build_health(core: PlacerCore, now: float) -> Health:
@@ -54,9 +56,25 @@ def _describe_repair_state(state: State, pipeline: str) -> RepairState:
     )
 
 
+def _describe_standby_epochs(state: State) -> dict[str, StandbyEpoch]:
+    if state.epoch.secondary_slots is None:
+        return {}
+    assignments, losses = list_assignments(state, True), compute_pair_losses(state.specification.problem, state.pair)
+    return {
+        item.name: StandbyEpoch(
+            {operator: cluster for operator, cluster in assignments[item.name].items() if cluster is not None},
+            state.worst_case_coverages[item.name],
+            loss,
+        )
+        for item, loss in zip(state.epoch.deployments, losses.tolist(), strict=True)
+        if state.is_paired[item.operator_offset]
+    }
+
+
 def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
     """Scores the placement, so call it outside the event loop."""
     epoch, ingestion_losses = state.epoch, compute_ingestion_losses(state)
+    standby_epochs = _describe_standby_epochs(state)
     return {
         name: PipelineStatus(
             assignments={operator: cluster for operator, cluster in clusters.items() if cluster is not None},
@@ -68,6 +86,8 @@ def build_pipeline_statuses(state: State) -> dict[str, PipelineStatus]:
             cold_standbys=_list_cold_standbys(state, name),
             repair_state=_describe_repair_state(state, name),
             ingestion_loss=ingestion_losses[name],
+            is_unprotected=state.is_unprotected(name),
+            standby_epoch=standby_epochs.get(name, msgspec.UNSET),
         )
         for name, clusters in list_assignments(state).items()
     }
@@ -94,6 +114,7 @@ def build_cluster_statuses(core: PlacerCore, state: State) -> dict[str, ClusterS
             state=cluster_state,
             capacity=epoch.capacities.item(index),
             load=state.cluster_loads.item(index),
+            standby_epoch_load=state.copy_loads.item(index),
             declared_capacity=cluster.units,
             workers_up=up_counts[index],
             worker_count=worker_count,

@@ -144,7 +144,16 @@ async def _compute_shortfalls(request: web.Request) -> web.Response:
     shortfalls = {}
     for index, graph in enumerate(problem.graphs):
         target = graph.pipeline.target_coverage or DEFAULT_TARGET_COVERAGE
-        estimate = estimate_shortfall(problem, query.clusters, capacities, target, query.placers, index, query.gateways)
+        estimate = estimate_shortfall(
+            problem,
+            query.clusters,
+            capacities,
+            target,
+            query.placers,
+            index,
+            query.gateways,
+            query.context.standby_epoch,
+        )
         shortfalls[graph.pipeline.name] = PipelineShortfall(estimate.until_repair, estimate.after_repair, target)
     return create_json_response(shortfalls)
 

@@ -20,6 +20,7 @@ from ridethrough.model.graph import PipelineGraph, build_graph, build_operator_g
 from ridethrough.model.inventory import Inventory
 from ridethrough.model.pipeline import AGGREGATE_KIND, Operator, Pipeline
 from ridethrough.placer.epochs.connector_version import NO_CONNECTORS, ConnectorVersion
+from ridethrough.solver.joint.planner import find_eligible
 from ridethrough.solver.problem import Problem
 
 _SOURCES_KEY, _OPERATORS_KEY = b',"sources":', b',"operators":['
@@ -154,8 +155,7 @@ class Specification:
         self.kinds = np.array([operator.kind for operator in operators], np.str_)
         self.is_aggregate: BoolArray = self.kinds == AGGREGATE_KIND
         self.units = np.array([operator.units for operator in operators], np.int64)
-        is_allowed = np.array([version.graph.pipeline.allows_standby_epoch for version in pipelines.values()], bool)
-        self.allows_standby_epoch: BoolArray = is_allowed.repeat(np.diff(self.problem.operator_offsets))
+        self.allows_standby_epoch = find_eligible(self.problem)  # by operator
         keys = [(name, item.name) for name, version in pipelines.items() for item in version.graph.pipeline.operators]
         # The pipeline's and its own name, of each operator that is not an aggregate.
         self.operator_keys = {index: key for index, key in enumerate(keys) if operators[index].kind != AGGREGATE_KIND}

@@ -13,12 +13,14 @@ from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.planning.fleet import list_machine_indices
+from ridethrough.solver.joint.scoring import compute_risk_losses, compute_worst_coverages
 from ridethrough.solver.objective import compute_pipeline_losses
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
 from ridethrough.solver.repair.context import RepairContext
 
 MAX_OPERATORS_FOR_ONE_REBALANCE = 4 * STEP_MOVE_LIMIT  # two steps then come within about 1% of further ones
 MAX_SETTLED_IMPORTANCE = 0.01  # a share of all value
+MIN_PROTECTED_COVERAGE = 0.5  # of the worst case; monitoring/alerts.yml has the same value
 
 
 @dataclass(frozen=True, eq=False)
@@ -84,6 +86,30 @@ class State:
     def is_paired(self) -> BoolArray:
         """The operators of the pipelines that have a standby epoch."""
         return self.specification.problem.spread_over_pipelines(self.record.is_copied)
+
+    @cached_property
+    def pair(self) -> IntArray:
+        """The clusters of the primary epoch and of the standby epoch."""
+        return np.stack([self.clusters, self.epoch.find_clusters(self.epoch.get_operator_slots(True))])
+
+    @cached_property
+    def worst_case_coverages(self) -> dict[str, float]:
+        """Of the pipelines that may have a standby epoch. Make the first access outside the event loop."""
+        specification = self.specification
+        if not specification.allows_standby_epoch.any():
+            return {}
+        coverages = compute_worst_coverages(compute_risk_losses(specification.problem, self.pair)).round(12).tolist()
+        items = zip(specification.pipelines.items(), coverages, strict=True)
+        return {name: coverage for (name, version), coverage in items if version.graph.pipeline.allows_standby_epoch}
+
+    def is_unprotected(self, pipeline: str) -> bool:
+        return self.worst_case_coverages.get(pipeline, 1.0) < MIN_PROTECTED_COVERAGE
+
+    @cached_property
+    def copy_loads(self) -> IntArray:
+        """The `units` of the standby epoch's copies, by cluster."""
+        copies = np.where(self.record.is_copied, self.pair[1], UNASSIGNED)
+        return sum_by_index(copies, self.specification.units, len(self.epoch.cluster_names))
 
     @cached_property
     def live_counts(self) -> IntArray:
@@ -159,8 +185,9 @@ class State:
             for table in (epoch.planned_clusters, epoch.complete_clusters)
         )
         domain = np.array(self.main_domain, np.int64)
+        replicas = standbys, self.warm_standbys, learners
         return RepairContext(
-            self.specification.is_aggregate, standbys, self.warm_standbys, learners, domain, fallback, planned, complete
+            self.specification.is_aggregate, *replicas, domain, fallback, planned, complete, self.pair[1]
         )
 
     def shares_domain_with_main_output(self, cluster_name: str | None) -> bool:

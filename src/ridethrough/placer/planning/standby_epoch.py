@@ -69,9 +69,7 @@ class StandbyEpochPlanner:
         Otherwise return the primaries' new clusters, and with machine resources, their slots.
         """
         fleet, clusters = self._fleet, self._find_clusters(slots)
-        is_eligible = self._specification.allows_standby_epoch
-        problem = self._problem.pin_operators(np.where(is_eligible, UNASSIGNED, clusters))
-        problem = problem.replace_move_weights(move_weights * self._was_placed)
+        problem = self._problem.replace_move_weights(move_weights * self._was_placed)
         pair = np.stack([clusters, np.where(self._is_copied, self.copy_clusters, clusters)])
         pair, machines = retain_copies(
             problem, pair, fleet.find_machines(np.stack([slots, self._copy_slots])), capacities

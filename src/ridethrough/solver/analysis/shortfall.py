@@ -115,6 +115,7 @@ def estimate_shortfall(
     placers: PlacerHosts | None = None,
     pipeline: int = 0,
     gateways: Sequence[GatewayShard] = (),
+    standby_epoch: IntArray | None = None,
 ) -> ShortfallProbability:
     """Sample the failures of all clusters and domains. The result is deterministic."""
     first, risk_clusters = problem.isolate_first_outputs(np.array([pipeline])), _build_risk_clusters(problem)
@@ -127,6 +128,12 @@ def estimate_shortfall(
             1 - losses.compute_cut_shares(failures @ losses.select_owner_columns(risk_clusters)), 1e-12
         )
     shortfalls = _find_shortfalls(_list_paths(first, running, risk_clusters), failures, targets)
+    if standby_epoch is not None and not np.array_equal(standby_epoch, clusters):
+        standby = np.where(problem.find_runnable(standby_epoch, capacities), standby_epoch, SHED)
+        samples = np.flatnonzero(shortfalls)
+        if len(samples):
+            paths = _list_paths(first, standby, risk_clusters)
+            shortfalls[samples] *= _find_shortfalls(paths, failures[samples], targets[samples])
 
     short_samples = np.flatnonzero(shortfalls)
     outages, weights = failures[short_samples] @ risk_clusters, shortfalls[short_samples]

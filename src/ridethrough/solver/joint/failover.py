@@ -19,7 +19,7 @@ from ridethrough.solver.joint.instances import (
 )
 from ridethrough.solver.joint.scoring import compute_risk_losses, compute_scenario_losses
 from ridethrough.solver.objective import compute_live_value
-from ridethrough.solver.packing.machines import Packing
+from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
 from ridethrough.solver.packing.overloads import evict_overflow
 from ridethrough.solver.problem import SHED, Problem, compute_flows
 from ridethrough.solver.repair.failover import repair, repair_machines
@@ -119,6 +119,16 @@ def retain_copies(
     is_shared = _find_upstream(problem, is_copy & (copies == SHED))
     pair = np.stack([primary, np.where(is_shared, primary, np.where(is_copy, copies, standby))])
     return pair, np.stack([machines[PRIMARY], np.where(find_copied(problem, pair), packed, machines[PRIMARY])])
+
+
+def find_machines(problem: Problem, pair: IntArray, capacities: IntArray) -> IntArray:
+    """Return `machines` for `retain_copies` where only the clusters are known: a packing of the primary."""
+    machines = np.full_like(pair, SHED)
+    if problem.resources is not None:
+        packing = Packing(problem.pin_operators(pair[PRIMARY]), capacities, pair[PRIMARY])
+        packing.insert_all(pair[PRIMARY] != SHED, EJECTION_WORK_LIMIT)
+        machines[PRIMARY] = packing.machines
+    return machines
 
 
 def _compute_free_capacity(

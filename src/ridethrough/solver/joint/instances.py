@@ -63,6 +63,16 @@ def create_packed_pair(problem: Problem, clusters: IntArray, machines: IntArray,
     return EpochPair(clusters, np.where(clusters == SHED, SHED, indices))
 
 
+def create_shared_pair(
+    problem: Problem, clusters: IntArray, machines: IntArray | None, capacities: IntArray
+) -> EpochPair:
+    """Return the pair without a standby of a single placement."""
+    pair = np.stack([clusters, clusters])
+    return (
+        EpochPair(pair) if machines is None else create_packed_pair(problem, pair, np.stack([machines] * 2), capacities)
+    )
+
+
 def number_machines(problem: Problem, pair: EpochPair, capacities: IntArray) -> IntArray:
     """Return `pair.machines` in the numbering of `Packing`, with `SHED` for a machine that is not live."""
     if pair.machines is None:

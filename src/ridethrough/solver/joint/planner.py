@@ -6,13 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.model.arrays import FloatArray, IntArray
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.solver import planner
 from ridethrough.solver.jit import create_random_state
 from ridethrough.solver.joint.annealing import PairAnnealer
 from ridethrough.solver.joint.bound import compute_coverage_bounds
 from ridethrough.solver.joint.deadlines import Deadlines
-from ridethrough.solver.joint.instances import PRIMARY, EpochPair, Instances, create_packed_pair
+from ridethrough.solver.joint.instances import PRIMARY, EpochPair, Instances, create_shared_pair
 from ridethrough.solver.joint.objective import PairObjective
 from ridethrough.solver.joint.scoring import (
     compute_pair_losses,
@@ -55,9 +55,7 @@ def plan_pair(
     capacities = np.array(problem.capacities if capacities is None else capacities, np.int64)
     single = planner.plan(problem, capacities, solver="greedy", time_limit=_START_SHARE * time_limit, thread_count=1)
     objective = PairObjective(problem, capacities, single.clusters != SHED, deadlines, None)
-    initial = EpochPair(np.stack([single.clusters] * 2))
-    if single.machines is not None:
-        initial = create_packed_pair(problem, initial.clusters, np.stack([single.machines] * 2), capacities)
+    initial = create_shared_pair(problem, single.clusters, single.machines, capacities)
     return _search_pair(objective, initial, start, time_limit, seed)
 
 
@@ -77,6 +75,12 @@ def restore_protection(
     return _search_pair(objective, previous, start, time_limit, seed)
 
 
+def find_eligible(problem: Problem) -> BoolArray:
+    """Return the operators of the pipelines that allow a standby epoch."""
+    is_allowed = np.array([graph.pipeline.allows_standby_epoch for graph in problem.graphs], bool)
+    return is_allowed.repeat(np.diff(problem.operator_offsets))
+
+
 def improve_pair(
     problem: Problem,
     start: EpochPair,
@@ -89,11 +93,13 @@ def improve_pair(
 ) -> EpochPair | None:
     """Return a pair with copies that is clearly better than the valid `start`, or None. It computes no bound.
 
-    With `is_running`, moves have a price. Another thread preempts the search by setting `stop[0]`.
+    A pipeline that allows no standby epoch stays where it is. With `is_running`, moves have a price. Another thread
+    preempts the search by setting `stop[0]`.
     """
     budget = Budget(time.perf_counter() + time_limit, np.zeros(1, np.uint8) if stop is None else stop)
     if not (is_placed := start.clusters[PRIMARY] != SHED).any():
         return None
+    problem = problem.pin_operators(np.where(find_eligible(problem), SHED, start.clusters[PRIMARY]))
     objective = PairObjective(problem, capacities, is_placed, None, start.clusters if is_running else None)
     search = PairSearch(objective, start, seed)
     initial_loss = search.best.cost.loss

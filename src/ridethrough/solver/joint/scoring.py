@@ -7,7 +7,7 @@ import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.solver.jit import compile_kernel
-from ridethrough.solver.problem import SHED, Problem, Topology
+from ridethrough.solver.problem import SHED, Problem, Topology, compute_flows
 
 _BATCH_SIZE = 64  # scenarios in one pass over the graph
 _SAMPLE_COUNT = 8192
@@ -78,6 +78,12 @@ def compute_worst_coverages(losses: ScenarioLosses) -> FloatArray:
     """Return each pipeline's least coverage of the first output, in the better epoch."""
     coverages: FloatArray = 1 - losses.first_outputs.min(axis=0).max(axis=1)
     return coverages
+
+
+def compute_pair_value(problem: Problem, is_live: BoolArray) -> float:
+    """Return the share of all value that the instances `is_live[epoch, operator]` deliver."""
+    values = np.max([compute_flows(problem.topology, row).input_values for row in is_live], axis=0)
+    return float((values * problem.topology.output_coefficients).sum())
 
 
 def is_pair_loss_exact(problem: Problem) -> bool:

@@ -6,6 +6,8 @@ import msgspec
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, IntArray
+from ridethrough.solver.joint.failover import find_machines, find_swapped, retain_copies
+from ridethrough.solver.joint.instances import PRIMARY, STANDBY, find_copied
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.repair.failover import complete_placement, repair
 from ridethrough.solver.repair.standbys import promote_standbys
@@ -22,6 +24,7 @@ class RepairContext(msgspec.Struct, frozen=True):
     fallback: IntArray  # the moves whose links are open
     planned: IntArray  # where a shed operator returns first
     complete: IntArray  # a placement of every operator, kept while any is shed
+    standby_epoch: IntArray  # equal to the primary's clusters in a pipeline without one
 
 
 def subtract_standbys(problem: Problem, clusters: IntArray, capacities: IntArray, standbys: IntArray) -> IntArray:
@@ -74,6 +77,12 @@ class FailureRepair:
         self._start = self._complete = previous.astype(np.int64)
         self._warm_standbys = np.full(len(previous), SHED)
         self._pinned_replicas = self._warm_standbys[None]
+        self._pair = pair = np.array([previous, previous if context is None else context.standby_epoch], np.int64)
+        self._is_copied = np.zeros(len(previous), bool)
+        if not np.array_equal(*pair):
+            self._is_copied, is_live = find_copied(problem, pair), problem.find_runnable(pair, capacities)
+            self._pair = np.where(self._is_copied & find_swapped(problem, is_live, is_live), pair[::-1], pair)
+            self._start = self._pair[PRIMARY]
         if context is None or problem.resources is not None:  # those are pinned by machine, which `context` lacks
             return
         replicas = np.array([previous, context.standbys, context.learners])
@@ -84,15 +93,32 @@ class FailureRepair:
         start = previous
         if not capacities[context.fallback_domain].any():
             start = np.where(context.fallback == SHED, previous, context.fallback)
+        self._warm_standbys, self._complete = context.warm_standbys, context.complete
+        if (is_paired := problem.spread_over_pipelines(previous != context.standby_epoch)).any():
+            better = np.where(is_paired, self._pair[PRIMARY], SHED)
+            is_running, start = problem.find_runnable(better, capacities), np.where(is_paired, better, start)
+            holders, is_pinned = np.where(is_running, better, holders), is_pinned | is_running
+            replicas = np.vstack([replicas, np.where(is_paired, self._pair, SHED)])
+            copies = np.where(self._is_copied & ~problem.is_leaf, self._pair[STANDBY], SHED)
+            self._warm_standbys = np.where(is_paired, copies, self._warm_standbys)
         self._start = np.where(is_pinned, holders, np.where(start == SHED, context.planned, start))
-        self._pinned_replicas, self._complete = np.where(is_pinned, replicas, SHED), context.complete
-        self._warm_standbys = context.warm_standbys
+        self._pinned_replicas = np.where(is_pinned, replicas, SHED)
 
     def compute_clusters(self) -> IntArray:
         def repair_from(start: IntArray) -> IntArray:
             return repair_pinned(self._problem, start, self._capacities, self._find_pinned(start), self._warm_standbys)
 
         return select_repair(self._problem, self._start, self._complete, self._capacities, repair_from)
+
+    def compute_pair(self) -> IntArray:
+        """Return `compute_clusters` and the standby epoch's clusters. A placer also leaves room for warm standbys."""
+        clusters = self.compute_clusters()
+        if not self._is_copied.any():
+            return np.stack([clusters, clusters])
+        pair = np.stack([clusters, np.where(self._is_copied, self._pair[STANDBY], clusters)])
+        return retain_copies(
+            self._problem, pair, find_machines(self._problem, pair, self._capacities), self._capacities
+        )[0]
 
     def find_placed(self) -> BoolArray:
         """Return `compute_clusters() != SHED`, without the later steps of the repair if its first sheds nothing."""

@@ -61,6 +61,12 @@ function describeFleet(session) {
   return [[shedCount ? "critical" : "warning", title, facts.join(" ")]];
 }
 
+function describeProtection({ overview }) {
+  const names = overview.pipelines.flatMap(({ name, is_unprotected }) => (is_unprotected ? [name] : []));
+  const detail = "One failure can cut most of the output until its repair. A standby epoch needs spare capacity in two domains.";
+  return overview.is_membership_current ? describeNames("warning", "Unprotected", names, detail) : [];
+}
+
 function describeOperators({ overview }) {
   const listNames = (rows) => [...new Set(rows.map(({ pipeline, operator }) => `${pipeline}/${operator}`))];
   const failing = listNames(overview.unready_operators.filter(({ phase }) => phase === "failing"));
@@ -175,7 +181,7 @@ export function renderBanners(session) {
       const losses = session.listOutputs().flatMap((output) => (output.coverage ? describeLoss(output, null) : []));
       banners.push(...losses.slice(0, MAX_COVERAGE_BANNERS));
     }
-    banners.push(...describeFindings(session), ...describeMembers(session));
+    banners.push(...describeFindings(session), ...describeMembers(session), ...describeProtection(session));
     if (!banners.length) banners.push(["good", "Every worker is up", "Every operator is placed."]);
   }
   banners.sort(([first], [second]) => SEVERITIES.indexOf(first) - SEVERITIES.indexOf(second));

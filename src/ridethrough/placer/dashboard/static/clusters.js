@@ -16,7 +16,7 @@ const STATE_SEVERITIES = {
 };
 
 function createTile(cluster, hostsOutput, isLabeled) {
-  const share = cluster.capacity ? cluster.load / cluster.capacity : 0;
+  const share = cluster.capacity ? (cluster.load - cluster.standby_epoch_load) / cluster.capacity : 0;
   const tile = createDetailsButton(
     `tile ${cluster.state} ${STATE_SEVERITIES[cluster.state]}`,
     "cluster",
@@ -39,7 +39,7 @@ function createTile(cluster, hostsOutput, isLabeled) {
 
 function createRowHeading(name, clusters) {
   const downCount = sumBy(clusters, (cluster) => !cluster.workers_up);
-  const load = sumBy(clusters, (cluster) => cluster.load) / (sumBy(clusters, (cluster) => cluster.capacity) || 1);
+  const load = sumBy(clusters, (cluster) => cluster.load - cluster.standby_epoch_load) / (sumBy(clusters, (cluster) => cluster.capacity) || 1);
   let status = createNote(`${formatPercent(load, 0)} load`);
   if (downCount) status = createBadge("critical", `${downCount} of ${clusters.length} down`);
   if (clusters[0].state === "unknown") status = createNote("unknown");

@@ -156,26 +156,30 @@ function listResultStatistics(session, rangeMs) {
 }
 
 function listPlacementStatistics(session) {
-  const { shed_count, operator_count, expected_loss, ingestion_loss } = session.pipeline;
+  const { shed_count, operator_count, expected_loss, ingestion_loss, copy_count, worst_case_coverage } = session.pipeline;
+  const protection = copy_count ? `standby epoch with ${formatNumber(copy_count)} copies` : "no standby epoch";
+  const worstCase = [["Worst case until repair", formatPercent(worst_case_coverage), protection]];
   const scope = ingestion_loss ? `and ${formatPercent(ingestion_loss, 2)} at the gateways` : "of the current placement";
   return [
     ["Shed operators", formatNumber(shed_count), `of ${formatNumber(operator_count)}`],
     ["Expected loss", formatPercent(expected_loss, 2), scope],
     ["Shortfall probability", ...describeShortfall(session)],
+    ...(worst_case_coverage === null ? [] : worstCase),
   ];
 }
 
 function listFleetStatistics(clusters) {
   const sumField = (field) => sumBy(clusters, (cluster) => cluster[field]);
   const capacity = sumField("capacity");
+  const copyLoad = sumField("standby_epoch_load");
   const workers = `${formatNumber(sumField("workers_up"))} of ${formatNumber(sumField("worker_count"))} workers`;
   const liveShare = formatPercent(capacity / (sumField("declared_capacity") || 1), 0);
   return [
     ["Clusters up", `${sumBy(clusters, (cluster) => cluster.workers_up > 0)} of ${clusters.length}`, workers],
     [
       "Live capacity used",
-      formatPercent(capacity ? sumField("load") / capacity : null),
-      `${liveShare} of capacity is live`,
+      formatPercent(capacity ? (sumField("load") - copyLoad) / capacity : null),
+      `${liveShare} of capacity is live` + (copyLoad ? `; copies use ${formatPercent(copyLoad / capacity, 0)} more` : ""),
     ],
   ];
 }
