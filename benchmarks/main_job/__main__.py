@@ -13,6 +13,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.main_job.workloads import WORKLOADS, keep_aggregates
 from ridethrough.deployment.placer_selection import select_disjoint_clusters
 from ridethrough.model.documents.writing import write_document
@@ -37,6 +39,7 @@ def parse_arguments(arguments):
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--utilization", type=float, default=0.7)
     parser.add_argument("--aggregates-only", action="store_true", help="omit the classifiers")
+    parser.add_argument("--standby-epoch", choices=("auto", "always", "never"), default="auto")
     parser.add_argument("--gateways", type=int, default=0, help="start this many in different domains, for --ingest")
     parser.add_argument("--duration", type=float, default=20, help="seconds before the first fault")
     parser.add_argument("--faults", type=Action, nargs="+", default=(), choices=list(REVERSALS), metavar="ACTION")
@@ -52,6 +55,7 @@ def main():
     separator = [*sys.argv, "--"].index("--")
     arguments, options = parse_arguments(sys.argv[1:separator]), sys.argv[separator + 1 :]
     pipeline, inventory = WORKLOADS[arguments.workload](arguments.seed, utilization=arguments.utilization)
+    pipeline = replace(pipeline, standby_epoch=arguments.standby_epoch)
     if arguments.aggregates_only:
         pipeline = keep_aggregates(pipeline)
     scenario = build_scenario(arguments, pipeline.window_ms)
