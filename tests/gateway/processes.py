@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import json
 import os
+import re
+import signal
 import subprocess
 import sys
 
@@ -20,8 +22,23 @@ NON_MEMBER = {"cluster": None, "peer_listen": None}
 
 
 class GatewayProcess:
-    def __init__(self, process, session, address):
+    def __init__(self, process, session, address, directory):
         self.process, self.session, self.address = process, session, address
+        self._config_path, self._log_path = directory / "gateway.toml", directory / "gateway.log"
+
+    async def reload_config(self, **fields):
+        """Change the file, send SIGHUP, and return the log entry of the outcome."""
+
+        def list_outcomes():
+            lines = self._log_path.read_text().split("\n")[:-1]
+            return [json.loads(line) for line in lines if re.search("reload(ed)? the configuration", line)]
+
+        count = len(list_outcomes())
+        write_config(
+            self._config_path, msgspec.structs.replace(load_config(self._config_path, GatewayConfig), **fields)
+        )
+        self.process.send_signal(signal.SIGHUP)
+        return (await wait_until(lambda: list_outcomes()[count:]))[0]
 
     async def send_request(self, method, path, body=None, **options):
         async with self.session.request(method, path, data=body, **options) as response:
@@ -89,7 +106,7 @@ async def start_gateway(cluster, directory, /, health_status=200, **fields):
         async with aiohttp.ClientSession(
             f"http://{address}", headers=headers, timeout=aiohttp.ClientTimeout(TIMEOUT_S)
         ) as session:
-            gateway = GatewayProcess(process, session, address)
+            gateway = GatewayProcess(process, session, address, directory)
             await gateway.wait_for_health(health_status)
             yield gateway
         if process.returncode is None:

@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 import sys
-from functools import partial
 
 import pytest
 import pytest_asyncio
@@ -108,14 +107,11 @@ async def test_a_drain_moves_the_shards(members):
     await wait_for_balance(admin)
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
-async def test_a_stopped_gateway_hands_its_shards_over_first(members, tmp_path, signal_number, request):
+async def test_a_stopped_gateway_hands_its_shards_over_first(members, tmp_path):
     cluster, admin = members
-    request.addfinalizer(partial(signal.signal, signal.SIGHUP, signal.getsignal(signal.SIGHUP)))
-    signal.signal(signal.SIGHUP, signal.SIG_DFL)  # under `nohup`, the gateway would inherit that it is ignored
     async with start_gateway(cluster, tmp_path, name="extra") as gateway:
         await wait_for_gateways(admin, lambda items: "extra" in items and items["extra"].first_source_count)
-        os.kill(gateway.process.pid, signal_number)
+        os.kill(gateway.process.pid, signal.SIGTERM)
         await wait_until(lambda: gateway.process.poll() is not None)
         assert gateway.process.returncode == 0
     left = (await admin.get_status()).gateways["extra"]

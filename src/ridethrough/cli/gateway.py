@@ -3,6 +3,7 @@
 import sys
 import time
 from collections import Counter
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any
@@ -24,14 +25,15 @@ _LISTED_SOURCE_COUNT = 3
 
 @app.command("gateway", rich_help_panel=PROCESS_PANEL)
 def start_gateway(config_path: ConfigArgument) -> None:
-    """Run a gateway: HTTP, IEEE C37.118.2 and Kafka input; result streams and the archive."""
+    """Run a gateway: HTTP, IEEE C37.118.2 and Kafka input; result streams and the archive. SIGHUP reloads CONFIG."""
     from ridethrough.gateway.config import GatewayConfig
     from ridethrough.model.config import load_config
 
-    config = load_config(config_path, GatewayConfig)
+    read_config = partial(load_config, config_path.absolute(), GatewayConfig)
+    read_config()  # reports an invalid file before the slow imports
     from ridethrough.gateway.server import run_gateway
 
-    run_gateway(config)
+    run_gateway(read_config)
 
 
 @app.command("archive", rich_help_panel=CLUSTER_PANEL)

@@ -26,6 +26,7 @@ from ridethrough.transport.clock import FleetClock
 from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.node import Node
 from ridethrough.transport.tcp import TcpNetwork, read_clock
+from ridethrough.transport.tls import load_client_certificates
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,7 @@ class Client:
         self._placer_addresses = [placer.address for placer in config.placers]
         self._placers, self._placers_epoch = PlacerSet(), 0  # the latest that any follower has learned
         self._records: WeakValueDictionary[bytes, EpochRecord] = WeakValueDictionary()  # by digest
+        self._networks: WeakSet[TcpNetwork] = WeakSet()
         self._drivers: WeakSet[ClientDriver] = WeakSet()
         self._subscribers: WeakValueDictionary[str, Subscriber] = WeakValueDictionary()  # by pipeline
 
@@ -158,7 +160,14 @@ class Client:
     def create_network(self, role: Role | None) -> TcpNetwork:
         network = TcpNetwork(self.config, role)
         network.clock = self.clock
+        self._networks.add(network)
         return network
+
+    def replace_credentials(self, config: ClientConfig) -> None:
+        """Use the token and the TLS files of `config` for the next links of all producers and subscriptions."""
+        self.config, certificates = config, load_client_certificates(config)
+        for network in list(self._networks):
+            network.replace_credentials(config, certificates)
 
     def create_driver(self, network: TcpNetwork, node: Node, follower: EpochFollower) -> ClientDriver:
         driver = ClientDriver(network, node, follower)

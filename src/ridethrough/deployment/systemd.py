@@ -21,7 +21,7 @@ ExecStartPre=-/bin/sh -c 'while [ "$$(cut -d. -f1 /proc/uptime)" -lt 120 ] && \
 [ "$$(timedatectl show --property NTPSynchronized --value)" = no ]; do sleep 1; done'
 TimeoutStartSec=150
 ExecStart={executable} {kind} /etc/ridethrough/{name}/config.toml
-Restart=always
+{reload_command}Restart=always
 RestartSec=1
 # The main process restarts a child that the kernel kills for memory.
 OOMPolicy=continue
@@ -78,7 +78,11 @@ def render_service_files(
         f"ridethrough-{process.name}.service": GENERATED_NOTICE
         + f"# Site: {' '.join(site_ids)}\n"
         + _UNIT_TEMPLATE.format(
-            name=process.name, kind=process.kind, executable=executable, denied_ports=_deny_ports(process, ports)
+            name=process.name,
+            kind=process.kind,
+            executable=executable,
+            denied_ports=_deny_ports(process, ports),
+            reload_command="ExecReload=/bin/sh -c 'kill -HUP $MAINPID'\n" if process.kind == "gateway" else "",
         )
         for process in processes
     }

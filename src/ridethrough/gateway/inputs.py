@@ -58,8 +58,13 @@ class InputRegistry:
         overload = OverloadController(read_busy_seconds(), time.monotonic())
         self._context = IngestContext(config, metrics, client.read_time, early_readings, overload)
         self._entries: dict[str, _Entry] = {}
+        self.set_pinned_inputs(config)
+
+    def set_pinned_inputs(self, config: GatewayConfig) -> None:
         kafka_inputs = config.kafka.inputs if config.kafka else ()
         self._configured_names = {pmu.pipeline for pmu in config.pmus} | {entry.pipeline for entry in kafka_inputs}
+        for name in filter(self._is_required, self._start_times):
+            self._start_input(name)
 
     def update_pipelines(self, deployed_names: set[str]) -> list[asyncio.Task[None]]:
         """Adopt the deployed pipelines, and return the cancelled tasks of the others."""

@@ -7,11 +7,15 @@ import asyncio
 import logging
 import os
 import signal
+import sys
+from collections.abc import Sequence
 from contextlib import ExitStack
 from functools import partial
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import astuple
 from prometheus_client import generate_latest
 
 from ridethrough.client.connection import Client
@@ -20,6 +24,7 @@ from ridethrough.gateway.extras import require_extra
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.inputs import OPEN_TIMEOUT_S
 from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.reloading import ReloadRequest, SharedConfig
 from ridethrough.gateway.results import OutputKey, ResultHub, ResultSink
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import PipelineTiming
@@ -28,15 +33,19 @@ from ridethrough.gateway.sinks.http.proxy import (
     EPOCH_HEADER,
     ERROR_COUNTS_HEADER,
     PROCESS_ID_PATH,
+    RELOAD_PATH,
     START_PATH,
     STOP_PATH,
 )
 from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH, STREAM_PATH, ResultHandlers
-from ridethrough.gateway.sinks.webhook import AlarmNotifier
+from ridethrough.gateway.sinks.webhook import FLUSH_TIMEOUT_S, AlarmNotifier
 from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.pipeline import ALARM_OUTPUT
 from ridethrough.transport.http import Handler
+
+if TYPE_CHECKING:
+    from ridethrough.gateway.sinks.kafka.sink import KafkaSink
 
 logger = logging.getLogger(__name__)
 
@@ -45,12 +54,12 @@ _REOPEN_DELAY_S = 10.0
 _FLUSH_TIMEOUT_S = 15.0
 
 
-def create_output_application(config: GatewayConfig, shutdown: asyncio.Event) -> web.Application:
+def create_output_application(shared_config: SharedConfig, shutdown: asyncio.Event) -> web.Application:
     """If a sink cannot be opened, every request gets its error until the sidecar restarts."""
     for signal_number in (signal.SIGINT, signal.SIGTERM):  # sent to the process group; the gateway requests the stop
         asyncio.get_running_loop().add_signal_handler(signal_number, lambda: None)
     try:
-        return _OutputServer(config, Client(config)).create_application()
+        return _OutputServer(config := shared_config.read_config(), Client(config)).create_application()
     except RidethroughError as error:
         logger.error("cannot open an output", extra={"error": error})
         asyncio.get_running_loop().call_later(_REOPEN_DELAY_S, shutdown.set)
@@ -76,42 +85,109 @@ async def _get_process_id(request: web.Request) -> web.Response:
     return web.Response(text=str(os.getpid()))
 
 
+class _Writer(NamedTuple):
+    task: asyncio.Task[None]
+    stop: asyncio.Event
+
+
 class _OutputServer:
     def __init__(self, config: GatewayConfig, client: Client) -> None:
         self._config = config
         self._client = client
         self._metrics = GatewayMetrics()
-        sinks = _create_kafka_sinks(config, self._metrics)
-        archive = None if config.archive is None else ArchiveSink(config.archive, self._metrics, self._read_fleet_time)
-        self._archive = archive
-        self._sinks: list[ResultSink] = [archive, *sinks] if archive else sinks
+        self._topics, self._archive = _create_kafka_sinks(config, self._metrics), self._create_archive(config)
         subscribe = partial(client.subscribe, min_coverage=config.min_coverage)
-        self._hub = ResultHub(subscribe, sinks, self._metrics, archive)
+        self._hub = ResultHub(subscribe, list(self._topics.values()), self._metrics, self._archive)
+        self._handlers = ResultHandlers(self._hub, config.archive, self._metrics, client.read_time)
         self._notifier = AlarmNotifier(config, client, self._metrics)
         self._followers: dict[str, asyncio.Task[None]] = {}  # by pipeline
         self._epoch_number = 0
         self._epoch_changed = asyncio.Event()
-        self._stops = [asyncio.Event() for _ in self._sinks]
+        self._absent_names: list[str] = []
+        self._change_lock = asyncio.Lock()  # of a reload and of the stop
         self._watcher = asyncio.create_task(run_with_retries("epochs", self._follow_epochs, self._metrics))
-        self._writers = [
-            asyncio.create_task(run_with_retries(sink.name, sink.write_results, self._metrics, stop))
-            for sink, stop in zip(self._sinks, self._stops, strict=True)
-        ]
+        self._writers: dict[ResultSink, _Writer] = {}
+        self._start_writers()
+
+    def _create_archive(self, config: GatewayConfig) -> ArchiveSink | None:
+        return None if config.archive is None else ArchiveSink(config.archive, self._metrics, self._read_fleet_time)
+
+    def _start_writers(self) -> None:
+        for sink in (self._archive, *self._topics.values()):
+            if sink is not None and sink not in self._writers:
+                work = run_with_retries(sink.name, sink.write_results, self._metrics, stop := asyncio.Event())
+                self._writers[sink] = _Writer(asyncio.create_task(work), stop)
+
+    async def _stop_writers(self, sinks: Sequence[ResultSink], timeout_s: float) -> None:
+        """Let `sinks` make their last attempts, for at most `timeout_s`."""
+        for sink in sinks:
+            self._writers[sink].stop.set()
+            sink.request_stop()
+        if sinks:
+            await asyncio.wait([self._writers[sink].task for sink in sinks], timeout=timeout_s)
+
+    async def _stop_archive(self) -> None:
+        """It passes its results to the other sinks, in its current and its last attempt."""
+        await self._stop_writers([self._archive] if self._archive else [], 2.5 * MAX_COMMIT_DELAY_S)
 
     async def _flush_sinks(self, request: web.Request) -> web.Response:
         """End the subscriptions, and write the queued results. Raise RidethroughError if any remains."""
-        self._watcher.cancel()
-        self._hub.close_subscriptions()
-        closing = asyncio.create_task(self._notifier.close())
-        for sink, stop, writer in zip(self._sinks, self._stops, self._writers, strict=True):
-            stop.set()
-            sink.request_stop()
-            if sink is self._archive:  # it passes its results to the other sinks, in its current and its last attempt
-                await asyncio.wait([writer], timeout=2.5 * MAX_COMMIT_DELAY_S)
-        await asyncio.wait([self._watcher, closing, *self._writers], timeout=_FLUSH_TIMEOUT_S)
-        if losses := [f"{sink.pending_count} for sink {sink.name}" for sink in self._sinks if sink.pending_count]:
+        async with self._change_lock:
+            self._watcher.cancel()
+            self._hub.close_subscriptions()
+            closing = asyncio.create_task(self._notifier.close())
+            await self._stop_archive()
+            await self._stop_writers(list(self._writers), _FLUSH_TIMEOUT_S)
+            await asyncio.wait([self._watcher, closing], timeout=FLUSH_TIMEOUT_S)
+        if losses := [f"{sink.pending_count} for sink {sink.name}" for sink in self._writers if sink.pending_count]:
             raise RidethroughError(f"stopped and lost results that could not be written: {', '.join(losses)}")
         return web.Response()
+
+    async def _reload_config(self, request: web.Request) -> web.Response:
+        """Every new sink is checked before any is replaced. One that remains keeps its queued results."""
+        config, has_new_credentials = astuple(msgspec.json.decode(await request.read(), type=ReloadRequest))
+        async with self._change_lock:
+            topics = await asyncio.to_thread(_create_kafka_sinks, config, self._metrics)
+            if config.archive != self._config.archive:
+                if archive := self._create_archive(config):
+                    await archive.check_configuration()
+                await self._replace_archive(archive)
+            for topic in topics.keys() & self._topics.keys():
+                self._topics[topic].adopt_settings(topics[topic], has_new_credentials)
+                topics[topic] = self._topics[topic]
+            removed = [sink for topic, sink in self._topics.items() if topic not in topics]
+            self._config, self._topics, self._handlers.archive = config, topics, config.archive
+            self._client.replace_credentials(config)
+            self._hub.set_sinks(list(topics.values()), self._archive)
+            self._start_writers()
+            self._notifier.set_webhooks(config)
+            self._report_absent_names()
+        await self._remove_sinks(removed)
+        return web.Response()
+
+    async def _replace_archive(self, archive: ArchiveSink | None) -> None:
+        with self._hub.pause_results():
+            await self._stop_archive()
+            if self._archive is not None:
+                self._writers.pop(self._archive).task.cancel()
+                self._archive.hand_over_results(archive)
+            if archive is not None:
+                archive.update_timings(self._hub.timings)
+            self._archive = archive
+            self._hub.set_sinks(list(self._topics.values()), archive)
+
+    async def _remove_sinks(self, sinks: Sequence[ResultSink]) -> None:
+        await self._stop_writers(sinks, _FLUSH_TIMEOUT_S)
+        for sink in sinks:
+            self._writers.pop(sink).task.cancel()
+            if sink.pending_count:
+                self._metrics.sink_results.labels(sink.name, "lost").inc(sink.pending_count)
+                logger.error("a removed sink has lost its queued results", extra={"count": sink.pending_count})
+
+    def _report_absent_names(self) -> None:
+        previous, self._absent_names = self._absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
+        if self._absent_names and self._absent_names != previous:
+            logger.warning("configured pipelines or outputs are not deployed", extra={"names": self._absent_names[:20]})
 
     async def _confirm_start(self, request: web.Request) -> web.Response:
         if self._archive is not None:
@@ -122,7 +198,6 @@ class _OutputServer:
         return self._client.read_time() if self._client.clock.is_synchronized else None
 
     async def _follow_epochs(self) -> None:
-        absent_names: list[str] = []
         async for record in self._client.watch_epochs(probes_relays=True):
             graphs = {entry.name: record.graphs[entry.graph_digest] for entry in record.epoch.deployments}
             self._hub.timings = {
@@ -133,9 +208,7 @@ class _OutputServer:
             outputs = {(name, output) for name, graph in graphs.items() for output in graph.outputs}
             self._hub.update_outputs({key for key in outputs if key[1] != ALARM_OUTPUT})
             self._notifier.update_pipelines({name for name, output in outputs if output == ALARM_OUTPUT})
-            previous_names, absent_names = absent_names, list_absent_names(self._config, self._hub.deployed_outputs)
-            if absent_names and absent_names != previous_names:
-                logger.warning("configured pipelines or outputs are not deployed", extra={"names": absent_names[:20]})
+            self._report_absent_names()
             for name in self._followers.keys() - graphs.keys():
                 self._followers.pop(name).cancel()
             for name in graphs.keys() - self._followers.keys():
@@ -163,8 +236,8 @@ class _OutputServer:
         return await handler(request)
 
     def create_application(self) -> web.Application:
-        results = ResultHandlers(self._hub, self._config.archive, self._metrics, self._client.read_time)
-        application = web.Application()
+        results, application = self._handlers, web.Application(client_max_size=sys.maxsize)
+        application.router.add_post(RELOAD_PATH, self._reload_config)
         application.add_routes([web.post(START_PATH, self._confirm_start), web.post(STOP_PATH, self._flush_sinks)])
         application.router.add_get(PROCESS_ID_PATH, _get_process_id)
         application.router.add_get("/metrics", self._get_metrics)
@@ -190,18 +263,21 @@ class _OutputServer:
         return web.Response(body=body, headers={ERROR_COUNTS_HEADER: error_counts})
 
 
-def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> list[ResultSink]:
+def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> dict[str, "KafkaSink"]:
+    """Return the sink of each topic."""
     if config.kafka is None:
-        return []
+        return {}
     require_extra("confluent_kafka", "kafka")
     from ridethrough.gateway.connectors.kafka.clients import build_properties, check_properties, create_consumer
     from ridethrough.gateway.sinks.kafka.sink import KafkaSink
 
     properties = build_properties(config.kafka, config.allow_plaintext, metrics)
-    if config.kafka.inputs:
+    if config.kafka.inputs or not config.kafka.outputs:  # the properties are for pinned or placed inputs
         check_properties(create_consumer, properties)
     topic_outputs: dict[str, set[OutputKey]] = {}
     for output in config.kafka.outputs:
         topic_outputs.setdefault(output.topic, set()).add((output.pipeline, output.output))
     directory = config.archive.data_directory if config.archive else None
-    return [KafkaSink(topic, outputs, properties, metrics, directory) for topic, outputs in topic_outputs.items()]
+    return {
+        topic: KafkaSink(topic, outputs, properties, metrics, directory) for topic, outputs in topic_outputs.items()
+    }

@@ -133,24 +133,49 @@ class ResultHub:
         self.deployed_outputs: set[OutputKey] = set()
         self.timings: dict[str, PipelineTiming] = {}  # by deployed pipeline
         self._subscribe = subscribe
-        self._sinks = sinks
         self._metrics = metrics
-        self._archive = archive
         self._subscriptions: dict[OutputKey, _Subscription] = {}
         self._closing: dict[OutputKey, list[_Subscription]] = {}  # ended, with unpublished results; oldest first
         self._unencoded: deque[tuple[Result, _Subscription]] = deque()
+        self._is_paused = False
         metrics.output_registry.register(self)
+        self.set_sinks(sinks, archive)
+
+    def set_sinks(self, sinks: Sequence[ResultSink], archive: ArchiveSink | None) -> None:
+        """Replace the archive only in `pause_results`, once the previous one has published its results."""
+        self._sinks, self._archive = sinks, archive
         if archive is not None:
             archive.publish_result = self._publish_result
+        closing = ((key, item) for key, items in self._closing.items() for item in items)
+        for key, subscription in (*self._subscriptions.items(), *closing):
+            subscription.archive, subscription.sinks = self._select_sinks(key)
+        self._subscribe_sinks(self.deployed_outputs)
+
+    @contextmanager
+    def pause_results(self) -> Iterator[None]:
+        """Results that arrive during the block are passed on after it."""
+        self._is_paused = True
+        try:
+            yield
+        finally:
+            self._is_paused = False
+            self._encode_results()
 
     def update_outputs(self, deployed_outputs: set[OutputKey]) -> None:
         """Subscribe to the deployed outputs that a sink needs, and end the streams of the undeployed ones."""
         added_outputs, self.deployed_outputs = deployed_outputs - self.deployed_outputs, deployed_outputs
         for key in self._subscriptions.keys() - deployed_outputs:
             self._close_subscription(key)
-        for key in added_outputs:
-            if any(sink and sink.accepts_output(key) for sink in (self._archive, *self._sinks)):
+        self._subscribe_sinks(added_outputs)
+
+    def _subscribe_sinks(self, outputs: set[OutputKey]) -> None:
+        for key in outputs - self._subscriptions.keys():
+            if any(self._select_sinks(key)):
                 self._open_subscription(key)
+
+    def _select_sinks(self, key: OutputKey) -> tuple[ArchiveSink | None, list[ResultSink]]:
+        archive = self._archive if self._archive and self._archive.accepts_output(key) else None
+        return archive, [sink for sink in self._sinks if sink.accepts_output(key)]
 
     def close_subscriptions(self) -> None:
         """End every subscription, and pass the results that were already received to the sinks."""
@@ -182,9 +207,7 @@ class ResultHub:
 
     def _open_subscription(self, key: OutputKey) -> _Subscription:
         task = asyncio.create_task(run_with_retries("subscriber", lambda: self._follow_output(key), self._metrics))
-        archive = self._archive if self._archive and self._archive.accepts_output(key) else None
-        sinks = [sink for sink in self._sinks if sink.accepts_output(key)]
-        self._subscriptions[key] = _Subscription(ResultBuffer(), task, archive, sinks)
+        self._subscriptions[key] = _Subscription(ResultBuffer(), task, *self._select_sinks(key))
         return self._subscriptions[key]
 
     def _close_subscription(self, key: OutputKey) -> None:
@@ -213,6 +236,8 @@ class ResultHub:
 
     def _encode_results(self) -> None:
         """Thousands of outputs complete a window together, so their results are encoded over several loop turns."""
+        if self._is_paused:
+            return
         end_time = time.monotonic() + _MAX_ENCODING_S
         try:
             while self._unencoded and time.monotonic() < end_time:

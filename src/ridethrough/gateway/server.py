@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import signal
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -21,14 +23,23 @@ from ridethrough.gateway.kernels import load_kernels
 from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.output_process import create_output_application
+from ridethrough.gateway.reloading import ReloadRequest, SharedConfig, compute_credential_digest, merge_config
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.http.proxy import OutputProxy, connect_outputs
 from ridethrough.gateway.sinks.http.results import ARCHIVE_PATH, STREAM_PATH
 from ridethrough.model.config import Role, ServerConfig
 from ridethrough.model.epoch import EpochRecord
+from ridethrough.model.errors import RidethroughError
 from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.process.sidecars import fork_sidecars
-from ridethrough.transport.http import Handler, create_json_response, find_request_roles, require_role, serve_http
+from ridethrough.transport.http import (
+    Handler,
+    create_json_response,
+    find_request_roles,
+    reload_certificate,
+    require_role,
+    serve_http,
+)
 from ridethrough.transport.keychain import Keychain
 from ridethrough.transport.tcp import TcpNetwork
 
@@ -49,6 +60,8 @@ class Gateway:
         network: TcpNetwork,
     ) -> None:
         self._config = config
+        self._client = client
+        self._credential_digest = compute_credential_digest(config.kafka)
         self._membership = membership
         self._network = network
         self._metrics = metrics
@@ -59,17 +72,49 @@ class Gateway:
         self._metrics.connected.set_function(lambda: bool(self._epoch_number) and membership.probe.reaches_majority)
         self._epoch_number = 0
         self._has_epoch = asyncio.Event()
+        self._application = self._create_application()
         membership.on_epoch.append(self._adopt_epoch)
 
-    async def serve_requests(self, shutdown: asyncio.Event) -> None:
-        controller = asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics))
-        monitor = asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics))
-        connectors = asyncio.create_task(self._connectors.run(self._list_problems))
+    async def reload_config(self, read_config: Callable[[], GatewayConfig], shared_config: SharedConfig) -> None:
+        """Adopt the file's credentials, sinks and pinned inputs. If any of them is invalid, nothing changes."""
+
+        def read_request() -> tuple[GatewayConfig, list[str], bytes]:
+            config, ignored_keys = merge_config(self._config, read_config())
+            _require_formats(config)
+            return config, ignored_keys, compute_credential_digest(config.kafka)
+
+        try:
+            config, ignored_keys, digest = await asyncio.to_thread(read_request)
+            request = ReloadRequest(config, digest != self._credential_digest)
+            await self._outputs.reload_config(request)
+        except RidethroughError as error:
+            self._metrics.errors.labels("reload").inc()
+            logger.error("cannot reload the configuration; the previous one stays in effect", extra={"error": error})
+            return
+        shared_config.write_config(config)
+        self._config, self._credential_digest = config, digest
+        self._client.replace_credentials(config)
+        reload_certificate(self._application, config)
+        self._inputs.set_pinned_inputs(config)
+        self._connectors.replace_config(config, request.has_new_kafka_credentials)
+        if ignored_keys:
+            logger.warning("changed keys take effect only at a restart", extra={"keys": ignored_keys})
+        logger.info("reloaded the configuration")
+
+    async def serve_requests(
+        self, shutdown: asyncio.Event, run_reloads: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        """`run_reloads` runs while the gateway listens."""
+        tasks = [
+            asyncio.create_task(run_with_retries("overload", self._inputs.control_overload, self._metrics)),
+            asyncio.create_task(run_with_retries("outputs", self._outputs.monitor_process, self._metrics)),
+            asyncio.create_task(self._connectors.run(self._list_problems)),
+        ]
         try:
             await self._wait_for_token_votes()
-            async with serve_http(
-                self._create_application(), self._config, self._config.listen, self._get_config
-            ) as port:
+            async with serve_http(self._application, self._config, self._config.listen, self._get_config) as port:
+                if run_reloads is not None:
+                    tasks.append(asyncio.create_task(run_with_retries("reload", run_reloads, self._metrics)))
                 logger.info("listening", extra={"port": port})
                 if self._membership.is_enabled:
                     http_address = f"{self._config.get_advertised_host()}:{port}"
@@ -79,11 +124,10 @@ class Gateway:
                 await self._leave_cluster()
         finally:
             self._membership.on_epoch.remove(self._adopt_epoch)
-            controller.cancel()
-            monitor.cancel()
-            connectors.cancel()
+            for task in tasks:
+                task.cancel()
             pipelines = self._inputs.list_pipelines()
-            await asyncio.wait([controller, monitor, connectors, *self._inputs.update_pipelines(set())])
+            await asyncio.wait([*tasks, *self._inputs.update_pipelines(set())])
         for pipeline in pipelines:
             if pipeline.close_error is not None:
                 raise pipeline.close_error
@@ -198,10 +242,24 @@ class Gateway:
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
-def run_gateway(config: GatewayConfig) -> None:
-    """Run a gateway until SIGTERM or SIGINT."""
+def _require_formats(config: GatewayConfig) -> None:
+    for entry in config.kafka.inputs if config.kafka else ():
+        require_format(entry.format)
+
+
+def run_gateway(read_config: Callable[[], GatewayConfig]) -> None:
+    """Run a gateway until SIGTERM or SIGINT. SIGHUP calls `read_config` again."""
+    needs_reload = asyncio.Event()
+    signal.signal(signal.SIGHUP, lambda *_: needs_reload.set())  # until the event loop runs
+    shared_config = SharedConfig(config := read_config())
+
+    async def reload_on_request(gateway: Gateway) -> None:
+        while await needs_reload.wait():
+            needs_reload.clear()
+            await gateway.reload_config(read_config, shared_config)
 
     async def serve_gateway(shutdown: asyncio.Event) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, needs_reload.set)
         assert sidecar.supervisor is not None
         asyncio.get_running_loop().add_reader(sidecar.supervisor.sentinel, shutdown.set)
         metrics = GatewayMetrics()
@@ -217,11 +275,10 @@ def run_gateway(config: GatewayConfig) -> None:
             if membership.is_enabled:
                 await network.listen(config.get_peer_listen(), config.get_advertised_host())
             with driver.run_node():
-                await gateway.serve_requests(shutdown)
+                await gateway.serve_requests(shutdown, partial(reload_on_request, gateway))
 
     name = config.name or "gateway"
-    with fork_sidecars({f"{name}-outputs": partial(create_output_application, config)}, {}) as [sidecar]:
-        for entry in config.kafka.inputs if config.kafka else ():
-            require_format(entry.format)  # reports a missing extra at the start
+    with fork_sidecars({f"{name}-outputs": partial(create_output_application, shared_config)}, {}) as [sidecar]:
+        _require_formats(config)  # reports a missing extra at the start
         load_kernels()
         run_process(name, serve_gateway)

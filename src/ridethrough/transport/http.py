@@ -102,6 +102,11 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return create_json_response(ErrorResponse(str(error)), error.http_status)
 
 
+def reload_certificate(application: web.Application, config: ServerConfig) -> None:
+    """Use the TLS files of `config` for the next connections to `application`, which `serve_http` serves."""
+    application[_ACCESS].listener.context = create_server_context(config, split_address(config.listen)[0])
+
+
 @contextlib.asynccontextmanager
 async def serve_http(
     application: web.Application,

@@ -106,6 +106,13 @@ class Keychain:
         self.address = ""  # under which other nodes connect to this one
         self.placer_addresses = {placer.address for placer in config.placers}
 
+    def replace_credentials(self, config: ClientConfig) -> None:
+        """Adopt the tokens and keys of a node that is no placer. Its open links keep the earlier token's grants."""
+        self._config = config
+        if isinstance(config, ServerConfig):
+            self._configured_keys, self._file_digests = config.placer_keys, config.token_digests
+            self._update_accepted_tokens()
+
     def sign_payload(self, audience: str, payload: bytes) -> Proof:
         """Return a proof that is valid only for `payload` and the receiver that calls itself `audience`."""
         statement = ("payload", audience, hashlib.sha256(payload).digest())
@@ -220,7 +227,12 @@ class Keychain:
         vote_counts = Counter(key for item in grants.values() for key in item.placer_keys)
         min_count = len(grants) - len(self.placer_addresses) // 2
         self._granted_keys = {key for key, count in vote_counts.items() if count >= min_count}
-        self._certificate = max(grants.values(), key=lambda item: vote_counts[item.placer_keys[0]]).certificate
+        digest = hash_token(self._config.token)  # an earlier token's certificate is about to be refused
+        best = max(
+            grants.values(),
+            key=lambda item: (vote_counts[item.placer_keys[0]], item.certificate.token_digest == digest),
+        )
+        self._certificate = best.certificate
         if grant.token_digests is not None and self._follows_placers:
             self._granted_tokens[address] = _list_tokens(grant.token_digests)
             self._update_accepted_tokens()

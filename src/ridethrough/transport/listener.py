@@ -45,7 +45,7 @@ class Listener:
             raise RidethroughError(f"cannot listen on {address}: {error.strerror}") from None
         self._socket.setblocking(False)
         self.port: int = self._socket.getsockname()[1]
-        self._context = context
+        self.context = context  # of the next connections
         self._create_protocol = create_protocol
         self._configure_socket = configure_socket
         self._loop = asyncio.get_running_loop()
@@ -96,7 +96,7 @@ class Listener:
             if self._configure_socket is not None:
                 self._configure_socket(connection)
             transport, protocol = await self._loop.connect_accepted_socket(
-                self._create_protocol, connection, ssl=self._context
+                self._create_protocol, connection, ssl=self.context
             )
             if isinstance(protocol, TlsTransport):
                 await protocol.wait_for_handshake()

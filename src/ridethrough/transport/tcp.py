@@ -7,12 +7,12 @@ import logging
 import math
 import os
 import socket
+import ssl
 import struct
 import sys
 import termios
 import time
 from collections.abc import Coroutine
-from datetime import datetime
 from functools import partial
 from typing import Any, cast
 
@@ -42,11 +42,11 @@ from ridethrough.transport.messages import (
 from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, NodeFailure, ProtocolError
 from ridethrough.transport.refusals import RefusalLog
 from ridethrough.transport.tls import (
+    ClientCertificates,
     check_encryption,
-    create_client_context,
     create_server_context,
     has_unknown_authority,
-    read_certificate_expiry,
+    load_client_certificates,
 )
 from ridethrough.transport.tls_transport import TlsTransport
 
@@ -350,12 +350,10 @@ class TcpNetwork:
         self.keychain = Keychain(config, role)
         self.refusals = RefusalLog()
         self.listener: Listener | None = None
-        self.config = config
         self.loop = asyncio.get_running_loop()
-        self.client_context = create_client_context(config)
-        self.certificate_expiry: datetime | None = None
-        if config.tls is not None and config.tls.certificate_file is not None:
-            self.certificate_expiry = read_certificate_expiry(config.tls.ca_file, config.tls.certificate_file)
+        self._server_context: ssl.SSLContext | None = None
+        self.config = config
+        self.client_context, self.certificate_expiry = load_client_certificates(config)
         self.is_remote = config.tls is not None or config.allow_plaintext  # whether links may leave this machine
         self.links: set[TcpLink] = set()
         self.byte_count = 0  # sent and received
@@ -372,15 +370,24 @@ class TcpNetwork:
         for placer in config.placers:
             check_encryption(config, split_address(placer.address)[0])
 
+    def replace_credentials(self, config: ClientConfig, certificates: ClientCertificates) -> None:
+        """Use the token and the TLS files of `config` for new links, and close those whose token it retires."""
+        self.config, (self.client_context, self.certificate_expiry) = config, certificates
+        if self._server_context is not None:
+            self._server_context = create_server_context(config, "")
+        self.keychain.replace_credentials(config)
+        for link in list(self.links):
+            link.recheck_token()
+
     async def listen(self, address: str, advertised_host: str | None = None) -> int:
         """Accept connections on `address` and return the port. Call `start` before the next `await`."""
         host = split_address(address)[0]
-        context = create_server_context(self.config, host)
+        self._server_context = create_server_context(self.config, host)
         configure_socket = partial(_configure_socket, keepalive_idle_s=ACCEPTED_KEEPALIVE_IDLE_S)
 
         def create_protocol() -> asyncio.Protocol:
             link = self.link_type(self, None)
-            return link if context is None else TlsTransport(link, context)
+            return link if self._server_context is None else TlsTransport(link, self._server_context)
 
         self.listener = Listener(address, None, create_protocol, configure_socket)
         self.keychain.address = f"{advertised_host or host}:{self.listener.port}"

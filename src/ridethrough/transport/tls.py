@@ -6,6 +6,7 @@ import ssl
 from datetime import datetime
 from functools import lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 from ridethrough.model.config import ClientConfig
 from ridethrough.model.errors import InvalidInputError
@@ -63,6 +64,17 @@ def read_certificate_expiry(ca_file: str, certificate_file: str) -> datetime:
     expiries = [item.not_valid_after_utc for item in chain]
     issuer_expiries = (item.not_valid_after_utc for item in authorities if item.subject == chain[-1].issuer)
     return min(*expiries, max(issuer_expiries, default=expiries[0]))
+
+
+class ClientCertificates(NamedTuple):
+    context: ssl.SSLContext | None
+    expiry: datetime | None  # of a server's own certificate
+
+
+def load_client_certificates(config: ClientConfig) -> ClientCertificates:
+    context, tls = create_client_context(config), config.tls
+    expiry = read_certificate_expiry(tls.ca_file, tls.certificate_file) if tls and tls.certificate_file else None
+    return ClientCertificates(context, expiry)
 
 
 def create_server_context(config: ClientConfig, host: str) -> ssl.SSLContext | None:

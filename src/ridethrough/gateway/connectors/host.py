@@ -11,7 +11,7 @@ from ridethrough.gateway.connectors.c37118.adapter import DeviceAdapter
 from ridethrough.gateway.connectors.c37118.devices import PROTOCOL, DeviceDefinition, DeviceKey
 from ridethrough.gateway.connectors.c37118.health import LABEL
 from ridethrough.gateway.connectors.definitions import ConnectorDefinitions
-from ridethrough.gateway.connectors.topics import TopicReaders, list_pinned_topics
+from ridethrough.gateway.connectors.topics import TopicAssignment, TopicKey, TopicReaders, list_pinned_topics
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
@@ -48,6 +48,8 @@ class ConnectorHost:
         self._mappings: dict[str, FieldMapping | None] = {}  # by pipeline
         self._applied_digest = b""
         self._device_shards: list[ConnectorShard] | None = None  # the own ones, without their other fields
+        self._placed_topics: dict[TopicKey, TopicAssignment] = {}
+        self._placed_devices: dict[DeviceKey, DeviceDefinition] = {}
         self._apply_shards((), b"")
         membership.on_epoch.append(self._adopt_epoch)
 
@@ -74,6 +76,14 @@ class ConnectorHost:
             pipeline.http_mapping = self._mappings.get(pipeline.name)
         self._devices.set_pipelines(pipelines)
         self._topics.set_pipelines(pipelines)
+
+    def replace_config(self, config: GatewayConfig, has_new_kafka_credentials: bool) -> None:
+        """An unchanged device keeps its connection, and so does a topic unless the credentials are new."""
+        self._config = self._topics.config = config
+        if has_new_kafka_credentials:
+            self._topics.set_topics({})
+        self._update_topics()
+        self._update_devices()
 
     def list_failures(self) -> list[str]:
         """Describe each adapter that keeps failing."""
@@ -111,7 +121,7 @@ class ConnectorHost:
 
     def _apply_shards(self, shards: Sequence[ConnectorShard], digest: bytes) -> None:
         connectors, owner = self.definitions.document.connectors, self._membership.owner
-        topics, by_topic, own = list_pinned_topics(self._config.kafka), dict[int, list[ConnectorShard]](), []
+        self._placed_topics, by_topic, own = {}, dict[int, list[ConnectorShard]](), []
         for shard in sorted(shards, key=lambda shard: (shard.index, shard.id)):
             if isinstance(connectors[index := shard.connectors.min()], KafkaConnector):
                 by_topic.setdefault(index, []).append(shard)
@@ -120,15 +130,23 @@ class ConnectorHost:
         for index, topic_shards in by_topic.items():
             connector = connectors[index]
             if isinstance(connector, KafkaConnector) and any(owner in shard.owners for shard in topic_shards):
-                topics[True, connector.name] = connector, topic_shards
-        self._topics.set_topics(topics)
+                self._placed_topics[True, connector.name] = connector, topic_shards
+        self._update_topics()
         if (own, digest) != (self._device_shards, self._applied_digest):
-            self._devices.set_devices(self._list_devices(own))
+            self._placed_devices = self._list_devices(own)
+            self._update_devices()
         self._device_shards, self._applied_digest = own, digest
+
+    def _update_topics(self) -> None:
+        self._topics.set_topics(list_pinned_topics(self._config.kafka) | self._placed_topics)
+
+    def _update_devices(self) -> None:
+        pinned = {(False, i, ""): DeviceDefinition(pmu, (pmu.pipeline,)) for i, pmu in enumerate(self._config.pmus)}
+        self._devices.set_devices(pinned | self._placed_devices)
 
     def _list_devices(self, shards: Sequence[ConnectorShard]) -> dict[DeviceKey, DeviceDefinition]:
         connectors = self.definitions.document.connectors
-        devices = {(False, i, ""): DeviceDefinition(pmu, (pmu.pipeline,)) for i, pmu in enumerate(self._config.pmus)}
+        devices: dict[DeviceKey, DeviceDefinition] = {}
         for shard in shards:
             for index in shard.connectors:
                 if isinstance(item := connectors[index], PmuConnector):

@@ -60,7 +60,7 @@ class TopicReaders:
         find_link: Callable[[int], Link | None],
         metrics: GatewayMetrics,
     ) -> None:
-        self._config, self._membership, self._find_link, self._metrics = config, membership, find_link, metrics
+        self.config, self._membership, self._find_link, self._metrics = config, membership, find_link, metrics
         self._topics: dict[TopicKey, _Topic] = {}
         self._pipelines: Sequence[PipelineInput] = ()
         self._closing: set[asyncio.Task[None]] = set()
@@ -140,14 +140,14 @@ class TopicReaders:
         from ridethrough.gateway.connectors.kafka.clients import build_properties
         from ridethrough.gateway.connectors.kafka.reader import Peers, TopicReader
 
-        kafka = replace(self._config.kafka or KafkaConfig(), brokers=topic.connector.brokers)
-        properties = build_properties(kafka, self._config.allow_plaintext, self._metrics)
+        kafka = replace(self.config.kafka or KafkaConfig(), brokers=topic.connector.brokers)
+        properties = build_properties(kafka, self.config.allow_plaintext, self._metrics)
         peers = Peers(self._membership.owner, self._find_link, self._membership.report_handlers)
         converter = None
         if url := topic.connector.schema_registry:
             from ridethrough.gateway.connectors.kafka.registry import RegistryConverter, create_registry_client
 
-            client = create_registry_client(url, kafka, self._config.allow_plaintext)
+            client = create_registry_client(url, kafka, self.config.allow_plaintext)
             converter = RegistryConverter(topic.connector.format, client).convert_message
         peers_if_placed = None if topic.shards is None else peers
         reader = TopicReader(topic.connector, properties, self._metrics, peers_if_placed, converter)

@@ -80,6 +80,14 @@ class ArchiveSink:
         self._pending_bytes += len(result.data)
         self._wakeup.set()
 
+    def hand_over_results(self, successor: "ArchiveSink | None") -> None:
+        """Publish the results that are still queued, and pass them on. Call it once `write_results` has ended."""
+        self._publish_unarchived()
+        if successor is None:
+            self._metrics.sink_results.labels(self.name, "lost").inc(len(self._pending))
+        else:
+            successor._pending, successor._pending_bytes = self._pending, self._pending_bytes
+
     def update_timings(self, timings: dict[str, PipelineTiming]) -> None:
         """Store `timings` without waiting for a result, so that a query knows when the next one is due."""
         if timings != self._timings:

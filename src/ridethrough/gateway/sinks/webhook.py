@@ -82,6 +82,7 @@ class Webhook:
     """Delivers in order, and repeats a request until its response has a status from 200 to 299."""
 
     def __init__(self, index: int, config: WebhookConfig, context: ssl.SSLContext, metrics: GatewayMetrics) -> None:
+        self.url = config.url
         self.is_idle = asyncio.Event()
         self.is_idle.set()
         self._config, self._context, self._metrics = config, context, metrics
@@ -89,6 +90,9 @@ class Webhook:
         self._queue: deque[Notification] = deque(maxlen=MAX_QUEUED_CHANGES)
         self._has_changes = asyncio.Event()
         metrics.webhook_pending.labels(index).set_function(lambda: len(self._queue))
+
+    def list_pending(self) -> list[Notification]:
+        return list(self._queue)
 
     def enqueue_notification(self, notification: Notification) -> None:
         if len(self._queue) == self._queue.maxlen:
@@ -135,19 +139,41 @@ class AlarmNotifier:
     def __init__(self, config: GatewayConfig, client: Client, metrics: GatewayMetrics) -> None:
         self._client, self._metrics = client, metrics
         self._webhooks: list[Webhook] = []
+        self._senders: list[asyncio.Task[None]] = []
+        self._pipelines: Collection[str] = ()
+        self._followers: dict[str, asyncio.Task[None]] = {}  # by pipeline
+        self._latest: dict[tuple[str, str], Notification] = {}  # by pipeline and alarm
+        self.set_webhooks(config)
+
+    def set_webhooks(self, config: GatewayConfig) -> None:
+        """A URL keeps its queue. A new one gets that of a removed URL at its index, and each alarm's last change."""
+        previous, self._webhooks = self._webhooks, []
+        for task in self._senders:
+            task.cancel()  # a request in progress stays queued
+        self._metrics.webhook_pending.clear()
         if config.webhooks:
             context = ssl.create_default_context()
             if config.tls is not None:
                 context.load_verify_locations(config.tls.ca_file)
-            self._webhooks = [Webhook(index, item, context, metrics) for index, item in enumerate(config.webhooks)]
+            self._webhooks = [Webhook(i, item, context, self._metrics) for i, item in enumerate(config.webhooks)]
+        queues, urls = {item.url: item.list_pending() for item in previous}, {item.url for item in self._webhooks}
+        for index, webhook in enumerate(self._webhooks):
+            if (notifications := queues.get(webhook.url)) is None:
+                is_replacement = index < len(previous) and previous[index].url not in urls
+                inherited = queues[previous[index].url] if is_replacement else []
+                notifications = list(dict.fromkeys([*inherited, *self._latest.values()]))
+            for notification in notifications:
+                webhook.enqueue_notification(notification)
         self._senders = [
-            asyncio.create_task(run_with_retries("webhook", item.send_notifications, metrics))
+            asyncio.create_task(run_with_retries("webhook", item.send_notifications, self._metrics))
             for item in self._webhooks
         ]
-        self._followers: dict[str, asyncio.Task[None]] = {}  # by pipeline
+        self.update_pipelines(self._pipelines)
 
     def update_pipelines(self, names: Collection[str]) -> None:
         """`names` are the deployed pipelines that have alarms."""
+        self._pipelines = names
+        self._latest = {key: item for key, item in self._latest.items() if key[0] in names}
         for name in self._followers.keys() - names:
             self._followers.pop(name).cancel()
         for name in names - self._followers.keys() if self._webhooks else ():
@@ -179,5 +205,6 @@ class AlarmNotifier:
 
     def _enqueue_notifications(self, notifications: list[Notification]) -> None:
         for notification in notifications:
+            self._latest[notification.pipeline, notification.alarm] = notification
             for webhook in self._webhooks:
                 webhook.enqueue_notification(notification)

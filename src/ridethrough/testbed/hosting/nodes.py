@@ -94,8 +94,11 @@ class NodeRunner:
         from ridethrough.gateway.server import run_gateway
 
         os.environ["STATE_DIRECTORY"] = str(self.directory.path / "gateway-state")  # so that none remains elsewhere
-        config = load_config(self.directory.get_gateway_config_path(node.index), GatewayConfig)
-        run_gateway(msgspec.structs.replace(config, peer_listen=f"{self.config.listen_host}:{node.ports['frames']}"))
+        path, address = (
+            self.directory.get_gateway_config_path(node.index),
+            f"{self.config.listen_host}:{node.ports['frames']}",
+        )
+        run_gateway(lambda: msgspec.structs.replace(load_config(path, GatewayConfig), peer_listen=address))
 
     def _run_placer(self, node: NodeSpec) -> None:
         # Imported after the fork: the solver and aiohttp would enlarge the page tables that every worker copies.

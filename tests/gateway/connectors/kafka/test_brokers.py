@@ -361,6 +361,29 @@ async def test_sasl_over_tls_reads_with_the_password_and_reports_a_wrong_one(clu
         await gateway.wait_for_metric("readings_total", outcome="accepted")
 
 
+async def test_a_reload_gives_inputs_and_outputs_a_new_password_and_keeps_the_queued_results(cluster, kafka, tmp_path):
+    await deploy_pipeline(cluster, make_pipeline("reloaded", "ab"))
+    kafka.create_topic("reloaded")
+    kafka.create_topic("reloaded-input")
+
+    def configure_login(password):
+        properties = {"security.protocol": "sasl_ssl", "ssl.ca.pem": kafka.authority.certificate}
+        properties |= {"sasl.mechanism": "PLAIN", "sasl.username": "gateway", "sasl.password": password}
+        fields = {"inputs": (KafkaInput(topic="reloaded-input", pipeline="reloaded"),), "properties": properties}
+        return replace(configure_output(kafka, "reloaded"), brokers=(kafka.secure_address,), **fields)
+
+    async with start_gateway(cluster, tmp_path, 503, kafka=configure_login("wrong-password")) as gateway:
+        await gateway.wait_for_metric("kafka_blocked_partitions", reason="unauthorized")
+        await write_window(gateway, "reloaded", 1)
+        invalid = replace(configure_login(PASSWORD), properties={"no.such.property": 1})
+        assert "no.such.property" in (await gateway.reload_config(kafka=invalid))["error"]
+        assert "error" not in await gateway.reload_config(kafka=configure_login(PASSWORD))
+        await gateway.wait_for_health(200)
+        await gateway.wait_for_metric("sink_results_total", sink="kafka", outcome="written")
+        assert await gateway.read_metric("kafka_blocked_partitions") == 0
+    assert read_sums(kafka, "reloaded") == [1]
+
+
 async def test_a_restarted_gateway_writes_no_window_twice(cluster, kafka, tmp_path):
     await deploy_pipeline(cluster, replace(make_pipeline("twice", "ab"), deadline_ms=60_000))
     kafka.create_topic("twice")

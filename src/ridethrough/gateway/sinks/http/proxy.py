@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import logging
 import os
 import signal
@@ -13,6 +14,7 @@ from aiohttp import web
 
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.reloading import ReloadRequest
 from ridethrough.gateway.sinks.http.results import STREAM_HEADERS
 from ridethrough.gateway.sinks.http.streaming import WRITE_TIMEOUT_S, send_chunks
 from ridethrough.model.errors import RidethroughError
@@ -21,7 +23,7 @@ from ridethrough.process.sidecars import Sidecar
 logger = logging.getLogger(__name__)
 
 EPOCH_HEADER, ERROR_COUNTS_HEADER = "Ridethrough-Epoch", "Ridethrough-Error-Counts"
-START_PATH, STOP_PATH, PROCESS_ID_PATH = "/start", "/stop", "/process-id"
+START_PATH, STOP_PATH, RELOAD_PATH, PROCESS_ID_PATH = "/start", "/stop", "/reload", "/process-id"
 _START_TIMEOUT_S, _STOP_TIMEOUT_S = 60.0, 20.0
 _METRICS_TIMEOUT = aiohttp.ClientTimeout(5)
 _PROBE_INTERVAL_S, _PROBE_TIMEOUT = 1.0, aiohttp.ClientTimeout(4)
@@ -54,6 +56,16 @@ class OutputProxy:
     @property
     def is_unresponsive(self) -> bool:
         return self._failure_count >= _UNHEALTHY_FAILURE_COUNT
+
+    async def reload_config(self, request: ReloadRequest) -> None:
+        """Raise RidethroughError if the output process refuses the sinks or does not answer."""
+        body, timeout = io.BytesIO(msgspec.json.encode(request)), aiohttp.ClientTimeout(_START_TIMEOUT_S)
+        try:
+            async with self._session.post(RELOAD_PATH, data=body, timeout=timeout) as response:
+                if not response.ok:
+                    raise RidethroughError(await response.text())
+        except (aiohttp.ClientError, TimeoutError) as error:
+            raise RidethroughError(f"the output process is unavailable: {str(error) or 'timeout'}") from None
 
     async def monitor_process(self) -> None:
         """Kill an output process that has stopped answering, so that its supervisor replaces it. Never returns."""

@@ -54,7 +54,7 @@ class ResultHandlers:
     ) -> None:
         self._read_time = read_time
         self._hub = hub
-        self._archive = archive
+        self.archive = archive
         self._metrics = metrics
         # A hung disk occupies only these threads, and a long query delays no stream.
         self._query_executor, self._replay_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
@@ -96,11 +96,11 @@ class ResultHandlers:
                 yield b":\n\n"
 
     async def query_archive(self, request: web.Request) -> web.StreamResponse:
-        if self._archive is None:
+        if self.archive is None:
             raise HttpError(404, "this gateway's configuration has no [archive] table")
         key = _get_output_key(request)
         parameters = parse_query(request, ArchiveParameters)
-        query, directory = build_query(*key, parameters.since, parameters.until), self._archive.data_directory
+        query, directory = build_query(*key, parameters.since, parameters.until), self.archive.data_directory
 
         def open_report() -> Iterator[bytes]:
             if key not in list_outputs(directory):
@@ -139,9 +139,9 @@ class ResultHandlers:
 
     async def _read_archive(self, query: ResultQuery) -> AsyncIterator[list[EncodedResult]]:
         """Yield the pages until one cannot be read."""
-        if self._archive is None:
+        if self.archive is None:
             return
-        loop, pages = asyncio.get_running_loop(), read_pages(self._archive.data_directory, query)
+        loop, pages = asyncio.get_running_loop(), read_pages(self.archive.data_directory, query)
         try:
             while page := await asyncio.wait_for(
                 loop.run_in_executor(self._replay_executor, next, pages, None), ARCHIVE_READ_TIMEOUT_S

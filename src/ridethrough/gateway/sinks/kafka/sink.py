@@ -71,11 +71,13 @@ class KafkaSink:
         archive_directory: str | None = None,
     ) -> None:
         self._archive_directory = archive_directory  # until its unwritten results have been queued
+        self._backlog_directory = archive_directory
         self._backlog = BacklogRecord(archive_directory, topic, outputs) if archive_directory else None
         self._backlog_starts: dict[OutputKey, int] | None = None  # a previous process's; None until loaded
         self._topic = topic
         self._outputs = outputs
         self._properties = properties
+        self._next_properties: dict[str, Any] | None = None  # for which the producer is replaced
         self._metrics = metrics
         check_properties(create_producer, properties)
         self._producer: Producer | None = None
@@ -93,6 +95,16 @@ class KafkaSink:
     @property
     def pending_count(self) -> int:
         return len(self._pending)
+
+    def adopt_settings(self, other: "KafkaSink", has_new_credentials: bool) -> None:
+        """Take the settings of an unstarted sink of the same topic, and keep the queued results."""
+        self._outputs = other._outputs
+        if has_new_credentials or other._properties["bootstrap.servers"] != self._properties["bootstrap.servers"]:
+            self._next_properties = other._properties
+        if other._archive_directory != self._backlog_directory:
+            self._delete_backlog()
+            self._backlog, self._backlog_directory = other._backlog, other._archive_directory
+            self._archive_directory = self._archive_directory and other._archive_directory
 
     def accepts_output(self, key: OutputKey) -> bool:
         return key in self._outputs
@@ -128,6 +140,7 @@ class KafkaSink:
         if self._is_stopping and not self._pending:
             return
         self._save_backlog(self._pending)
+        self._properties, self._next_properties = self._next_properties or self._properties, None
         try:
             await self._run_producer(await asyncio.to_thread(check_advertised_hosts, self._properties))
         except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
@@ -178,9 +191,9 @@ class KafkaSink:
             self._backlog.clear_windows()
 
     async def _poll_producer(self, producer: Producer, monitor: TopicMonitor) -> None:
-        """Run the delivery callbacks until a stop, a failure or `_needs_read`. Report a result that stays queued."""
+        """Run the delivery callbacks until the producer must be replaced. Report a result that stays queued."""
         oldest_key, report_time = None, 0.0
-        while not self._is_stopping and self._failure is None and not self._needs_read:
+        while self._failure is None and not (self._is_stopping or self._needs_read or self._next_properties):
             producer.poll(0)
             self._send_results(producer)
             self._delete_backlog()
