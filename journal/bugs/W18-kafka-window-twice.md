@@ -40,7 +40,10 @@ process against a real broker, and was killed. Its successor took the id, read t
 So the fence works, but no recovery is right for both kinds of consumer, and both are defaults: librdkafka's and Java's. The trigger
 would become a plain kill during a transaction, which took 19 ms, where it now takes a kill and a holding proxy. A writer that died in a
 transaction also hid a second gateway's result from `read_committed` consumers for 5.8, 9.1 and 9.0 s, because a broker looks for
-expired transactions every 10 s. That breaks the promise that a redundant gateway needs no failover. The sink was left unchanged.
+expired transactions every 10 s. That breaks the promise that a redundant gateway needs no failover. So it is not the default.
+
+**Third fix, behind `kafka.transactional_id`:** that fence, for users whose consumers are all `read_committed`. The successor also waits until the
+last stable offset has passed the high watermark, because another gateway's open transaction would hide its predecessor's committed results.
 
 Fencing without transactions is not available: librdkafka refused a write outside a transaction (`_STATE`) once it had the id, and
 has no setting to adopt a predecessor's producer id. Waiting until the broker has closed the old connection was not tried: it would delay
@@ -52,3 +55,4 @@ all results by `connections.max.idle.ms`, 10 minutes by default.
 - `tests/gateway/connectors/kafka/test_earlier_writes.py`
 - `tests/gateway/connectors/kafka/test_log_faults.py::test_a_new_sink_omits_a_result_that_its_predecessor_wrote_above_the_high_watermark`
 - `tests/gateway/connectors/kafka/test_log_faults.py::test_a_request_that_arrives_after_the_successor_s_write_repeats_no_window` (expected to fail)
+- `tests/gateway/connectors/kafka/test_log_faults.py`, the two tests of a transactional sink

@@ -62,6 +62,9 @@ class KafkaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_
     registry_properties: dict[str, str | int | float | bool] = {}  # for a schema registry's client; may be secret
     inputs: tuple[KafkaInput, ...] = ()
     outputs: tuple[KafkaOutput, ...] = ()
+    # Off: with it, no delayed request of a killed gateway can repeat a window, but a `read_uncommitted` consumer gets
+    # one twice after a kill during a transaction. Set it if every consumer is `read_committed`. See journal/bugs/W18-*.
+    transactional_id: Annotated[str, Meta(min_length=1, max_length=255)] | None = None  # unique to this gateway
 
     def __post_init__(self) -> None:
         if (self.inputs or self.outputs) and not self.brokers:

@@ -279,5 +279,6 @@ def _create_kafka_sinks(config: GatewayConfig, metrics: GatewayMetrics) -> dict[
         topic_outputs.setdefault(output.topic, set()).add((output.pipeline, output.output))
     directory = config.archive.data_directory if config.archive else None
     return {
-        topic: KafkaSink(topic, outputs, properties, metrics, directory) for topic, outputs in topic_outputs.items()
+        topic: KafkaSink(topic, outputs, properties, metrics, directory, config.kafka.transactional_id)
+        for topic, outputs in topic_outputs.items()
     }

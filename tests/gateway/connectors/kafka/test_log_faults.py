@@ -37,6 +37,7 @@ from tests.polling import wait_until
 pytestmark = pytest.mark.cluster
 
 HOUR_MS = 3_600_000
+IMPORT_TIME_MS = time.time_ns() // 10**6
 
 
 class RecordingPipeline:
@@ -506,3 +507,60 @@ async def test_recreated_topics_with_a_lower_leader_epoch_are_read_and_written(k
         await wait_until(lambda: 3 in pipeline.values and pipeline.get_gap_end_ns() > deletion_ns)
         await write_result(1)
     assert [json.loads(message.value())["window_start_ms"] for message in kafka.read_messages("results")] == [1]
+
+
+def create_transactional_sink(kafka, topic, *indices, **properties):
+    sink = KafkaSink(topic, [("grid", "root")], create_properties(kafka) | properties, GatewayMetrics(), None, "north")
+    for index in indices:
+        sink.enqueue_result(create_result(index))
+    return sink
+
+
+def create_result(index, start_ms=IMPORT_TIME_MS):
+    data = json.dumps({"pipeline": "grid", "output": "root", "window_start_ms": start_ms + index, "index": index})
+    return EncodedResult("grid", "root", start_ms + index, start_ms + index + 1, 1.0, data.encode())
+
+
+def begin_transaction(kafka, transactional_id, topic, index, **properties):
+    producer = kafka.create_producer(**{"transactional.id": transactional_id}, **properties)
+    producer.init_transactions(TIMEOUT_S)
+    producer.begin_transaction()
+    producer.produce(topic, create_result(index).data, "grid/root")
+    return producer
+
+
+def read_indices(kafka, topic):
+    return [json.loads(message.value())["index"] for message in kafka.read_messages(topic)]
+
+
+@pytest.mark.parametrize("is_sent", [False, True], ids=["held", "uncommitted"])
+async def test_a_transactional_sink_fences_its_predecessor_s_request(kafka, is_sent):
+    kafka.create_topic(topic := f"fenced-{is_sent}")
+    predecessor = begin_transaction(kafka, f"north/{topic}", topic, 0, **{"linger.ms": 50_000})
+    if is_sent:
+        predecessor.flush(TIMEOUT_S)
+    sink = create_transactional_sink(kafka, topic, 0, 1)
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: not sink.pending_count)
+    with pytest.raises((KafkaException, SystemError)):
+        predecessor.commit_transaction(TIMEOUT_S)
+    assert read_indices(kafka, topic) == [0, 1]
+
+
+async def test_a_transactional_sink_omits_a_result_behind_another_writer_s_open_transaction(kafka, monkeypatch):
+    def commit_while_waiting(_):
+        if others:
+            others.pop().commit_transaction(TIMEOUT_S)
+
+    kafka.create_topic("hidden")
+    others = [begin_transaction(kafka, "south/hidden", "hidden", 9)]
+    others[0].flush(TIMEOUT_S)
+    begin_transaction(kafka, "north/hidden", "hidden", 0).commit_transaction(TIMEOUT_S)
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=commit_while_waiting)
+    monkeypatch.setattr("ridethrough.gateway.sinks.kafka.transactions.time", clock)
+    sink = create_transactional_sink(kafka, "hidden", 0, 1)
+    async with run_adapter(sink.write_results):
+        await wait_until(lambda: not sink.pending_count)
+        sink.enqueue_result(create_result(2))
+        await wait_until(lambda: not sink.pending_count)
+    assert read_indices(kafka, "hidden") == [9, 0, 1, 2]

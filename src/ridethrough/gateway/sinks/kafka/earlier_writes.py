@@ -2,7 +2,7 @@
 
 Such a request can outlive its process in three places: in an orphaned socket, whose data the kernel retransmits; in the
 leader's log above the high watermark, while an in-sync follower is down; and in the queue of a proxy or a broker.
-journal/bugs/W18-kafka-window-twice.md says why no transactional id fences the producer instead.
+journal/bugs/W18-kafka-window-twice.md says why a transactional id does not fence the producer by default.
 """
 
 import asyncio

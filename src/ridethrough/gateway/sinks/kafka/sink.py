@@ -29,6 +29,7 @@ from ridethrough.gateway.connectors.kafka.topics import TopicMonitor
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.results import OutputKey
 from ridethrough.gateway.sinks.archive import EncodedResult, ResultQuery, find_previous_window, list_outputs, read_pages
+from ridethrough.gateway.sinks.kafka import transactions
 from ridethrough.gateway.sinks.kafka.backlog import BacklogRecord
 from ridethrough.gateway.sinks.kafka.earlier_writes import wait_for_earlier_writes
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
@@ -37,7 +38,7 @@ from ridethrough.model.errors import RidethroughError
 logger = logging.getLogger(__name__)
 
 MAX_PENDING_BYTES = 256 * MEBIBYTE
-_POLL_INTERVAL_S = 0.1
+_POLL_INTERVAL_S, _DELIVERY_POLL_INTERVAL_S = 0.1, 0.005
 _FLUSH_TIMEOUT_S = 3.0
 _READ_TIMEOUT_S = 10.0
 _STALL_TIMEOUT_S = 5.0
@@ -69,6 +70,7 @@ class KafkaSink:
         properties: dict[str, Any],
         metrics: GatewayMetrics,
         archive_directory: str | None = None,
+        transactional_id: str | None = None,
     ) -> None:
         self._archive_directory = archive_directory  # until its unwritten results have been queued
         self._backlog_directory = archive_directory
@@ -77,9 +79,11 @@ class KafkaSink:
         self._topic = topic
         self._outputs = outputs
         self._properties = properties
-        self._next_properties: dict[str, Any] | None = None  # for which the producer is replaced
+        self._transactional_id = transactional_id
+        self._next_settings: tuple[dict[str, Any], str | None] | None = None  # for which the producer is replaced
+        self._uncommitted: list[_WindowKey] = []  # acknowledged in the open transaction
         self._metrics = metrics
-        check_properties(create_producer, properties)
+        check_properties(create_producer, self._build_producer_properties())
         self._producer: Producer | None = None
         self._pending: dict[_WindowKey, EncodedResult] = {}
         self._pending_bytes = 0
@@ -99,8 +103,10 @@ class KafkaSink:
     def adopt_settings(self, other: "KafkaSink", has_new_credentials: bool) -> None:
         """Take the settings of an unstarted sink of the same topic, and keep the queued results."""
         self._outputs = other._outputs
-        if has_new_credentials or other._properties["bootstrap.servers"] != self._properties["bootstrap.servers"]:
-            self._next_properties = other._properties
+        properties, transactional_id = self._next_settings or (self._properties, self._transactional_id)
+        has_new_brokers = other._properties["bootstrap.servers"] != properties["bootstrap.servers"]
+        if has_new_credentials or has_new_brokers or other._transactional_id != transactional_id:
+            self._next_settings = other._properties, other._transactional_id
         if other._archive_directory != self._backlog_directory:
             self._delete_backlog()
             self._backlog, self._backlog_directory = other._backlog, other._archive_directory
@@ -123,7 +129,8 @@ class KafkaSink:
         self._needs_read |= result.window_end_ms < self._read_since_ms
         if self._producer is not None and not self._needs_read:
             self._unsent.append(key)
-            self._send_results(self._producer)
+            if not self._transactional_id:
+                self._send_results(self._producer)
         self._wakeup.set()
 
     def request_stop(self) -> None:
@@ -140,7 +147,8 @@ class KafkaSink:
         if self._is_stopping and not self._pending:
             return
         self._save_backlog(self._pending)
-        self._properties, self._next_properties = self._next_properties or self._properties, None
+        if self._next_settings is not None:
+            (self._properties, self._transactional_id), self._next_settings = self._next_settings, None
         try:
             await self._run_producer(await asyncio.to_thread(check_advertised_hosts, self._properties))
         except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
@@ -154,12 +162,19 @@ class KafkaSink:
                 return not set(await asyncio.wait_for(listing, REQUEST_TIMEOUT_S)).isdisjoint(self._outputs)
         return False
 
+    def _build_producer_properties(self) -> dict[str, Any]:
+        if not self._transactional_id:
+            return self._properties
+        return transactions.build_producer_properties(self._transactional_id, self._topic) | self._properties
+
     async def _run_producer(self, checked_hosts: set[str] | None) -> None:
         producer, monitor = (
-            create_producer(self._properties),
+            create_producer(self._build_producer_properties()),
             TopicMonitor(self._topic, self._properties, checked_hosts),
         )
         try:
+            if self._transactional_id:
+                await asyncio.to_thread(transactions.fence_predecessor, producer)
             await self._omit_written_windows()
             while self._needs_read:
                 await self._omit_written_windows()
@@ -178,8 +193,26 @@ class KafkaSink:
     async def _flush_producer(self, producer: Producer) -> None:
         deadline = time.monotonic() + _FLUSH_TIMEOUT_S
         while (len(producer) or self._unsent) and self._failure is None and time.monotonic() < deadline:
-            self._send_results(producer)
+            await self._write_unsent(producer)
             await asyncio.to_thread(producer.flush, max(deadline - time.monotonic(), 0))
+
+    async def _write_unsent(self, producer: Producer) -> None:
+        """With a transactional id, a result stays queued until its transaction is committed."""
+        if not self._transactional_id:
+            self._send_results(producer)
+        elif self._unsent:
+            self._uncommitted = []
+            producer.begin_transaction()
+            self._send_results(producer)
+            deadline = time.monotonic() + transactions.TRANSACTION_TIMEOUT_S
+            while len(producer) and time.monotonic() < deadline:  # runs the callbacks on the event loop
+                await asyncio.sleep(_DELIVERY_POLL_INTERVAL_S)
+                producer.poll(0)
+            if self._failure is not None or len(producer):
+                raise KafkaException(self._failure or KafkaError(KafkaError._TIMED_OUT))
+            await asyncio.to_thread(producer.commit_transaction, transactions.TRANSACTION_TIMEOUT_S)
+            for key in self._uncommitted:
+                self._finish_result(key, None)
 
     def _save_backlog(self, keys: Iterable[_WindowKey]) -> None:
         if self._backlog and self._backlog_starts is not None:
@@ -193,9 +226,9 @@ class KafkaSink:
     async def _poll_producer(self, producer: Producer, monitor: TopicMonitor) -> None:
         """Run the delivery callbacks until the producer must be replaced. Report a result that stays queued."""
         oldest_key, report_time = None, 0.0
-        while self._failure is None and not (self._is_stopping or self._needs_read or self._next_properties):
+        while self._failure is None and not (self._is_stopping or self._needs_read or self._next_settings):
             producer.poll(0)
-            self._send_results(producer)
+            await self._write_unsent(producer)
             self._delete_backlog()
             if monitor.detect_recreation():
                 self._failure = "it was deleted and created again"
@@ -213,7 +246,11 @@ class KafkaSink:
     async def _omit_written_windows(self) -> None:
         self._needs_read = False
         try:
-            await wait_for_earlier_writes(self._topic, await asyncio.to_thread(self._probe_leaders), self._properties)
+            arguments = self._topic, await asyncio.to_thread(self._probe_leaders), self._properties
+            if self._transactional_id:
+                await asyncio.to_thread(transactions.wait_for_stable_offsets, *arguments)
+            else:
+                await wait_for_earlier_writes(*arguments)
             since_ms = min((key.window_start_ms for key in self._pending), default=time.time_ns() // 10**6)
             self._read_since_ms, self._needs_read = since_ms - MAX_LEAD_MS, False
             last_ms = await asyncio.to_thread(self._find_last_window, since_ms) if self._archive_directory else since_ms
@@ -339,7 +376,8 @@ class KafkaSink:
         windows, deadline = set(), time.monotonic() + _READ_TIMEOUT_S
         message_keys = {"/".join(output).encode() for output in outputs}
         # With checksums, one corrupt result would prevent every later write.
-        overrides = {"enable.partition.eof": True, "isolation.level": "read_uncommitted"}
+        isolation = "read_committed" if self._transactional_id else "read_uncommitted"
+        overrides = {"enable.partition.eof": True, "isolation.level": isolation}
         with closing(create_consumer(self._properties | overrides, checks_crcs=False)) as consumer:
             offsets = self._find_offsets(consumer, since_ms)
             if since_ms == LATEST_TIMESTAMP:  # only each partition's last message
@@ -383,7 +421,13 @@ class KafkaSink:
     def _record_delivery(self, key: _WindowKey, error: KafkaError | None, _: Message | None) -> None:
         if error is not None and error.code() not in _PERMANENT_ERRORS:
             self._failure = self._failure or error
-        elif key in self._pending:
+        elif error is None and self._transactional_id:
+            self._uncommitted.append(key)
+        else:
+            self._finish_result(key, error)
+
+    def _finish_result(self, key: _WindowKey, error: KafkaError | None) -> None:
+        if key in self._pending:
             self._last_starts_ms[key.pipeline, key.output] = key.window_start_ms
             self._remove_result(key, error)
 
