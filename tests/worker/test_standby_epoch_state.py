@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from ridethrough.model.data.operator_state import SnapshotRecord
+from ridethrough.model.data.operator_state import InputRecord, SnapshotRecord
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.operators import execution
 from ridethrough.transport.messages import Partials, RecordFrame, StateAcknowledgements, StateRecords
@@ -92,9 +92,9 @@ class StatePlane(DataPlane):
         worker.handle_message = filter_message
         return release_messages
 
-    def count_snapshots(self):
+    def count_records(self, record_type):
         records = (record for message in self.list_delivered(StateRecords) for record in message.records)
-        return sum(isinstance(record, SnapshotRecord) for record in records)
+        return sum(isinstance(record, record_type) for record in records)
 
 
 def get_window(result):
@@ -151,6 +151,19 @@ def test_without_a_fault_every_result_is_the_primary_s_and_durable(plane):
     assert not any(is_secondary(item) or item.provisional for item in results[3:])
 
 
+@pytest.mark.parametrize(("failed_slots", "expected_count"), [([], 0), ([SECONDARY_LEAF_SLOTS[1]], 10)])
+def test_an_input_is_sent_only_if_the_standby_has_no_equal_one(plane, failed_slots, expected_count):
+    for slot in failed_slots:
+        plane.disconnect_worker(slot)
+    plane.run_windows(5)
+    input_count = plane.count_records(InputRecord)
+    plane.run_windows(10)
+    assert plane.count_records(InputRecord) - input_count == expected_count and not plane.results[-1].provisional
+    plane.disconnect_worker(PRIMARY)
+    plane.run_windows(3)
+    assert is_secondary(plane.results[-1]) and set(list_state_sums(plane.results[-1])[:-3]) == {WHOLE_SUM}
+
+
 def test_the_standby_continues_the_state_while_its_primary_is_down_and_keeps_it_when_promoted(plane):
     plane.disconnect_worker(PRIMARY)
     plane.run_windows(100)
@@ -173,7 +186,7 @@ def test_a_better_result_of_the_standby_is_delivered_on_the_primary_s_state(plan
 
 @pytest.mark.parametrize("failed_slots", [[], [LEAF_SLOTS[1]], [SECONDARY_LEAF_SLOTS[1]]])
 def test_the_primary_s_late_commits_replace_the_provisional_ones_without_a_snapshot(plane, failed_slots):
-    snapshot_count = plane.count_snapshots()
+    snapshot_count = plane.count_records(SnapshotRecord)
     for slot in failed_slots:
         plane.disconnect_worker(slot)
     release_messages = plane.withhold_messages(STANDBY, lambda message: isinstance(message, StateRecords))
@@ -182,7 +195,7 @@ def test_the_primary_s_late_commits_replace_the_provisional_ones_without_a_snaps
     release_messages()
     plane.run_windows(5)
     replicas = [plane.workers[f"localhost:{slot}"].operators.replicas["grid", "root"] for slot in (PRIMARY, STANDBY)]
-    assert replicas[0].log.head == replicas[1].log.head and plane.count_snapshots() == snapshot_count
+    assert replicas[0].log.head == replicas[1].log.head and plane.count_records(SnapshotRecord) == snapshot_count
     plane.disconnect_worker(PRIMARY)
     plane.run_windows(5)
     check_states(list(plane.results))

@@ -75,9 +75,10 @@ class InputRecord(Record, frozen=True, tag=2):
 
 
 class CommitRecord(Record, frozen=True, tag=3):
-    """Appends the last input of `window` to the log."""
+    """Appends the last input of `window` to the log, or the follower's own input `key` if that is given."""
 
     window: int
+    key: bytes = b""
 
 
 class SnapshotRecord(Record, frozen=True, tag=4):
@@ -114,3 +115,4 @@ class StateAcknowledgement(msgspec.Struct, frozen=True, array_like=True, gc=Fals
     is_declined: bool = False  # the receiver has no use for an offered log
     # For each open window that the standby has evaluated for the standby epoch: how many windows of this log it used.
     evaluated_counts: tuple[tuple[int, int], ...] = ()
+    input_keys: tuple[tuple[int, bytes], ...] = ()  # the window and key of its own inputs, which a commit may name

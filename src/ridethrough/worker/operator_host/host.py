@@ -151,8 +151,7 @@ class OperatorHost:
             self._address_offers()
             self._update_routes(now.monotonic)
         if needs_answer(message):
-            for receiver, replica in unacknowledged.items():
-                acknowledgements.append(receiver.create_acknowledgement(replica.list_evaluated_counts()))
+            acknowledgements += (replica.create_acknowledgement(item) for item, replica in unacknowledged.items())
             link.send(StateAcknowledgements(acknowledgements))
 
     def accept_acknowledgements(self, link: Link, message: StateAcknowledgements, now: Instant) -> None:

@@ -24,6 +24,7 @@ from ridethrough.model.data.operator_state import (
     Position,
     SnapshotRecord,
     StartRecord,
+    StateAcknowledgement,
     StateRecord,
     SynchronizedRecord,
 )
@@ -183,9 +184,12 @@ class OperatorReplica:
             self.senders = {}
         return self.receiver if self.receiver.stream == record.stream else None
 
-    def list_evaluated_counts(self) -> tuple[tuple[int, int], ...]:
-        counts = ((number, window.evaluated_count) for number, window in self._windows.items())
-        return tuple((number, count) for number, count in counts if count is not None)
+    def create_acknowledgement(self, receiver: StreamReceiver) -> StateAcknowledgement:
+        windows = {number: window for number, window in self._windows.items() if window.evaluated_count is not None}
+        return receiver.create_acknowledgement(
+            tuple((number, window.evaluated_count or 0) for number, window in windows.items()),
+            (submission.item for window in windows.values() for submission in window.submissions.values()),
+        )
 
     def has_receiver(self, receiver: StreamReceiver) -> bool:
         return receiver in (self.receiver, self.resumption.receiver)

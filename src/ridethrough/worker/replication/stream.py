@@ -2,14 +2,14 @@
 
 A stream belongs to one term and one connection. It first makes the follower's log equal to the primary's, with a
 snapshot only if their logs differ. From then on it carries each window's input, so its traffic does not depend on the
-state's size.
+state's size. A standby that gets equal inputs from a standby epoch says so, and is sent only their keys.
 """
 
 import itertools
 import math
 import mmap
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -101,6 +101,7 @@ class StreamSender:
         self._opening: StateAcknowledgement | None = None
         self._queue: deque[StateRecord] = deque()
         self._forwarded_keys: dict[int, bytes] = {}  # by uncommitted window
+        self._follower_keys: tuple[tuple[int, bytes], ...] = ()  # the latest `StateAcknowledgement.input_keys`
         self._retry_time, self._retry_interval = -math.inf, MIN_RETRY_INTERVAL
         self._timeout = math.inf
         self._sent_bytes = self._acknowledged_bytes = self._queued_windows = self._sequence = 0
@@ -135,16 +136,16 @@ class StreamSender:
         return all(count >= position.window_count for number, count in self._evaluated_counts if number > window)
 
     def forward_input(self, item: WindowInput) -> None:
-        if self._is_open and self._forwarded_keys.get(item.window) != item.key:
-            self._forwarded_keys[item.window] = item.key
-            fields = (item.window, item.definition_digest, item.key, item.source_count, item.get_data())
-            self._queue_fragments(records.InputRecord(self.stream, *fields))
+        """A follower with inputs of its own gets one only at its commit, and only if it has no equal one."""
+        if self._is_open and not self._follower_keys:
+            self._queue_input(item)
 
     def forward_commit(self, entry: WindowInput, now: float) -> None:
         if self._is_open:
-            self.forward_input(entry)
-            del self._forwarded_keys[entry.window]
-            self._queue.append(records.CommitRecord(self.stream, entry.window))
+            if not (has_input := (entry.window, entry.key) in self._follower_keys):
+                self._queue_input(entry)
+            self.forget_window(entry.window)
+            self._queue.append(records.CommitRecord(self.stream, entry.window, entry.key if has_input else b""))
             self._follower_log_bytes += len(entry.get_data())
             self._follower_log_windows += 1
             self._queued_windows += 1
@@ -177,6 +178,7 @@ class StreamSender:
             self._opening = acknowledgement
         elif acknowledgement.is_synchronized:
             self._accept_position(acknowledgement)
+            self._follower_keys = acknowledgement.input_keys
 
     def advance(self, log: StateLog | None, now: float) -> float:
         """Open the stream and return the time of the next call. `log` is None for an operator without state."""
@@ -254,6 +256,12 @@ class StreamSender:
         )
         return encoded if sum(map(len, encoded)) <= MAX_DEFINITION_BYTES else ()
 
+    def _queue_input(self, item: WindowInput) -> None:
+        if self._forwarded_keys.get(item.window) != item.key:
+            self._forwarded_keys[item.window] = item.key
+            fields = (item.window, item.definition_digest, item.key, item.source_count, item.get_data())
+            self._queue_fragments(records.InputRecord(self.stream, *fields))
+
     def _queue_fragments(self, record: records.InputRecord | records.SnapshotRecord) -> None:
         data = record.data
         while len(data) > FRAGMENT_BYTES:
@@ -273,12 +281,19 @@ class StreamReceiver:
         self._bulk_bytes = self._sequence = 0
         self._has_gap = False
         self._inputs: dict[int, WindowInput] = {}
+        self._own_inputs: dict[tuple[int, bytes], WindowInput] = {}  # that have been acknowledged, by window and key
         self._definitions: dict[bytes, Definition] = {}
 
-    def create_acknowledgement(self, evaluated_counts: tuple[tuple[int, int], ...] = ()) -> StateAcknowledgement:
+    def create_acknowledgement(
+        self, evaluated_counts: tuple[tuple[int, int], ...] = (), own_inputs: Iterable[WindowInput] = ()
+    ) -> StateAcknowledgement:
+        """Each of `own_inputs` is kept until the log has passed its window."""
         position = None if self.log is None else self.log.head
+        if position is not None and self.is_synchronized:
+            items = (*self._own_inputs.values(), *own_inputs)
+            self._own_inputs = {(item.window, item.key): item for item in items if item.window > position.last_window}
         fields = self.stream, self._bulk_bytes, self.is_synchronized, position, self._has_gap
-        return StateAcknowledgement(*fields, evaluated_counts=evaluated_counts)
+        return StateAcknowledgement(*fields, evaluated_counts=evaluated_counts, input_keys=tuple(self._own_inputs))
 
     def accept_sequence(self, sequence: int) -> bool:
         """Return whether `sequence` is that of the next record."""
@@ -305,6 +320,7 @@ class StreamReceiver:
                 return item
             case records.CommitRecord():
                 entry = self._inputs.pop(record.window, None)
+                entry = self._own_inputs.get((record.window, record.key)) if record.key else entry
                 if entry is None or self.log is None or record.window <= self.log.head.last_window:
                     raise ProtocolError(f"stream {self.stream} commits window {record.window} out of order")
                 self.log.append_entry(entry)
