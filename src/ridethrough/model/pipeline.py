@@ -32,6 +32,7 @@ MAX_WINDOW_READINGS = 2_000_000_000  # of one source and metric; a batch counts 
 MAX_RAW_WINDOW_READINGS = 2_000_000  # of one source over all its metrics, if they are sent raw; they fill one frame
 MAX_BUFFERED_READINGS = 200_000_000  # in one producer
 REORDER_LIMIT_NS = 10 * 10**9  # a producer keeps a series' readings for this long, to recognize a repeat
+MIN_DEADLINE_MS_FOR_REPAIR = 500  # a repair across regions fits no shorter deadline; see journal/standby-epoch.md
 
 Milliseconds = Annotated[int, Meta(ge=20, le=86_400_000)]
 Limit = Annotated[float, Meta(ge=-MAX_MAGNITUDE, le=MAX_MAGNITUDE)]
@@ -143,4 +144,5 @@ class Pipeline(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=
     @property
     def allows_standby_epoch(self) -> bool:
         """Whether the spare capacity should run a second placement."""
-        return self.standby_epoch == "always"
+        is_needed = self.standby_epoch != "never" and self.deadline_ms < MIN_DEADLINE_MS_FOR_REPAIR
+        return is_needed or self.standby_epoch == "always"
