@@ -58,6 +58,7 @@ heartbeats, so pings replaced it.
 the placers' outage, and goes on acknowledging readings that the new owner lacks. At first the relays came from any third of
 the fleet, so two could share the gateway's own power domain. They now share none of its domains if any relay does not, so that takes a
 partition of several domains, or a gateway without a `cluster`. Ingestion without placers and safety in that partition exclude each other.
+Among members, the other members now have to confirm the epoch too ([W145](bugs/W145-gateways-return-during-a-one-way-cut.md)).
 
 ## Shards
 

@@ -15,11 +15,6 @@ requests with a source of that member's shards.
 
 **Rejected:** No takeover while most of the fleet looks dead. After a real loss of that size, ingestion would never resume.
 
-**What remains,** by reasoning except for the first:
-
-- Until the former owners stop, about 1 s after the cut, they can cover a window of which the successor has refused a reading as `late`.
-  No acknowledged reading is missing, but the simulator reports it.
-- Both sides still acknowledge if the successor joined after the cut, if it answers the former owners' probes although the placers and their
-  epochs do not reach them, or if the gateways are no members.
+[W145](W145-gateways-return-during-a-one-way-cut.md) has replaced the answers by confirmations, and says what remains.
 
 **Test:** `tests/simulation/test_ownership.py::test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_renew_its_former_owners_leases`

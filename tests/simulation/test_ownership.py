@@ -5,7 +5,6 @@ from itertools import product
 
 import pytest
 
-from ridethrough.testbed.history.report import Promise
 from tests.simulation import senders
 from tests.simulation.claimants import run_cluster
 from tests.simulation.faults import FaultInjector
@@ -108,8 +107,7 @@ def find_source_without_owner(cluster, host):
 
 
 def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_renew_its_former_owners_leases():
-    """In the lease after the cut, the former owners may cover a window of which the successor has refused a reading."""
-    start_times, acknowledgements = [], []
+    acknowledgements = []
 
     def isolate_placers(cluster):
         cluster.scheduler.run_for(WARMUP_SECONDS)
@@ -118,18 +116,14 @@ def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_
         minority = [*cluster.placers, *cluster.hosts_by_cluster["c0"]]
         majority = [host for host in (*cluster.workers, *former_owners) if host not in minority]
         cluster.network.block_routes(routes := [*product(minority, majority), *product(majority, minority)])
-        start_times.append(cluster.scheduler.wall_time)
         cluster.scheduler.run_for(5.0)  # beyond the lease and `max_lead_ms`
         acknowledgements.extend(post_next_reading(cluster, host, source) for host in cluster.receivers)
         cluster.network.unblock_routes(routes)
 
     outcome = run_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
-    assert acknowledgements == [True, False, False]
-    due_time = start_times[0] + 3.0  # of a window with a reading from that lease, with the senders' greatest lead
-    assert all(item.promise == Promise.EXACT_COVERAGE and item.time < due_time for item in outcome.violations)
+    assert acknowledgements == [True, False, False] and not outcome.violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W145: both sides acknowledge a source")
 @pytest.mark.parametrize("epoch_delay", [0.0, 4.0])
 def test_former_owners_that_reach_their_successor_but_no_placer_stop_before_it_counts(epoch_delay):
     """With an `epoch_delay`, the successor skips the epoch of the takeover, and learns of it after `Shard.start_ns`."""

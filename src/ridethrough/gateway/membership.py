@@ -37,6 +37,7 @@ LEASE = LEASE_MS / 1000
 RENEWAL_INTERVAL = LEASE / 5
 LEASE_GRACE_PERIOD = 0.5  # seconds of unanswered pings for which requests wait for an expired lease
 CONFIRMATION_TIMEOUT = 6.0  # without a lease; above the time in which the probe notices a partition
+MAX_PENDING_PINGS = 32  # on one link
 LOADING_SECONDS_PER_SOURCE = 2e-5  # five times what an idle core needs to index a catalog, without heartbeats
 UNREACHABLE_PERIOD = 30.0  # for which a report outlasts the partition, so that a flapping link moves few shards
 
@@ -61,6 +62,7 @@ class Membership:
         self.report_handlers: dict[bytes, Callable[[PartitionReport], None]] = {}  # of the Kafka readers
         self.on_connector_reply: Callable[[ConnectorReply], None] = lambda _: None
         self.refusal: str | None = None  # why the placers do not admit this gateway
+        self.placer_time = -math.inf  # when the latest ping was sent that a majority of the placers have answered
         self._config = config
         self._follower = self.probe.follower
         self.placer_links = self._follower.placer_links
@@ -70,7 +72,7 @@ class Membership:
         self._unreachable: dict[int, float] = {}  # by incarnation: when the report expires
         self._next_heartbeat_time, self._next_ping_time = math.inf, -math.inf
         self._answer_times: dict[str, float] = {}  # by address: when the latest answered ping was sent
-        self._ping_times: dict[Link, float] = {}  # of the one unanswered ping on each link
+        self._ping_times: dict[Link, list[float]] = {}  # of the unanswered pings on each link
         self._lease_time = -math.inf
         self._expected_gap, self._gap_end_time = 0.0, -math.inf
         self._unanswered_count = 0  # rounds of pings without a lease; a count, so that a stall adds only one
@@ -99,7 +101,7 @@ class Membership:
         return self._unanswered_count * RENEWAL_INTERVAL >= CONFIRMATION_TIMEOUT and self.is_connected()
 
     def hears_placers(self, now: float) -> bool:
-        return now < _find_majority_time(self._answer_times, self.network.keychain.placer_addresses) + LEASE
+        return now < self.placer_time + LEASE
 
     def join_cluster(self, http_address: str, peer_address: str) -> None:
         """Call this once both addresses are bound, which proves that no predecessor serves them."""
@@ -124,6 +126,10 @@ class Membership:
         """Ask the placers to give no shards to one of this gateway and `owner`. They may hear both."""
         self._unreachable[owner] = now + UNREACHABLE_PERIOD
 
+    def ping_placers(self, now: float) -> None:
+        for link in self.placer_links.list_links():
+            self._send_ping(link, now, MAX_PENDING_PINGS)
+
     def send_heartbeat(self) -> None:
         if self._identity is not None:
             member = replace(self._identity, unreachable=tuple(sorted(self._unreachable.keys() & self._addresses)))
@@ -143,8 +149,8 @@ class Membership:
                 if self.refusal != message.reason and not self.is_member:
                     logger.error("the placers do not admit this gateway: %s", message.reason)
                     self.refusal = message.reason
-            case Pong() if link in self._ping_times:
-                request_time = self._ping_times.pop(link)
+            case Pong() if self._ping_times.get(link):
+                request_time = self._ping_times[link].pop(0)
                 if address := self._follower.placer_links.get_address(link) or self._follower.relay_links.get_address(
                     link
                 ):
@@ -179,15 +185,20 @@ class Membership:
 
     def _send_pings(self, now: float) -> None:
         links = [*self._follower.placer_links.list_links(), *self._follower.relay_links.list_links()]
+        self._ping_times = {link: self._ping_times.get(link, []) for link in links}
         for link in links:
-            if link not in self._ping_times:
-                link.send(Ping())
-        self._ping_times = {link: self._ping_times.get(link, now) for link in links}
+            self._send_ping(link, now, max_pending_count=1)
+
+    def _send_ping(self, link: Link, now: float, max_pending_count: int) -> None:
+        if len(times := self._ping_times.setdefault(link, [])) < max_pending_count:
+            times.append(now)
+            link.send(Ping())
 
     def _renew_lease(self, address: str, request_time: float) -> None:
         self._answer_times[address] = request_time
-        groups = self.network.keychain.placer_addresses, self._follower.relay_addresses
-        if (lease_time := max(_find_majority_time(self._answer_times, group) for group in groups)) > self._lease_time:
+        self.placer_time = _find_majority_time(self._answer_times, self.network.keychain.placer_addresses)
+        relay_time = _find_majority_time(self._answer_times, self._follower.relay_addresses)
+        if (lease_time := max(self.placer_time, relay_time)) > self._lease_time:
             self._lease_time, self._unanswered_count = lease_time, 0
 
     def _expect_catalogs(self, record: EpochRecord, now: float) -> None:

@@ -164,7 +164,9 @@ def check_transition(before, after, live, now_ms):
     if after.owners == before.owners:
         assert not live or set(after.owners) <= live
     elif not survivors:
-        assert after.start_ns >= now_ms * 10**6 and after.join_epochs[0] == 0
+        is_restart = after.start_ns == max(before.start_ns, now_ms * 10**6)  # its predecessor has ended
+        assert after.start_ns >= now_ms * 10**6
+        assert after.join_epochs[0] == after.generation or (is_restart and after.join_epochs[0] == 0)
     else:
         assert after.owners[0] in survivors and after.generation > before.generation
         assert after.owners[0] == survivors[0] or now_ms >= before.changed_ms + SETTLE_MS

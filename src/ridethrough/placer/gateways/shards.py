@@ -91,7 +91,7 @@ class ShardPlanner:
         return partner.incarnation, preferred
 
     def _replace_owners(self, shard: Shard, order: Sequence[GatewayMember]) -> Shard:
-        start_ns = shard.start_ns
+        start_ns, join_epoch = shard.start_ns, 0
         if first := self._find_successor(shard):
             start_ns = max(start_ns, self.now_ms * 10**6)
         else:
@@ -99,9 +99,9 @@ class ShardPlanner:
             if shard.owners or self.has_unknown_owners:
                 former = [self.former[owner] for owner in shard.owners if owner in self.former] or order
                 start_ms = self.now_ms + LEASE_MS + max(item.max_lead_ms for item in former)
-                start_ns = max(start_ns, start_ms * 10**6)
+                start_ns, join_epoch = max(start_ns, start_ms * 10**6), self.number
         owners = self.pool.select_owners(first, order)
-        join_epochs = (0, self.number)[: len(owners)]
+        join_epochs = (join_epoch, self.number)[: len(owners)]
         return Shard(shard.sources, owners, self.number, start_ns, self.now_ms, join_epochs)
 
     def _find_successor(self, shard: Shard) -> int:

@@ -1,5 +1,7 @@
 """Messages of the member gateways, to the placers and to each other."""
 
+import math
+
 import msgspec
 from pyroaring import BitMap
 
@@ -42,6 +44,9 @@ class GatewayProbe(Message, frozen=True):
     """From a member gateway to each other, which sends it back."""
 
     is_reply: bool = False
+    send_time: float = -math.inf  # on the prober's monotonic clock; a reply repeats it
+    incarnation: int = 0  # in a reply: of its sender
+    shard_epoch: int = 0  # in a reply: the last epoch known to its sender that changed a shard's owners
 
 
 class SeenSources(msgspec.Struct, frozen=True, array_like=True, gc=False):

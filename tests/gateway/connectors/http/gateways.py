@@ -116,6 +116,13 @@ class Gateway:
 
     hears_placers = has_lease
 
+    @property
+    def placer_time(self):
+        return self.lease_time
+
+    def ping_placers(self, now):
+        """`adopt_epoch` stands for their answer."""
+
     def has_lost_lease(self, now):
         return not self.has_lease(now - LEASE_GRACE_PERIOD)
 

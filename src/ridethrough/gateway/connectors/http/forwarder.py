@@ -6,6 +6,7 @@ A gateway that is no member is the primary of the sources that it has claimed, a
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -22,7 +23,7 @@ from ridethrough.gateway.connectors.http.primary import Primary
 from ridethrough.gateway.connectors.http.reordering import ReorderBuffer
 from ridethrough.gateway.connectors.http.shard_map import ShardMap, list_shards
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
-from ridethrough.gateway.membership import Membership
+from ridethrough.gateway.membership import LEASE, Membership
 from ridethrough.model.arrays import BoolArray, IndexArray
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import LEASE_MS
@@ -36,6 +37,7 @@ HOLD_TIMEOUT = 2.0  # seconds for which a frame may wait for an epoch or a lease
 MAX_CLOCK_SKEW = 1.0  # seconds between two gateways' estimates of fleet time; a generous bound
 BACKLOG_END = 0  # the `sequence` of an empty frame that follows the operations that waited for an epoch
 CLAIM_POLL_INTERVAL = 0.005
+MIN_CONFIRMATION_INTERVAL = 0.005  # seconds; the seals of many small requests share one round
 
 
 class PipelineForwarder:
@@ -50,13 +52,13 @@ class PipelineForwarder:
         # A member waits for an epoch to replace an unreachable owner. Any other gateway claims that owner's sources.
         self._replaced_owners = set[int]() if membership.is_enabled else peers.unreachable
         self.map = producer.create_map(self._replaced_owners)
-        self._awaited_owners = peers.unreachable if membership.is_enabled else set[int]()
-        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, self._awaited_owners)
+        awaited_owners = peers.unreachable if membership.is_enabled else set[int]()
+        self.dispatcher = Dispatcher(self.map, self._send_part, sequences, awaited_owners)
         self.primary = Primary(producer, self.map, sequences)
         self.backup = Backup()
         self._producer = producer
         self._membership = membership
-        self._find_link = peers.find_link
+        self._peers, self._find_link = peers, peers.find_link
         self._incoming = ReorderBuffer()
         self._logged_parts: list[tuple[int, int]] = []  # the sequence and the length of each that needs no frame
         self._has_new_primaries = False  # which wait for the end of this gateway's backlog
@@ -83,10 +85,8 @@ class PipelineForwarder:
     def may_accept(self, now: float) -> bool:
         """Whether the lease holds for the shards of `map`, which may be of an earlier epoch than the lease."""
         record = self._membership.record
-        if record is None or not self._membership.has_lease(now):
+        if record is None or not self._membership.has_lease(now) or now >= self._peers.find_confirmed_time() + LEASE:
             return False
-        if self._awaited_owners and not self._membership.hears_placers(now):
-            return False  # the placers may have given its shards to that member, unknown to the relays
         if record.epoch.number <= self.map.epoch_number:
             return True
         if self._compared[0] is not record or self._compared[1] is not self.map:
@@ -127,7 +127,8 @@ class PipelineForwarder:
                     link.send(self.map.create_frame(BACKLOG_END, NO_READINGS))
             for operation, reply in self._incoming.take_operations(now.monotonic, partial(self._is_claimed, now)):
                 self.primary.apply_operation(operation, reply, now)
-        self.primary.send_frames(self._find_link)
+            self.primary.release_rows(self._peers.find_confirmed_time())
+        self.primary.send_frames(self._find_link, now.monotonic)
         self.primary.collect_commits(now.monotonic)
         next_time, schedule = self.dispatcher.expire_requests(now.monotonic), self._producer.core.schedule
         if self._incoming.timeout_time > now.monotonic:  # otherwise it waits for the lease
@@ -177,6 +178,7 @@ class PipelineForwarder:
 
     def _adopt_map(self, previous: ShardMap | None, now: Instant) -> None:
         shard_map, backup = self.map, self.backup
+        self._peers.shard_epoch = max(self._peers.shard_epoch, *(shard.generation for shard in shard_map.shards), 0)
         backup.set_map(shard_map)
         was_primary, previous_starts = np.zeros(shard_map.source_count, np.bool_), shard_map.start_times.copy()
         metric_indices: IndexArray | None = None
@@ -212,12 +214,11 @@ class PipelineForwarder:
         self._producer.replay_log(backup, has_log.nonzero()[0], operations, now)
         for operation in operations:
             self.primary.log.add_operation(operation)
-        # A predecessor that is cut off accepts readings until its lease ends, and they may lead the clock.
+        # Until now this gateway has confirmed a predecessor's lease, under which readings may lead the clock.
         now_ns, start_times = int(now.wall * 1e9), shard_map.start_times
         bound_ns = now_ns + (LEASE_MS + max((item.max_lead_ms for item in epoch.gateways), default=0)) * 10**6
-        delay_ns = max(now_ns - epoch.created_ms * 10**6, 0) * (start_times > (epoch.created_ms + LEASE_MS) * 10**6)
         is_unknown = is_gained & ~has_log & (shard_map.join_epochs > 0)
-        until_ns = np.where(is_unknown, np.maximum(start_times, bound_ns), start_times + delay_ns)
+        until_ns = np.where(is_unknown, np.maximum(start_times, bound_ns), start_times)
         self._producer.close_windows(until_ns[is_gained], is_gained.nonzero()[0], now)
         self.primary.record_backup_gap(bound_ns, is_unknown.nonzero()[0])  # the fence of an unclaimed source waits
 
@@ -227,6 +228,7 @@ class Forwarder:
         self._membership = membership
         self._peers = PeerLinks(membership, self._record_disconnection)
         self._sequences = count(1)
+        self._confirmation_time = -math.inf  # of the latest request
         self._pipelines: dict[str, PipelineForwarder] = {}
         # By link, pipeline, and whether they are a primary's: the frames that wait, each with its expiry time.
         self._held: dict[tuple[Link, str, bool], deque[tuple[float, Forward]]] = {}
@@ -298,7 +300,16 @@ class Forwarder:
         for pipeline in self._pipelines.values():
             pipeline.update_map(now)
             next_time = min(next_time, pipeline.advance(now))
-        return min(next_time, self._peers.next_probe_time)
+        return min(next_time, self._peers.next_probe_time, self._request_confirmation(now))
+
+    def _request_confirmation(self, now: Instant) -> float:
+        """Ask for the confirmation that newly sealed rows wait for, and return the time of the next call."""
+        if any(item.primary.seal_time > self._confirmation_time for item in self._pipelines.values()):
+            if now.monotonic < (next_time := self._confirmation_time + MIN_CONFIRMATION_INTERVAL):
+                return next_time
+            self._confirmation_time = now.monotonic
+            self._peers.request_confirmation(now)
+        return math.inf
 
     def _handle_frames(self, key: tuple[Link, str, bool], now: Instant) -> None:
         link, name, is_from_primary = key

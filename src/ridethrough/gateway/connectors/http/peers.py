@@ -2,6 +2,8 @@
 
 The placers detect a failed gateway. These probes detect a partition between two gateways that the placers both hear.
 While a peer's direct link is silent, or if it has none, a tunnel through a worker replaces it.
+
+An answer also *confirms* that the peer has taken over no shard in an epoch that this gateway lacks.
 """
 
 import math
@@ -36,6 +38,7 @@ class _Peer:
     tunnel: Link | None = None
     attempt_count: int = 0  # of tunnels that got no answer, since the direct link last did
     is_tunneled: bool = False
+    confirmed_time: float = -math.inf  # when the latest probe was sent whose answer has confirmed this gateway's epoch
     vote_count: int = 0  # consecutive answers on the route that is not in use
 
 
@@ -51,6 +54,7 @@ class PeerLinks:
         self._pool = LinkPool(membership.network, lambda *_: None)
         self._record: EpochRecord | None = None
         self._was_member = False
+        self.shard_epoch = 0  # the caller raises it before it acts on that epoch's shards
         self._peers: dict[int, _Peer] = {}  # by incarnation
         self._hubs: dict[str, int] = {}
         self._probing_links: dict[Link, None] = {}
@@ -72,12 +76,30 @@ class PeerLinks:
     def next_probe_time(self) -> float:
         return self._next_probe_time if self._peers else math.inf
 
+    def find_confirmed_time(self) -> float:
+        """Return the latest time at which no other member can have counted a source of this gateway's shards.
+
+        Relays cannot tell: those that are cut off with this gateway lack the epoch of the takeover too.
+        """
+        if not self._membership.is_enabled:
+            return math.inf
+        peer_time = min((peer.confirmed_time for peer in self._peers.values()), default=math.inf)
+        return max(peer_time, self._membership.placer_time)
+
+    def request_confirmation(self, now: Instant) -> None:
+        """Ask the placers and the peers at once, so that the failure of either delays nothing."""
+        self._membership.ping_placers(now.monotonic)
+        for link in filter(None, map(self.find_link, self._peers)):
+            link.send(GatewayProbe(send_time=now.monotonic))
+
     def handle_probe(self, link: Link, probe: GatewayProbe) -> None:
         if not probe.is_reply:
             self._probing_links[link] = None
-            link.send(GatewayProbe(is_reply=True))
+            link.send(GatewayProbe(True, probe.send_time, self._membership.owner, self.shard_epoch))
         elif owner := self._find_owner(link):
-            peer = self._peers[owner]
+            peer, record = self._peers[owner], self._record
+            if probe.incarnation == owner and record is not None and probe.shard_epoch <= record.epoch.number:
+                peer.confirmed_time = max(peer.confirmed_time, probe.send_time)
             if is_tunnel := link is peer.tunnel:
                 peer.tunnel_probe_time = math.inf
             else:
@@ -149,7 +171,7 @@ class PeerLinks:
         peer.probe_time = min(peer.probe_time, now.monotonic)
         if peer.address is not None:
             peer.direct_probe_time = min(peer.direct_probe_time, now.monotonic)
-            self._pool.send(peer.address, GatewayProbe())
+            self._pool.send(peer.address, GatewayProbe(send_time=now.monotonic))
         # A tunnel that has worked may be slow because its peer is busy, and another one would repeat its frames.
         if peer.tunnel_probe_time + TUNNEL_TIMEOUT * (1 + peer.is_tunneled) < now.monotonic:
             peer.attempt_count += 1
@@ -160,7 +182,7 @@ class PeerLinks:
             peer.tunnel = self.tunnels.open_tunnel(owner, hubs[start:] + hubs[:start], now)
         if peer.tunnel is not None:
             peer.tunnel_probe_time = min(peer.tunnel_probe_time, now.monotonic)
-            peer.tunnel.send(GatewayProbe())
+            peer.tunnel.send(GatewayProbe(send_time=now.monotonic))
 
     def _find_unreachable(self, now: Instant) -> None:
         """A gateway that is itself cut off or stalled must not accuse the others."""

@@ -1,13 +1,15 @@
 """A shard's first owner: applies operations, replicates them, and commits them. Reads no clock.
 
 An operation is answered once the backups of its sources have everything that preceded the answer. A sealed row leaves
-once the backup knows that its window is closed. A *session* with a backup starts with a snapshot, which has the logged
+once the backup knows that its window is closed, and the epoch has been confirmed since: a successor may have refused
+readings of that window. A *session* with a backup starts with a snapshot, which has the logged
 readings and fences the windows that they do not complete. No frame is sent twice: after a loss, a new session starts.
 After a failure, a snapshot has only fences, because the open windows' rows wait for it and are already late.
 experiments/models/http_forwarding.pml checks these rules.
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -50,6 +52,7 @@ class _SentFrame(NamedTuple):
     sequence: int
     sources: IntArray  # of its fences
     closed_times: IntArray
+    send_time: float
 
 
 @dataclass(eq=False)
@@ -83,7 +86,11 @@ class Primary:
 
     def __init__(self, producer: ShardProducer, shard_map: ShardMap, sequences: "count[int]") -> None:
         self.log = OperationLog(self._record_loss)  # also identifies the readings of a repeated request
+        self.seal_time = -math.inf  # of the latest frame with fences, whose rows wait for a confirmation
         self._producer = producer
+        self._time = -math.inf  # of `send_frames`
+        self._unreleased: deque[_SentFrame] = deque()  # acknowledged frames with fences
+        self._is_held = np.zeros(0, np.bool_)  # whether a source's rows wait for those
         self._map = shard_map
         self._sequences = sequences
         self._sessions: dict[int, _Session] = {}  # by route label
@@ -122,8 +129,8 @@ class Primary:
         is_tracked, self._compared_version = is_replicated & shard_map.is_forwarded, -1
         for sent in (self._sent_closed_times, self._sent_gaps):
             sent[:] = np.where(is_tracked, np.where(sent == NEVER, 0, sent), NEVER)
-        is_open = ~shard_map.is_forwarded | (shard_map.is_primary & ~is_replicated)
-        limits = np.where(is_open, NEVER, self._confirmed_times)
+        self._is_held = shard_map.is_forwarded & (is_replicated | ~shard_map.is_primary)
+        limits = np.where(self._is_held, self._confirmed_times, NEVER)
         self._producer.set_release_limits(np.arange(shard_map.source_count), limits)
         commits, self._commits = self._commits, deque()
         for commit in commits:
@@ -175,8 +182,8 @@ class Primary:
             np.maximum.at(self._backup_gaps, sources, until_ns)
             self._compared_version = -1
 
-    def send_frames(self, find_link: Callable[[int], Link | None]) -> None:
-        changed = NO_INDICES
+    def send_frames(self, find_link: Callable[[int], Link | None], now: float) -> None:
+        changed, self._time = NO_INDICES, now
         if self._sessions and self._compared_version != self._producer.sealer.fence_version:
             self._compared_version = self._producer.sealer.fence_version
             gaps = np.maximum(self._producer.sealer.gap_ends, self._backup_gaps)
@@ -220,9 +227,16 @@ class Primary:
                     return
                 session.acknowledged_sequence = frame.sequence
                 if len(frame.sources):
-                    self._confirmed_times[frame.sources] = frame.closed_times
-                    is_forwarded = self._map.is_forwarded[frame.sources]
-                    self._producer.set_release_limits(frame.sources[is_forwarded], frame.closed_times[is_forwarded])
+                    while self._unreleased and self._unreleased[0].closed_times.max() <= self.log.expiry_ns:
+                        self._unreleased.popleft()
+                    self._unreleased.append(frame)
+
+    def release_rows(self, confirmed_time: float) -> None:
+        """Release the windows that were sealed by `confirmed_time`, and that their backups know to be closed."""
+        while self._unreleased and self._unreleased[0].send_time <= confirmed_time:
+            _, sources, closed_times, _ = self._unreleased.popleft()
+            self._confirmed_times[sources], is_held = closed_times, self._is_held[sources]
+            self._producer.set_release_limits(sources[is_held], closed_times[is_held])
 
     def handle_close(self, link: Link) -> None:
         for session in self._sessions.values():
@@ -232,6 +246,7 @@ class Primary:
     def restart_sessions(self) -> None:
         """Call this when the producer has replaced its sealer, whose times may be earlier than the confirmed ones."""
         self._confirmed_times[:] = 0
+        self._unreleased.clear()
         for session in self._sessions.values():
             session.restart()
 
@@ -286,6 +301,7 @@ class Primary:
         shard_map, closed_times = self._map, NO_INDICES
         fences: tuple[Fence, ...] = ()
         if len(fenced):
+            self.seal_time = self._time
             closed_times = self._producer.sealer.sealed_until[fenced]
             gaps = np.maximum(self._producer.sealer.gap_ends[fenced], self._backup_gaps[fenced])
             is_tracked = shard_map.is_forwarded[fenced]
@@ -301,4 +317,4 @@ class Primary:
         generation, is_snapshot = session.route.generation, omitted_ends is not None
         frame = shard_map.create_frame(next(self._sequences), operation, generation, fences, is_snapshot)
         session.link.send(frame)
-        session.unacknowledged.append(_SentFrame(frame.sequence, fenced, closed_times))
+        session.unacknowledged.append(_SentFrame(frame.sequence, fenced, closed_times, self._time))
