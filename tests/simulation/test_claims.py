@@ -162,6 +162,27 @@ def test_redundant_producers_are_replicas_and_dead_ones_are_pruned(cluster):
     assert [set(group.owners) for group in cluster.get_ownership().groups] == [{second.core.owner, third.core.owner}]
 
 
+@pytest.mark.parametrize("has_replica", [False, True])
+@pytest.mark.parametrize("owner", [None, 77])
+def test_a_reopened_replica_does_not_cover_the_window_that_it_left_open_when_it_closed(cluster, owner, has_replica):
+    """Its first call has a delayed reading of the previous window, so it seems to have observed all of this one."""
+    first = open_owner(cluster, [0], is_redundant=True, owner=owner)
+    others = [cluster.open_producer(is_redundant=True)] * has_replica
+    for producer in (first, *others):
+        assert producer.send([0], 1.5).accepted == producer.send([0], 2.1).accepted == 1
+    cluster.run_until(2.1)
+    first.close(keeps_sources=owner is not None)
+    second = cluster.open_producer(is_redundant=True, owner=owner)
+    second.send([0], 1.99)
+    cluster.run_until(3)
+    for producer in (second, *others):
+        assert producer.send([0], 2.5, 10.0).accepted == producer.send([0], 3.5).accepted == 1
+        producer.set_watermark(4, [0])
+        cluster.run_for(0.1)
+    assert cluster.get_result(2) == (([0], 11.0) if has_replica else ([], 0.0))
+    assert cluster.get_result(3) == ([0], 1.0)
+
+
 @pytest.mark.parametrize("key", [KAFKA, EXCLUSIVE_HTTP])
 def test_another_input_gets_a_source_only_once_it_is_idle(cluster, key):
     gateway, producer = open_owner(cluster, input=key), cluster.open_producer()

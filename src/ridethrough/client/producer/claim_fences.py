@@ -8,7 +8,7 @@ from ridethrough.client.producer.source_claims import NO_INPUT, SourceClaims, So
 from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
-from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, SHARDED_HTTP, Fence, OwnerGroup, Ownership
+from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, SHARDED_HTTP, Fence, InputKind, OwnerGroup, Ownership
 from ridethrough.transport.messages import LeafFenceReply
 from ridethrough.transport.node import Instant
 
@@ -32,6 +32,11 @@ class ClaimFences:
                         others = others[self._table.rows["claimed"][others] == NO_INPUT]
                         fenced = np.append(others, self._holder.convert_to_own(fence.sources & listed))
                         self.require_confirmation(fenced, fence.unconfirmed_ns, now)
+                elif key.kind is InputKind.PRODUCER and fence.start_ns and fence.sources.intersect(listed):
+                    # A replica that starts after another has closed may continue that one's stream, and replays nothing.
+                    fenced = self._holder.convert_to_own(fence.sources & listed)
+                    joining = fenced[~self._table.rows["was_granted"][fenced]]
+                    self._holder.sealer.declare_gap(fence.start_ns, joining, now.wall)
 
     def inherit_group(self, group: OwnerGroup, sources: IntArray, now: Instant) -> None:
         """An earlier process of this owner had `sources`, so this one's answers must also fence what that one did.

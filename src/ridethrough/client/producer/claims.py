@@ -220,7 +220,6 @@ class ClaimTable:
         self._update_bindings()
         self._withdraw_moved_claims(now)
         is_granted = mark_granted(table)
-        table["was_granted"] |= is_granted
         lost = np.flatnonzero(table["was_granted"] & ~is_granted)
         for key, sources in self.table.split_by_input(lost):
             taken = sources[~self.table.mark_joinable(sources, key)]
@@ -236,6 +235,7 @@ class ClaimTable:
         table["wait_time"][pending] = np.minimum(table["wait_time"][pending], now.monotonic)
         is_fenced = is_claimed if self._ownership.fences else is_claimed & (table["deferred_ns"] > 0)
         self.fences.apply_fences(np.flatnonzero(is_fenced), self._ownership, now)
+        table["was_granted"] |= is_granted
         is_settled = is_granted & (self.table.accepted == table["claimed"]) & (table["wait_time"] == math.inf)
         is_settled &= table["unconfirmed_ns"] <= table["confirmed_ns"]
         self._update_acceptance(np.flatnonzero(is_claimed & ~is_settled), now)
@@ -275,8 +275,8 @@ class ClaimTable:
         added = sources[is_free & (rows["claimed"] != index)]
         self._remove_claims(added[table["claimed"][added] != NO_INPUT], now)
         table["claimed"][added] = index
-        table["was_granted"][added] = mark_granted(self.table.select_rows(added))
         self.fences.apply_fences(added, self._ownership, now)
+        table["was_granted"][added] = mark_granted(self.table.select_rows(added))
         sources = sources[table["claimed"][sources] == index]
         if len(started := sources[table["wait_time"][sources] == math.inf]):
             table["wait_time"][started] = now.monotonic
