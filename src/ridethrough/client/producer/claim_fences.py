@@ -33,7 +33,7 @@ class ClaimFences:
                         fenced = np.append(others, self._holder.convert_to_own(fence.sources & listed))
                         self.require_confirmation(fenced, fence.unconfirmed_ns, now)
                 elif key.kind is InputKind.PRODUCER and fence.start_ns and fence.sources.intersect(listed):
-                    # A replica that starts after another has closed may continue that one's stream, and replays nothing.
+                    # A replica that starts after another has closed may continue that one's stream.
                     fenced = self._holder.convert_to_own(fence.sources & listed)
                     joining = fenced[~self._table.rows["was_granted"][fenced]]
                     self._holder.sealer.declare_gap(fence.start_ns, joining, now.wall)
