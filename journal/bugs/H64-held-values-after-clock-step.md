@@ -6,7 +6,8 @@
 
 **Cause:** The producer's clock sealed held values of a future window, and a subscription's windows only increase.
 
-**Fix:** The unreleased `hold_ms` key was removed, so the producer's clock seals no values.
+**Fix:** The unreleased `hold_ms` key was removed, so the producer's clock sealed no values. Since it [returned](../held-values.md), a step of
+the clock is a gap, which ends every hold (`test_a_clock_that_leads_briefly_blocks_no_subscription`).
 
 **Test:** `tests/simulation/test_fleet_time.py::test_a_state_that_began_while_fleet_time_was_ahead_restarts_once_it_steps_back`
 

@@ -6,4 +6,5 @@
 
 **Cause:** The new sealer started empty.
 
-**Fix:** The unreleased `hold_ms` key and its code were removed.
+**Fix:** The unreleased `hold_ms` key and its code were removed. Since it [returned](../held-values.md), only a change of `metrics` or `window_ms` ends
+the holds. That is documented, because such an update is a gap for the open windows too.

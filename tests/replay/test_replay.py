@@ -94,6 +94,12 @@ def test_the_declared_rate_decides_whether_a_window_at_the_end_of_a_recording_co
     assert [result.missing_reasons for result in results[::2]] == [{}, {NAMES[1]: "incomplete"}]
 
 
+def test_a_reading_may_name_its_source_by_an_alias(tmp_path):
+    pipeline = replace(PIPELINE, sources=(replace(PIPELINE.sources[0], aliases=("PMU 1",)), *PIPELINE.sources[1:]))
+    rows = [("PMU 1" if row[0] == NAMES[0] else row[0], *row[1:]) for row in generate_rows([0])]
+    assert run_replay(pipeline, write_parquet(tmp_path / "readings", rows))[0].coverage == 1
+
+
 def test_analytics_alarms_and_the_classifier_run_on_their_state(tmp_path):
     analytics = (
         Analytic("highest", "top_k", "root", "power", k=2),

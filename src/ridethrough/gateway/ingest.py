@@ -169,9 +169,12 @@ class PipelineInput:
         return self._schema
 
     def get_request_schema(self, watermark_ns: int | None) -> Schema:
-        """A watermark of an open window needs the sources of the expired rows too, so a decoder must not skip those."""
-        schema = self.get_schema()
-        return schema if (watermark_ns or 0) < schema.expiry_ms * 10**6 else replace(schema, expiry_ms=0)
+        """A watermark of an open window needs the sources of the expired rows too, so a decoder must not skip those.
+
+        Nor may it skip an expired reading that replaces a held value.
+        """
+        schema, may_skip = self.get_schema(), not self.producer.view.catalog.hold_ms
+        return schema if may_skip and (watermark_ns or 0) < schema.expiry_ms * 10**6 else replace(schema, expiry_ms=0)
 
     def _update_schema(self) -> None:
         schema, view, names = self._schema, self.producer.view, self.producer.source_names

@@ -179,6 +179,7 @@ class Catalog(msgspec.Struct, frozen=True, eq=False):
     has_metrics: BoolArray | None = None  # source by metric, flattened; None if every source has every metric
     # The source of each alias. An unset field is not encoded, so a catalog without aliases keeps its stored digest.
     aliases: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    hold_ms: list[int] | msgspec.UnsetType = msgspec.UNSET  # by source, or 0; unset if no source has it
 
     def get_rate_counts(self, sources: IndexArray) -> IntArray:
         """Return a row of the required and the declared count for each of `sources`."""
@@ -264,6 +265,7 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
         for subset in {source.metrics for source in pipeline.sources}
     }
     required_counts = pipeline.min_completeness * counts
+    hold_ms = [source.hold_ms or 0 for source in pipeline.sources]
     aliases = {alias: index for index, source in enumerate(pipeline.sources) for alias in source.aliases}
     return Catalog(
         source_names=tuple(source.name for source in pipeline.sources),
@@ -273,4 +275,5 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
         operator_names=tuple(operator.name for operator in pipeline.operators),
         aliases=aliases or msgspec.UNSET,
         has_metrics=np.ravel([masks[source.metrics] for source in pipeline.sources]) if any(masks) else None,
+        hold_ms=hold_ms if any(hold_ms) else msgspec.UNSET,
     )

@@ -53,6 +53,7 @@ class Source(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     rate: Annotated[float, Meta(ge=0, le=MAX_RATE)] | None = None
     metrics: Annotated[tuple[str, ...], Meta(min_length=1)] | None = None  # None for all of the pipeline's
     attributes: Annotated[dict[str, int | float | str], Meta(max_length=MAX_ATTRIBUTE_COUNT)] | None = None
+    hold_ms: Milliseconds | None = None  # the greatest age at which its last reading stands in for a missing one
     aliases: Annotated[tuple[str, ...], Meta(max_length=MAX_ALIAS_COUNT)] = ()  # that senders may use for `name`
 
 

@@ -1,6 +1,7 @@
 """The array data plane's wire formats. Each is a sequence of little-endian 8-byte words.
 
-A *row* is one complete source-window: a word of the source and its flags, then the ROW_ moments of each metric.
+A *row* is one complete source-window: a word of the source and its flags, then the ROW_ moments of each metric. With
+ROW_HELD, the ROW_SUM of a metric without readings is its held value, or NaN. That adds only to a record's TOTAL.
 
 An *entry* is one word that gives a run of consecutive indices a kind. Owners report by entries the sources for which
 they have no row.
@@ -23,8 +24,8 @@ WORD_BYTES = 8
 INDEX_BITS = 32
 INDEX_MASK = (1 << INDEX_BITS) - 1
 
-ROW_BELOW_RATE, ROW_HAS_RAW = 1 << INDEX_BITS, 2 << INDEX_BITS
-ROW_FLAGS = ROW_BELOW_RATE | ROW_HAS_RAW
+ROW_BELOW_RATE, ROW_HAS_RAW, ROW_HELD = 1 << INDEX_BITS, 2 << INDEX_BITS, 4 << INDEX_BITS
+ROW_FLAGS = ROW_BELOW_RATE | ROW_HAS_RAW | ROW_HELD
 ROW_COUNT, ROW_SUM, ROW_MINIMUM, ROW_MAXIMUM, ROW_SQUARES, ROW_X_SUM, ROW_Y_SUM = range(7)  # the last only with angles
 
 RECORD_OPERATOR, RECORD_SEQUENCE, RECORD_STAGE, RECORD_ENTRY_COUNT, RECORD_MEAN_COUNT, RECORD_HEADER_WIDTH = range(6)
@@ -34,7 +35,7 @@ MAX_MOMENT = 1e250  # above the squares of any readings that a producer accepts,
 
 # The kinds of an entry. Its indices are sources, except that ABSENT names a group from which no record has arrived.
 # A source is COVERED by default. Up to INCOMPLETE, a higher kind replaces a lower one.
-UNREPORTED, SILENT, INCOMPLETE, COVERED, BELOW_RATE, ABSENT, KIND_COUNT = range(7)
+UNREPORTED, SILENT, INCOMPLETE, COVERED, BELOW_RATE, HELD, ABSENT, KIND_COUNT = range(8)
 UNSEALED = 8  # added to the SILENT or INCOMPLETE of an owner that may still send a row
 KIND_SHIFT, LENGTH_MASK = 56, (1 << 24) - 1  # the length follows the first index; it holds MAX_SOURCE_COUNT
 

@@ -60,7 +60,7 @@ class LocalDataflow:
     """Its clock follows the windows. It observes every source from the start of the first one."""
 
     def __init__(self, pipeline: Pipeline) -> None:
-        view = self._view = _build_view(pipeline)
+        view = self.view = _build_view(pipeline)
         graph, self._sources = view.graph, np.arange(view.graph.source_count)
         self.hosted = HostedOperators(graph)
         self.reducer = StreamReducer(graph, _UNLIMITED_MS, _UNLIMITED_MS)
@@ -79,12 +79,17 @@ class LocalDataflow:
     def run_window(self, window: int, parts: Sequence[Readings]) -> Iterator[Result]:
         """`parts` has all readings of `window`, which follows the previous call's."""
         if self._next_window is None:
-            self.reducer.record_observation(self._sources, np.array([window * self._view.graph.window_ms * 10**6]))
+            self.reducer.record_observation(self._sources, np.array([window * self.view.graph.window_ms * 10**6]))
+        elif self.view.catalog.hold_ms:
+            for empty_window in range(self._next_window, window):
+                if not len((sealed := self._seal_window(empty_window, ())).rows):  # every hold has expired
+                    break
+                yield from self._compute_results(sealed)
         self._next_window = window + 1
         yield from self._compute_results(self._seal_window(window, parts))
 
     def _seal_window(self, window: int, parts: Sequence[Readings]) -> SealedRows:
-        window_ms = self._view.graph.window_ms
+        window_ms = self.view.graph.window_ms
         wall_time = self.reducer.schedule.get_deadline(window) - window_ms / 2000  # all earlier windows are due
         for sources, metrics, timestamps, values, _ in parts:
             self.reducer.add_readings(sources, timestamps, values, metrics, wall_time)
@@ -93,7 +98,7 @@ class LocalDataflow:
         return sealed
 
     def _compute_results(self, sealed: SealedRows) -> Iterator[Result]:
-        view, window = self._view, sealed.window
+        view, window = self.view, sealed.window
         summaries, raw_readings = self._merge_rows(sealed)
         self.hosted.evaluate_window(window, summaries, raw_readings)
         for name, index in view.graph.outputs.items():

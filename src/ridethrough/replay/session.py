@@ -39,7 +39,8 @@ class ReplaySession:
     def __init__(self, pipeline: Pipeline) -> None:
         _load_kernels()
         self._dataflow, self._index, self._schema = LocalDataflow(pipeline), WindowIndex(pipeline.window_ms), Schema()
-        self._schema.update_names([source.name for source in pipeline.sources], pipeline.metrics)
+        catalog = self._dataflow.view.catalog
+        self._schema.update_names(catalog.source_names, pipeline.metrics, aliases=catalog.aliases or None)
         self._unknown_names: dict[str, None] = {}
         self._is_any_known = False
 

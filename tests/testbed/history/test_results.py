@@ -5,7 +5,9 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from ridethrough.model.data.result import Anomaly
+from ridethrough.model.data.result import Anomaly, Statistics
+from ridethrough.testbed.history.results import check_contents
+from ridethrough.testbed.history.index import PipelineVersion
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.checker import check_history
 from ridethrough.testbed.history.observation import describe_pipeline, hash_source_list
@@ -285,3 +287,15 @@ def test_missed_steps_and_false_alerts_are_reported(raises_alert, message):
     violation = check_classifier(raises_alert).violations[0]
     assert violation.promise == "classifier"
     assert message in violation.message
+
+
+@pytest.mark.parametrize(
+    ("hold_ms", "held", "expected"),
+    [(4000, ("s0",), []), (None, ("s0",), ["exact_coverage"]), (4000, (), ["exact_coverage"])],
+)
+def test_only_a_held_source_with_hold_ms_is_covered_without_readings(hold_ms, held, expected):
+    pipeline = replace(PIPELINE, sources=(replace(PIPELINE.sources[0], hold_ms=hold_ms), *PIPELINE.sources[1:]))
+    metrics = dict.fromkeys(PIPELINE.metrics, Statistics(0, 0.0, None, None, None, None, 7.0))
+    result = make_result(START + 1, covered=(0,), metrics=metrics, held=held)
+    violation = check_contents(result, PipelineVersion(describe_pipeline(pipeline)), [])
+    assert ([violation.promise] if violation else []) == expected

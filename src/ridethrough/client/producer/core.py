@@ -11,6 +11,7 @@ from ridethrough.client.follower import EpochFollower
 from ridethrough.client.producer.batching import RowHold
 from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.defaults import DEFAULT_MAX_LEAD_MS
+from ridethrough.client.producer.held_values import HoldTimer
 from ridethrough.client.producer.leaf_fences import LeafFencer
 from ridethrough.client.producer.outbox import Outbox
 from ridethrough.client.producer.receivers import find_link_addresses
@@ -75,6 +76,7 @@ class ProducerCore:
         registration = Claim(self.owner, pipeline, b"", 0, self.input, BitMap(), int(max_lead_ms))
         self.claims = ClaimTable(self, self.follower.placer_links, LeafFencer(self._endpoint), registration)
         self.follower.on_placer_link = lambda link: link.send(self.claims.registration)
+        self.hold_timer = HoldTimer()
         self.on_view: Callable[[], None] = lambda: None
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
         self._linked = b"", np.zeros(0, np.bool_)  # the placement and the mask of the sources that the links serve
@@ -128,7 +130,10 @@ class ProducerCore:
         `is_accepted` asserts that `claims.table.accepts_sources` has just returned True.
         """
         is_refused = None if is_accepted else self.claims.claim_sources(sources, input or self.input, now)
-        report = self.sealer.add_readings(sources, timestamps, values, metrics, now.wall, input is not None, is_refused)
+        may_hold = input is None or input.kind != InputKind.C37118  # its watermarks also pass over invalid frames
+        report = self.sealer.add_readings(
+            sources, timestamps, values, metrics, now.wall, input is not None, is_refused, may_hold
+        )
         if is_refused is not None:
             max_ns = int(now.wall * 1e9) + int(self._time_limits[1] * 10**6)
             is_gap = is_refused & (timestamps <= max_ns)  # a later one is wrong, and must cost only itself
@@ -146,6 +151,11 @@ class ProducerCore:
     ) -> None:
         """With an `input`, ignore the `sources` that this producer has claimed for another one."""
         self.sealer.declare_gap(*self._exclude_other_inputs(until_ns, sources, input), now.wall)
+
+    def list_holding_sources(self, input: InputKey) -> IntArray:
+        """Return the sources with `hold_ms` that this producer observes through `input`."""
+        sources, table = self.sealer.list_observed_holders(), self.claims.table
+        return sources.compress(table.accepted[sources] == table.get_input_index(input))
 
     def set_release_limits(self, sources: IndexArray, limits_ns: IntArray | int) -> None:
         """Hold back the windows of `sources` that end after `limits_ns`. Call `advance` afterwards.
@@ -243,6 +253,8 @@ class ProducerCore:
             self._handle_clock_step(self.view, step, now)
         self._max_wall_time = max(self._max_wall_time, now.wall)
         schedule = self.schedule
+        if len(self.sealer.held_values.sources):
+            next_time = min(next_time, self._seal_holding_sources(schedule, now))
         next_time = min(next_time, self._seal_windows(schedule, now), self._report_unsealed(schedule, now))
         if self.claims.needs_advance:
             self._update_links(self.view, now)
@@ -295,6 +307,15 @@ class ProducerCore:
             self._next_seal_time if sealer.has_sealed_windows else math.inf,
             max(self._next_clock_time, now.monotonic + sealer.clock_seal_time - now.wall),
         )
+
+    def _seal_holding_sources(self, schedule: WindowSchedule, now: Instant) -> float:
+        """Only where senders call this process does silence mean that nothing was sent. Return the next call's time."""
+        if end_ns := self.hold_timer.take_watermark(schedule, self.sealer.allowed_lateness_ms, now.wall):
+            for input in self.claims.table.inputs:
+                if input.kind in (InputKind.PRODUCER, InputKind.HTTP) and self.follower.error is None:
+                    self.sealer.advance_watermark(end_ns, self.list_holding_sources(input), now.wall)
+            self.send_sealed(now)
+        return now.monotonic + self.hold_timer.due_time - now.wall
 
     def _report_unsealed(self, schedule: WindowSchedule, now: Instant) -> float:
         """Report the latest window whose report time has passed, and return the next such time.

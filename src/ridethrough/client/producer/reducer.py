@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from ridethrough.client.producer import collection, layout, sealing, timestamps
+from ridethrough.client.producer.held_values import HeldValues
 from ridethrough.client.producer.kernel_inputs import convert_input
 from ridethrough.client.producer.layout import NEVER
 from ridethrough.client.producer.refusals import RefusalTable
@@ -24,7 +25,7 @@ from ridethrough.client.producer.reports import (
     create_report,
     describe_timestamp_unit,
 )
-from ridethrough.client.producer.sealed_rows import NO_RAW, SealedRows, mark_expected_metrics
+from ridethrough.client.producer.sealed_rows import NO_RAW, ROW_INSUFFICIENT, SealedRows, mark_expected_metrics
 from ridethrough.client.producer.tables import ReadingTables
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS, Catalog, CompiledGraph
@@ -57,6 +58,7 @@ class StreamReducer:
         self.clock_seal_time = NEVER / 1e9  # the Unix time from which `advance_clock` may seal a window
         self.fence_version = 0  # grows whenever `sealed_until` or `gap_ends` may have changed
         self.tables = ReadingTables(graph.is_angle, graph.window_ms * 1_000_000)
+        self.held_values = HeldValues(self.tables)
         self._configured_lateness_ms = allowed_lateness_ms
         self._window_ns, self._lead_ns = graph.window_ms * 1_000_000, int(max_lead_ms * 1e6)
         self._refusals = RefusalTable(self._window_ns)
@@ -100,7 +102,7 @@ class StreamReducer:
         if graph.deadline_ms > self.graph.deadline_ms:  # readings of the expired windows have been refused
             self.seal_until(np.arange(len(tables.sources)), self.find_expiry_ns(wall_time))
         self._collected = [item.update_flags(catalog, pipeline_indices) for item in self.collect_sealed(wall_time)]
-        if graph.metrics != self.graph.metrics or graph.angle_metrics != self.graph.angle_metrics:
+        if is_renumbered := graph.metrics != self.graph.metrics or graph.angle_metrics != self.graph.angle_metrics:
             self._select_metrics(graph)
         self.graph, self.schedule, self._is_removed = graph, WindowSchedule.from_graph(graph), pipeline_indices < 0
         lateness_ns = tables.scalars[layout.LATENESS_NS] = min(int(self.allowed_lateness_ms * 1e6), NEVER // 4)
@@ -114,6 +116,11 @@ class StreamReducer:
         tables.sources[:, layout.REQUIRED_COUNT : layout.DECLARED_COUNT + 1] = catalog.get_rate_counts(pipeline_indices)
         self._set_flag(layout.NEEDS_RAW, graph.mark_sources(graph.needs_raw_readings)[pipeline_indices])
         self._has_raw |= bool(graph.needs_raw_readings.any())
+        self._catalog, self._pipeline_indices, hold_ns, newest_times = catalog, pipeline_indices, NO_INDICES, NO_INDICES
+        if catalog.hold_ms:
+            hold_ns = np.append(catalog.hold_ms, 0)[pipeline_indices] * 10**6
+            newest_times = self._find_newest_times(np.arange(len(hold_ns)))
+        self.held_values.set_limits(hold_ns, newest_times, len(graph.metrics), is_renumbered)
 
     def set_replicated_sources(self, sources: IndexArray) -> None:
         """Exactly `sources` have several owners."""
@@ -138,6 +145,7 @@ class StreamReducer:
         wall_time: float,
         is_forwarded: bool = False,
         is_refused: BoolArray | None = None,
+        may_hold: bool = True,
     ) -> SendReport:
         """Accept the valid readings, except those marked in `is_refused`. Lateness is judged as of before this call."""
         row_count, tables = len(sources), self.tables
@@ -155,6 +163,8 @@ class StreamReducer:
         observable = earliest - (self._lead_ns + self._window_ns if is_forwarded else 0)
         time_limits = observable, earliest, now_ns, now_ns + self._lead_ns
         outcomes = tables.insert_readings(readings, time_limits)
+        if len(self.held_values.sources):
+            self.held_values.record_readings(readings, outcomes, now_ns + MAX_LEAD_MS * 10**6, may_hold)
         if queue_length := tables.scalars.item(layout.QUEUE_LENGTH):
             self._advance_event_times(tables.queue[:queue_length], now_ns)
         if outcomes is None:
@@ -179,6 +189,14 @@ class StreamReducer:
                     f"({(self._lead_ns + self._window_ns) / 1e9:g} s)"
                 )
         self._apply_times(sources, times, sealing.OBSERVES | sealing.SEALS)
+
+    def list_observed_holders(self) -> IntArray:
+        """Return the sources with `hold_ms` of which a metric is observed."""
+        sources, first_times = (
+            self.held_values.sources,
+            self.tables.view_by_source(self.tables.series, layout.FIRST_TIME),
+        )
+        return sources.compress((first_times[sources] != NEVER).any(axis=1))
 
     def find_watermark_limit(self, wall_time: float) -> int:
         return int(wall_time * 1e9) + self._lead_ns + self._window_ns
@@ -248,6 +266,7 @@ class StreamReducer:
         if (expiry_ns := self.find_expiry_ns(wall_time)) != self._discarded_ns:
             self._discarded_ns = expiry_ns
             sealing.seal_expired(self.tables.state, expiry_ns)
+            self.held_values.apply_readings(expiry_ns)
             self._refusals.discard_windows(expiry_ns // self._window_ns)
             self.fence_version += self.has_sealed_windows
 
@@ -273,10 +292,21 @@ class StreamReducer:
             *lengths, next_window = collection.collect_window(tables.state, selected, window, rows, reports, raw)
             if any(lengths):
                 arrays = map(_trim_array, (rows, reports, raw), lengths)
-                collected.append(SealedRows(window, len(self.graph.metrics), *arrays))
+                collected.append(self._add_held_values(SealedRows(window, len(self.graph.metrics), *arrays)))
             window = next_window
         self._update_counters()
         return collected
+
+    def _add_held_values(self, sealed: SealedRows) -> SealedRows:
+        if (
+            not len(self.held_values.sources)
+            or (filled := self.held_values.fill_rows(sealed, self._window_ns)) is sealed
+        ):
+            return sealed
+        judged = filled.update_flags(self._catalog, self._pipeline_indices)
+        before, after = (int(np.count_nonzero(item.rows[:, 0] & ROW_INSUFFICIENT)) for item in (filled, judged))
+        self.counters.incomplete_source_windows += after - before
+        return judged
 
     def _allocate_rows(self, count: int) -> IntArray:
         return np.empty(

@@ -58,7 +58,7 @@ def _scatter_rows(
         for edge in range(offsets[source], offsets[source + 1]):
             destination, sent_count = edges[edge, DESTINATION], raw_count * edges[edge, NEEDS_RAW]
             if is_writing:
-                start, flags = cursors[destination, ROWS_END], wire.ROW_FLAGS if sent_count else wire.ROW_BELOW_RATE
+                start, flags = cursors[destination, ROWS_END], wire.ROW_FLAGS ^ (0 if sent_count else wire.ROW_HAS_RAW)
                 output[start] = rows[row, 0] & flags | edges[edge, PIPELINE_INDEX]
                 for column in range(1, width):
                     output[np.uint64(start + column)] = rows[row, column]

@@ -45,9 +45,13 @@ class SealedRows(NamedTuple):
     def list_sources(self) -> IntArray:
         return np.append(self.rows[:, 0], self.reports) & wire.INDEX_MASK
 
+    def view_moment(self, moment: int) -> FloatArray:
+        """Return one of the ROW_ moments as a writable array, by row and metric."""
+        return self.rows[:, 1 + moment :: (self.rows.shape[1] - 1) // self.metric_count].view(np.float64)
+
     def list_counts(self) -> IntArray:
         """Return the number of readings by row and metric."""
-        return self.rows[:, 1 :: (self.rows.shape[1] - 1) // self.metric_count].view(np.float64).astype(np.int64)
+        return self.view_moment(wire.ROW_COUNT).astype(np.int64)
 
     def list_raw_counts(self) -> IntArray:
         raw_counts: IntArray = self.list_counts() * (self.rows[:, :1] & wire.ROW_HAS_RAW != 0)
@@ -83,9 +87,10 @@ class SealedRows(NamedTuple):
         )
 
     def update_flags(self, catalog: Catalog, pipeline_indices: IntArray) -> "SealedRows":
-        """Judge the rows' completeness by another pipeline version with the same metrics."""
+        """Judge the rows' completeness by a pipeline version with the same metrics. A held one has no rate."""
         sources, counts, rows = pipeline_indices[self.row_sources], self.list_counts(), self.rows.copy()
         is_expected = mark_expected_metrics(catalog, sources, self.metric_count) | (counts > 0)
+        is_expected &= (rows[:, :1] & wire.ROW_HELD == 0) | (counts > 0) | np.isnan(self.view_moment(wire.ROW_SUM))
         rows[:, 0] &= ~(ROW_INSUFFICIENT | wire.ROW_BELOW_RATE)
         for flag, limits in zip(
             (ROW_INSUFFICIENT, wire.ROW_BELOW_RATE), catalog.get_rate_counts(sources).T, strict=True

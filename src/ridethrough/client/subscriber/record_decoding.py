@@ -21,7 +21,7 @@ from ridethrough.operators.aggregate import EMPTY_BITMAP
 from ridethrough.transport.messages import Partial, RecordFrame, Stage
 from ridethrough.transport.node import ProtocolError
 
-_EMPTY_MOMENTS = (0.0, 0.0, math.inf, -math.inf, 0.0, 0.0, 0.0, 0.0)
+_EMPTY_MOMENTS = (0.0, 0.0, math.inf, -math.inf, 0.0)  # up to TOTAL, which has the held values
 _complete_scopes: WeakKeyDictionary[CompiledGraph, dict[int, BitMap]] = WeakKeyDictionary()
 
 
@@ -107,7 +107,7 @@ class RecordDecoder:
             row = tuple(values[metric * wire.MOMENT_WIDTH : metric * wire.MOMENT_WIDTH + width])
             if not (math.isfinite(sum(row)) and row[wire.COUNT] >= 0 and row[wire.SQUARES] >= 0):
                 raise ProtocolError(f"metric {metric} of a record has the invalid moments {row}")
-            moments.append(row if row[wire.COUNT] else _EMPTY_MOMENTS[:width])
+            moments.append(row if row[wire.COUNT] else (*_EMPTY_MOMENTS, row[wire.TOTAL], 0.0, 0.0)[:width])
         return tuple(moments)
 
     @cached_property
@@ -137,13 +137,15 @@ class RecordDecoder:
         ).any() or lengths.sum() > source_count:
             raise ProtocolError("a record has an entry whose kind or range is out of bounds")
         indices, kinds = expand_ranges(starts, lengths), kinds.repeat(lengths)
-        unreported, silent, incomplete, below_rate = (
+        unreported, silent, incomplete, below_rate, held = (
             _convert_indices(indices[kinds == kind]) & scope
-            for kind in (wire.UNREPORTED, wire.SILENT, wire.INCOMPLETE, wire.BELOW_RATE)
+            for kind in (wire.UNREPORTED, wire.SILENT, wire.INCOMPLETE, wire.BELOW_RATE, wire.HELD)
         )
         if len(absent := indices[kinds == wire.ABSENT]):
             unreported |= self._find_sources(np.isin(self._groups, absent).nonzero()[0]) & scope
         annotations = self._annotate_sources(unreported, silent, incomplete, below_rate, ownership)
+        if held:
+            annotations |= held.shift(Annotation.HELD * source_count)
         return scope - unreported - silent - incomplete, annotations
 
     def annotate_absent(self, operators: list[int]) -> BitMap:

@@ -163,7 +163,15 @@ class Result:
     @cached_property
     def below_rate(self) -> list[str]:
         """Names of the covered sources that sent fewer readings than their declared rate."""
-        indices = self.list_annotated(Annotation.BELOW_RATE).tolist() if self._summary.annotations else ()
+        return self._list_covered_names(Annotation.BELOW_RATE)
+
+    @cached_property
+    def held(self) -> list[str]:
+        """Names of the covered sources whose last reading stands in for those of a metric, by their `hold_ms`."""
+        return self._list_covered_names(Annotation.HELD)
+
+    def _list_covered_names(self, annotation: Annotation) -> list[str]:
+        indices = self.list_annotated(annotation).tolist() if self._summary.annotations else ()
         return [self.source_names[index] for index in indices if index in self.covered]
 
     @property
@@ -291,6 +299,7 @@ class Result:
             "covered_count": len(self.covered),
             "missing": self.missing_reasons,
             "below_rate": self.below_rate,
+            "held": self.held,
             "conflicting": self.conflicting,
             "metrics": msgspec.to_builtins(self.metrics),
             "anomalies": msgspec.to_builtins(self.anomalies),

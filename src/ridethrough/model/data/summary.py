@@ -18,7 +18,8 @@ class Annotation(IntEnum):
     BELOW_RATE = 0  # a covered source with fewer readings than its declared rate
     INCOMPLETE = 1  # a source that was left out for too few readings
     UNREACHABLE = 2  # a source whose leaf has heard from none of its producers
-    SILENT_LEAF = 3  # a leaf operator that is running, even if the summary has none of its sources
+    HELD = 3  # a covered source whose last reading stands in for a metric's
+    SILENT_LEAF = 4  # a leaf operator that is running, even if the summary has none of its sources
 
 
 class Anomaly(msgspec.Struct, frozen=True):

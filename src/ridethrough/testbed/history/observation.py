@@ -118,4 +118,5 @@ def describe_result(observer: str, time: float, result: Result) -> ResultReceive
         provisional=result.provisional,
         state=result.state,
         commit_epoch=result.commit_epoch,
+        held=tuple(result.held),
     )

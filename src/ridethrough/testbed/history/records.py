@@ -92,6 +92,7 @@ class ResultReceived(_Record, frozen=True):
     provisional: bool = False
     state: ResultState | None = None
     commit_epoch: int | None = None  # None stands for `epoch`
+    held: tuple[str, ...] = ()
 
     @property
     def commit_number(self) -> int:

@@ -49,6 +49,8 @@ def check_contents(
     """The result must equal the reduction of exactly one complete copy of each covered source.
 
     It may also contain each of the `unconfirmed` readings once. Their sources have one sender, and so one copy.
+    A held source needs `hold_ms` instead of a complete copy. Its value may be of a late reading, which no copy has, so
+    `total` is not checked then.
     """
     window_ms = version.pipeline.window_ms
     if result.window_start_ms % window_ms or result.window_end_ms != result.window_start_ms + window_ms:
@@ -61,7 +63,11 @@ def check_contents(
         message = f"coverage is {result.coverage}, but the covered sources have {coverage} of the value"
         return create_violation(Promise.EXACT_COVERAGE, result, message)
 
-    is_covered = make_mask(version, covered)
+    is_covered, is_held = make_mask(version, covered), _mark_held(result, version)
+    if any(not (is_covered[index] and version.pipeline.sources[index].hold_ms) for index in is_held.nonzero()[0]):
+        return create_violation(Promise.EXACT_COVERAGE, result, "a held source is not covered, or has no hold_ms")
+    if result.held and not copies:
+        copies = [reduce_batches(version, [])]
     unconfirmed = [filter_batch(batch, is_covered[batch.sources]) for batch in unconfirmed]
     optional = reduce_batches(version, unconfirmed) if any(len(batch.sources) for batch in unconfirmed) else None
     if optional is not None:
@@ -73,6 +79,8 @@ def check_contents(
         [mark_complete(copy if optional is None else copy + optional, version)[covered] for copy in copies]
     )
     is_complete = is_complete.reshape(len(copies), len(covered))
+    if result.held:
+        is_complete |= is_held[covered]
     if len(unsent := covered[~is_complete.any(axis=0)]):
         name = version.pipeline.sources[unsent[0]].name
         message = f"no producer accepted a complete window for {len(unsent)} covered sources, such as {name}"
@@ -87,6 +95,10 @@ def check_contents(
     if len(selections) == 1:
         return _compare_statistics(result, version, selections[0])
     return _compare_combinations(result, version, np.stack(selections), is_complete)
+
+
+def _mark_held(result: ResultReceived, version: PipelineVersion) -> BoolArray:
+    return make_mask(version, np.array([version.source_indices[name] for name in result.held], np.int64))
 
 
 def _compare_subsets(
@@ -106,11 +118,12 @@ def _compare_subsets(
             return create_violation(promise, result, message)
         masks = find_subsets(values, statistics.count - count, statistics.sum - fields[SUM].sum())
         if masks is None:
-            if name := find_unbounded_statistic(statistics, fields, covered.searchsorted(sources), values, is_angle):
+            name = find_unbounded_statistic(statistics, fields, covered.searchsorted(sources), values, is_angle)
+            if name and not (name == "total" and result.held):
                 message = f"{name} of {metric} is {getattr(statistics, name)}, which no unconfirmed readings explain"
                 return create_violation(Promise.EXACT_COVERAGE, result, message)
             continue
-        required_counts = (version.required_counts * version.has_metrics[index])[covered]
+        required_counts = (version.required_counts * version.has_metrics[index] * ~_mark_held(result, version))[covered]
         for mask in masks:
             added = reduce_batches(version, [filter_batch(optional, mask)])[index].take(covered, axis=-1)
             merged = merge_fields(fields, added)
@@ -155,6 +168,8 @@ def _compare_statistics(result: ResultReceived, version: PipelineVersion, copy: 
 def _compare_metric(result: ResultReceived, metric: str, fields: FloatArray, is_angle: bool) -> Violation | None:
     statistics = result.metrics[metric]
     for name, (expected, tolerance) in _compute_statistics(fields, is_angle).items():
+        if name == "total" and result.held:
+            continue
         actual = getattr(statistics, name)
         if actual is None or not math.isclose(actual, expected, rel_tol=tolerance, abs_tol=tolerance):
             promise = Promise.EXACTLY_ONCE if statistics.count > fields[COUNT].sum() else Promise.EXACT_COVERAGE

@@ -36,6 +36,7 @@ from tests.gateway.pipelines import (
     summarize_metric,
 )
 from tests.gateway.processes import TIMEOUT_S, start_gateway
+from tests.held_values import HoldObserver, make_holding_pipeline
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.cluster, pytest.mark.asyncio(loop_scope="module")]
@@ -460,3 +461,29 @@ async def test_a_fatal_producer_error_restarts_only_the_output(cluster, kafka, t
         await gateway.wait_for_metric("sink_results_total", 4, outcome="written")
     assert "restarting" in (tmp_path / "gateway.log").read_text()
     assert read_sums(kafka, "fatal") == [1, 3, 4]
+
+
+async def test_a_value_is_held_only_while_every_partition_is_read(cluster, kafka, tmp_path):
+    async def send_values(timestamp_ns, values):
+        producer.produce("held", encode_json(make_rows(timestamp_ns, values)), partition=1)
+
+    await deploy_pipeline(cluster, make_holding_pipeline("held"))
+    kafka.create_topic("held", [[0], [1]])
+    producer, observer = kafka.create_producer(), HoldObserver(send_values)
+    async with (
+        start_gateway(cluster, tmp_path, kafka=configure_input(kafka, "held")),
+        ridethrough.connect(cluster.client_config) as client,
+        asyncio.TaskGroup() as tasks,
+    ):
+        task = tasks.create_task(observer.record_results(client, "held"))
+        await observer.wait_until_held(1)
+        kafka.processes[1].send_signal(signal.SIGSTOP)
+        try:
+            pause_ms = time.time() * 1000
+            await asyncio.sleep(2)  # the length of the outage, in which five windows pass their deadline
+            resume_ms = time.time() * 1000
+        finally:
+            kafka.processes[1].send_signal(signal.SIGCONT)
+        await observer.wait_until_held(2)
+        task.cancel()
+    assert not [item.window_end_ms for item in observer.results if pause_ms < item.window_end_ms < resume_ms - 1000]

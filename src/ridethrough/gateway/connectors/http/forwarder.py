@@ -136,8 +136,10 @@ class PipelineForwarder:
         if self._incoming.has_operations and not self._membership.is_enabled:
             next_time = min(next_time, now.monotonic + CLAIM_POLL_INTERVAL)
         if self.map.peers and self._membership.is_enabled:
-            # The producer's timer seals by the timestamps that were ahead of the clock.
-            seal_delay = max(self._producer.sealer.clock_seal_time - now.wall, schedule.batching_delay)
+            # The producer's timer seals by the timestamps that were ahead of the clock, and the sources that hold.
+            core = self._producer.core
+            hold_time = core.hold_timer.due_time if len(core.sealer.held_values.sources) else math.inf
+            seal_delay = max(min(core.sealer.clock_seal_time, hold_time) - now.wall, schedule.batching_delay)
             next_time = min(next_time, now.monotonic + seal_delay)
         expiry_ns = schedule.find_first_open_window(now.wall) * schedule.window_ms * 10**6
         self.primary.log.remove_expired(expiry_ns)

@@ -258,6 +258,11 @@ class Primary:
             accepted = accepted.select_rows((outcomes == Outcome.ACCEPTED).nonzero()[0])
             is_future = (outcomes == Outcome.FUTURE) & (operation.timestamps < now.wall * 1e9 + MAX_LEAD_MS * 1e6)
             self.record_backup_gap(operation.timestamps[is_future] + 1, operation.sources[is_future])
+            if len(self._producer.sealer.held_values.sources):  # these replace a held value, but are in no log
+                is_unlogged = np.isin(outcomes, (Outcome.LATE, Outcome.NON_FINITE, Outcome.OUT_OF_RANGE))
+                is_unlogged &= np.isin(operation.sources, self._producer.sealer.held_values.sources)
+                times = np.minimum(operation.timestamps[is_unlogged], int(now.wall * 1e9))
+                self.record_backup_gap(times + 1, operation.sources[is_unlogged])
         self.log.add_operation(accepted)
         if len(accepted.sources) and self._sessions:
             is_whole = len(labels) == 1

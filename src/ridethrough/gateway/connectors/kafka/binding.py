@@ -27,6 +27,7 @@ from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.solver.jit import compile_inline, compile_kernel
 
 FORWARDED = -1  # in place of the partition of a watermark that another gateway has read
+CLOCK = -2  # likewise, of the watermark that seals the sources with `hold_ms`; it waits for every partition
 _MAX_STALL_S = 3.0
 _LEAD_MARGIN_NS = 10**9  # the producer reads the clock later
 # The usual count falls quickly and rises slowly, so it stays near the lowest count of a source with jitter.

@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from confluent_kafka import Message
 
-from ridethrough.gateway.connectors.kafka.binding import Batch, Instant, Timing
+from ridethrough.client.producer.held_values import HoldTimer
+from ridethrough.gateway.connectors.kafka.binding import CLOCK, Batch, Instant, Timing
 from ridethrough.gateway.connectors.kafka.clients import PROTOCOL
 from ridethrough.gateway.connectors.kafka.messages import Body, MessageDecoder, SortedMessages
 from ridethrough.gateway.connectors.kafka.tracker import TopicTracker
@@ -55,6 +56,7 @@ class PipelineFeed:
         self._decoder = MessageDecoder(settings, self._drop_message)
         self._binding = tracker.add_pipeline(pipeline.name)
         self._version: object = None  # of the pipeline that the binding has
+        self._hold_timer = HoldTimer()
         self._log_time = 0.0
         self._reading_count = 0
         self._dropped_counts: Counter[int] = Counter()  # by partition, among the current messages
@@ -108,7 +110,9 @@ class PipelineFeed:
 
     def release_rows(self) -> None:
         """Pass the rows that need not wait to the producer. Its failure affects no other pipeline of the topic."""
-        batches = self._binding.release_rows(Instant(time.monotonic_ns(), self.pipeline.read_time_ns()))
+        now = Instant(time.monotonic_ns(), self.pipeline.read_time_ns())
+        self._add_clock_watermark(now)
+        batches = self._binding.release_rows(now)
         sources, shard_ids = self._tracker.collect_shard_changes(self.pipeline.name)
         if shard_ids.any():  # a pinned connector's shard has the ID 0
             self.pipeline.producer.core.claims.bind_sources(sources, shard_ids)
@@ -145,6 +149,11 @@ class PipelineFeed:
         """The partition's own stream keeps the gap for a restarted reader, which has no groups."""
         for stream in {self.open_stream(partition), self.get_stream(partition)}:
             self.pipeline.streams.record_gap(stream, until_ns)
+        if len(holders := self.pipeline.producer.core.sealer.held_values.sources):
+            # Another partition's watermark moves a source to that stream until its next reading.
+            (sources, partitions), groups = self._binding.list_seen_sources(0), self._tracker.groups
+            members = sources[groups.lowest[partitions] == groups.get_group(partition)]
+            self.pipeline.declare_gap(until_ns, np.intersect1d(members, holders))
 
     def interrupt_sources(self, partition: int) -> None:
         """A skipped reading may be ahead of the clock, so each source's gap lasts until its next reading."""
@@ -193,11 +202,20 @@ class PipelineFeed:
         costs = FORMAT_COSTS.get(self._settings.format, _CONVERTED_COSTS)
         self.get_stream(partition).record_messages(len(bodies), reading_count, costs)
 
+    def _add_clock_watermark(self, now: Instant) -> None:
+        core = self.pipeline.producer.core
+        if len(core.sealer.held_values.sources):
+            end_ns = self._hold_timer.take_watermark(core.schedule, core.sealer.allowed_lateness_ms, now.fleet_ns / 1e9)
+            if end_ns:
+                self._binding.add_watermark(CLOCK, end_ns, core.list_holding_sources(self._input), now.monotonic_ns)
+
     def _submit_batches(self, batches: list[Batch]) -> None:
         if parts := [(self.get_stream(batch.partition), batch.rows) for batch in batches if not batch.is_watermark]:
             self._record_outcomes(self.pipeline.submit_readings(parts, PROTOCOL), parts[-1][1])
         for batch in batches:
-            if batch.is_watermark and len(sources := batch.rows.sources):
+            if batch.partition == CLOCK:  # it is no message, so it moves no source to another stream
+                self.pipeline.set_watermarks(batch.rows.timestamps, batch.rows.sources, self.open_stream(0))
+            elif batch.is_watermark and len(sources := batch.rows.sources):
                 timestamp_ns = int(batch.rows.timestamps[0])
                 self.pipeline.advance_watermark(timestamp_ns, sources, self.get_stream(batch.partition))
 

@@ -35,7 +35,7 @@ def _search_column(table: IntArray, start: int, stop: int, key: int) -> int:
 
 @compile_inline
 def _are_moments_valid(values: FloatArray, start: int, width: int) -> bool:
-    """Rows and records agree in the columns up to SQUARES. The other moments of an empty metric are never read."""
+    """Rows and records agree in the columns up to SQUARES. The caller checks the one moment of an empty metric."""
     count = values[start + wire.COUNT]
     if count == 0:
         return True
@@ -127,12 +127,14 @@ def _validate_rows(
     for start in range(0, len(rows), 1 + metric_count * moment_width):
         if not 0 <= rows[start] & ~wire.ROW_FLAGS < source_count:
             return BAD_INDEX
-        count = 0.0
-        for metric in range(metric_count):
-            if not _are_moments_valid(values, start + 1 + metric * moment_width, moment_width):
+        count, is_held = 0.0, rows[start] & wire.ROW_HELD != 0
+        for first in range(start + 1, start + 1 + metric_count * moment_width, moment_width):
+            if not _are_moments_valid(values, first, moment_width):
                 return BAD_MOMENTS
-            count += values[start + 1 + metric * moment_width]
-        if not count:
+            if is_held and abs(values[first + wire.ROW_SUM]) > wire.MAX_MOMENT:
+                return BAD_MOMENTS
+            count += values[first]
+        if not (count or is_held):
             return BAD_MOMENTS
         raw_count += count if rows[start] & wire.ROW_HAS_RAW else 0.0
     for index in range(len(entries)):
@@ -184,20 +186,25 @@ def merge_rows(
             if not owner_mask or _is_covered(word):
                 continue
             offset = nodes[node, layout.NODE_STATE_OFFSET]
-            lacks_raw = nodes[node, layout.NODE_NEEDS_RAW] and not rows[start] & wire.ROW_HAS_RAW
+            is_held = rows[start] & wire.ROW_HELD != 0
+            lacks_raw = nodes[node, layout.NODE_NEEDS_RAW] and (is_held or not rows[start] & wire.ROW_HAS_RAW)
             if lacks_raw or owner_mask & layout.IS_FENCED:
                 change = max(change, _report_edge(state, edge, offset, wire.INCOMPLETE, owner_mask, True))
                 continue
             for metric in range(metric_count):
                 first, mean = start + 1 + metric * moment_width, math.nan
+                target = offset + layout.NODE_MOMENTS + metric * wire.MOMENT_WIDTH
                 if values[first + wire.ROW_COUNT]:
                     x, y = values[first + wire.ROW_X_SUM], values[first + wire.ROW_Y_SUM] if is_angle[metric] else 0.0
                     mean = math.atan2(y, x) if is_angle[metric] else values[first + wire.ROW_SUM] / values[first]
-                    target = offset + layout.NODE_MOMENTS + metric * wire.MOMENT_WIDTH
                     _merge_moments(moments, target, values, first, mean, x, y, is_angle[metric])
+                elif is_held and not math.isnan(values[first + wire.ROW_SUM]):
+                    mean = values[first + wire.ROW_SUM]
+                    mean = math.atan2(math.sin(mean), math.cos(mean)) if is_angle[metric] else mean
+                    moments[target + wire.TOTAL] += mean
                 if edges[edge, layout.EDGE_MEANS_OFFSET]:
                     moments[edges[edge, layout.EDGE_MEANS_OFFSET] + metric] = mean
-            kind = wire.BELOW_RATE if rows[start] & wire.ROW_BELOW_RATE else wire.COVERED
+            kind = wire.HELD if is_held else wire.BELOW_RATE if rows[start] & wire.ROW_BELOW_RATE else wire.COVERED
             location = frame_number << layout.EDGE_FRAME_SHIFT | start // width
             state[edge] = layout.IS_FINAL | kind << layout.EDGE_KIND_SHIFT | location
             state[offset + layout.EXCEPTION_COUNT] -= kind == wire.COVERED
@@ -241,7 +248,7 @@ def _validate_record(records: IntArray, record: int, words: IntArray, start: int
         return BAD_HEADER
     first_entry = start + wire.RECORD_HEADER_WIDTH + metric_count * wire.MOMENT_WIDTH
     for first in range(start + wire.RECORD_HEADER_WIDTH, first_entry, wire.MOMENT_WIDTH):
-        if not _are_moments_valid(values, first, wire.MOMENT_WIDTH):
+        if not (_are_moments_valid(values, first, wire.MOMENT_WIDTH) and math.isfinite(values[first + wire.TOTAL])):
             return BAD_MOMENTS
     entry_total = 0
     for index in range(first_entry, first_entry + entry_count):
@@ -361,10 +368,12 @@ def _write_record(
             continue
         for metric in range(metric_count):
             first = data + wire.RECORD_HEADER_WIDTH + metric * wire.MOMENT_WIDTH
+            target = first_moment + metric * wire.MOMENT_WIDTH
             if values[first + wire.COUNT]:
                 total, x, y = values[first + wire.TOTAL], values[first + wire.X_SUM], values[first + wire.Y_SUM]
-                target = first_moment + metric * wire.MOMENT_WIDTH
                 _merge_moments(values, target, values, first, total, x, y, is_angle[metric])
+            else:  # only held values
+                values[target + wire.TOTAL] += values[first + wire.TOTAL]
         _copy_words(state, end, state, data + fixed_width, state[data + wire.RECORD_ENTRY_COUNT])
         end += state[data + wire.RECORD_ENTRY_COUNT]
     _clamp_moments(values, first_moment, start + fixed_width)

@@ -1,0 +1,33 @@
+# Held values
+
+A SCADA point that reports every 4 s was missing from three 1 s windows in four. The first `hold_ms` was removed because its clock sealed a source
+whose input was down ([W64](bugs/W64-held-value-during-outage.md)), and sealed future windows ([H64](bugs/H64-held-values-after-clock-step.md)).
+
+## Where the last reading is kept
+
+| Option | Result |
+|---|---|
+| A last value in each cell | Not built. A cell fills its two cache lines, so every source would pay. It also never sees a late reading. |
+| Keep the values of such sources, as for a user-defined leaf | Not built. The same blindness, and an incomplete first window yields no values. |
+| In the leaves, which would repeat a source's last row | Not built. That is state in a stateless tier, and a leaf does not know its input's gaps. |
+| **A table beside the reducer, fed with each call's readings and outcomes** | Chosen. It turns SILENT reports into rows. A pipeline without `hold_ms` pays one test of a length for each call, and no producer kernel's loop changed. |
+
+The outcomes matter: a late reading is not counted, but it supersedes the held one. Ignoring it would hold a wrong value for all of `hold_ms`.
+The gateway's decoders skipped expired rows without resolving their sources, which is the same mistake, so they no longer do for such a pipeline.
+An HTTP shard's backup gets only accepted readings, so it gets a gap for the others.
+
+## Who may seal by the clock
+
+| Input | Rule |
+|---|---|
+| Python, HTTP | The owner is the endpoint, so silence means that nothing was sent. It seals at the report time. After a stall it first waits for the queued readings. |
+| Kafka | The clock's watermark enters the binding like one from another gateway, so it waits until every partition's high watermark has been reached. |
+| C37.118 | Never. Silence is an outage, and the decoder's watermarks pass over frames that are flagged invalid. |
+
+Sealing after `allowed_lateness_ms` would give results 350 ms sooner at 1 s. It was rejected because a sender's 100 ms delay would then publish a superseded
+value, whereas an ordinary source would merely be late. A watermark still seals at once.
+
+"Observed without a gap" needed no new mechanism: the reducer already has each series' first observation and each source's gap end, and ownership,
+fences, shedding and clock steps all move those. The price is that a new owner holds nothing until the next reading.
+
+`rate` still judges a window that has readings. Waiving it would have made a lagging fast source's truncated window count as whole.
