@@ -146,7 +146,7 @@ def _make_record(leaf_count: int, sources_per_leaf: int, root_kind: str) -> Epoc
         relay_slots=slots[:0],
         operator_slots=slots,
     )
-    return EpochRecord(epoch, b"", b"", {b"": compile_graph(build_graph(pipeline))}, {})
+    return EpochRecord(epoch, b"", b"digest", {b"": compile_graph(build_graph(pipeline))}, {})
 
 
 def _start_worker(record: EpochRecord, slot: int) -> TableDataflow:

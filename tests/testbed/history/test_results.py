@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.model.data.result import Anomaly, Statistics
-from ridethrough.testbed.history.results import check_contents
-from ridethrough.testbed.history.index import PipelineVersion
 from ridethrough.testbed.history import records
 from ridethrough.testbed.history.checker import check_history
+from ridethrough.testbed.history.index import PipelineVersion
 from ridethrough.testbed.history.observation import describe_pipeline, hash_source_list
+from ridethrough.testbed.history.results import check_contents
 from tests.testbed.history.reference import (
     FIRST_EPOCH,
     MODEL,
