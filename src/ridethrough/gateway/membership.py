@@ -16,6 +16,7 @@ from ridethrough.client.reachability import ReachabilityProbe
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, LEASE_MS, GatewayMember
+from ridethrough.model.epoch.owners import SHARDED_HTTP
 from ridethrough.transport.messages import (
     ConnectorReply,
     Envelope,
@@ -48,6 +49,14 @@ def _find_majority_time(times: dict[str, float], addresses: Collection[str]) -> 
     return ordered[len(ordered) // 2] if ordered else -math.inf
 
 
+def _find_forwarding_deadline(record: EpochRecord) -> float:
+    """Return `GatewayHeartbeat.deadline`."""
+    epoch = record.epoch
+    names = {item.pipeline for item in epoch.ownerships if any(group.input == SHARDED_HTTP for group in item.groups)}
+    graphs = (record.graphs[item.graph_digest] for item in epoch.deployments if item.name in names)
+    return min((graph.deadline_ms / 1000 for graph in graphs), default=math.inf)
+
+
 class Membership:
     """The `Node` of a gateway. It follows the epochs, and after `join_cluster` also sends heartbeats."""
 
@@ -73,7 +82,7 @@ class Membership:
         self._next_heartbeat_time, self._next_ping_time = math.inf, -math.inf
         self._answer_times: dict[str, float] = {}  # by address: when the latest answered ping was sent
         self._ping_times: dict[Link, list[float]] = {}  # of the unanswered pings on each link
-        self._lease_time = -math.inf
+        self._lease_time, self._deadline = -math.inf, math.inf
         self._expected_gap, self._gap_end_time = 0.0, -math.inf
         self._unanswered_count = 0  # rounds of pings without a lease; a count, so that a stall adds only one
 
@@ -133,7 +142,7 @@ class Membership:
     def send_heartbeat(self) -> None:
         if self._identity is not None:
             member = replace(self._identity, unreachable=tuple(sorted(self._unreachable.keys() & self._addresses)))
-            self._follower.placer_links.broadcast(GatewayHeartbeat(member, self._expected_gap))
+            self._follower.placer_links.broadcast(GatewayHeartbeat(member, self._expected_gap, self._deadline))
 
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         match message:
@@ -213,6 +222,7 @@ class Membership:
     def _adopt_record(self, record: EpochRecord) -> None:
         was_member, self.record = self.is_member, record
         self._addresses = {item.incarnation: item.address for item in record.epoch.gateways if item.incarnation}
+        self._deadline = _find_forwarding_deadline(record)
         if self.is_member != was_member and self._identity is not None:
             self.refusal, self._identity = None, replace(self._identity, last_incarnation=self.owner)
             logger.info("joined" if self.is_member else "left", extra={"epoch": record.epoch.number})

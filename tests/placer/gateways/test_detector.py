@@ -1,5 +1,7 @@
 """One placer's votes on gateways, and the leader's epochs for them."""
 
+import math
+
 import pytest
 
 from ridethrough.placer.gateways.detector import CONNECTION_TIMEOUT, MAX_TIMEOUT, MIN_TIMEOUT, GatewayDetector
@@ -15,12 +17,13 @@ TICK = 0.0125
 class Placer:
     """A single placer, whose own votes are the majority's."""
 
-    def __init__(self, gateway_count=2):
+    def __init__(self, gateway_count=2, deadline=math.inf):
         self.fleet, self.detector, self.now = Fleet(), GatewayDetector(), 0.0
         self.policy = GatewayPolicy(self.detector)
         self.members = {index: make_member(index) for index in range(gateway_count)}
         self.links = {index: RecordingLink() for index in range(8)}
         self.worker_votes, self.causes = Votes(), []
+        self.deadline = deadline
         self.detector.record_epoch(self.fleet.state.epoch, 0.0)
         self.run(30)
         self.causes.clear()
@@ -31,7 +34,9 @@ class Placer:
             self.fleet.now_ms = 10**6 + int(self.now * 1000)
             for index, member in self.members.items() if tick % 4 == 0 else ():
                 if index not in silent:
-                    self.detector.record_heartbeat(self.links[index], GatewayHeartbeat(member), self.now)
+                    self.detector.record_heartbeat(
+                        self.links[index], GatewayHeartbeat(member, 0.0, self.deadline), self.now
+                    )
             votes, now = (
                 self.detector.add_votes(self.worker_votes, self.now),
                 Instant(self.now, self.fleet.now_ms / 1000),
@@ -77,6 +82,31 @@ def test_a_silent_gateway_fails_after_the_timeout():
     placer.run(MIN_TIMEOUT - 0.05, silent=[0])
     assert not placer.causes
     placer.run(0.05, silent=[0])
+    assert placer.causes == ["gateway failed: g0"]
+
+
+@pytest.mark.parametrize(("deadline", "timeout"), [(0.1, 0.1), (0.25, 0.1), (0.5, 0.2), (1.0, MIN_TIMEOUT)])
+def test_a_redundant_gateway_s_timeout_follows_a_short_deadline(deadline, timeout):
+    placer = Placer(3, deadline)
+    placer.run(timeout - 0.05, silent=[0])
+    assert not placer.causes
+    placer.run(0.05, silent=[0])
+    assert placer.causes == ["gateway failed: g0"]
+
+
+@pytest.mark.parametrize(("gateway_count", "silent"), [(1, [0]), (3, [0, 1]), (3, [0, 1, 2])])
+def test_a_short_stall_removes_no_gateway_whose_shard_would_have_no_owner_with_its_open_windows(gateway_count, silent):
+    placer = Placer(gateway_count, deadline=0.25)
+    placer.run(MIN_TIMEOUT - 0.1, silent)
+    placer.run(1)
+    assert not placer.causes
+
+
+def test_a_gateway_that_has_just_been_promoted_keeps_the_longer_timeout():
+    placer = Placer(3, deadline=0.25)
+    placer.run(0.1, silent=[0])
+    placer.run(MIN_TIMEOUT - 0.1, silent=[0, 1])
+    placer.run(1, silent=[0])
     assert placer.causes == ["gateway failed: g0"]
 
 

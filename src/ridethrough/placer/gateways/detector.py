@@ -1,23 +1,29 @@
 """One placer's votes on which gateways have failed and which may join. Performs no I/O and reads no clock.
 
 A member has failed if its link has closed, if it has been silent for its timeout, or if it has missed two heartbeats
-while every worker of its cluster has failed. Times are on the observer clock.
+while every worker of its cluster has failed. The timeout follows a short deadline while the member is *redundant*: each
+of its shards has another responsive owner with the open windows, so that a false alarm loses no window.
+Times are on the observer clock.
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import permutations
 
 from msgspec.structs import replace
 
 from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, GatewayMember
+from ridethrough.model.epoch.owners import Shard
 from ridethrough.transport.messages import GatewayHeartbeat, GatewayRefusal, Votes
 from ridethrough.transport.node import Link
 
 SUSPICION_TIMEOUT = 2 * GATEWAY_HEARTBEAT_INTERVAL
 # A heartbeat waits for the gateway's event loop, so the timeout follows the longest recent gap.
 MIN_TIMEOUT, MAX_TIMEOUT = 0.3, 1.0
+DEADLINE_SHARE = 0.4  # the timeout of a redundant member, if that is below MIN_TIMEOUT
 GAP_FACTOR, GAP_HALF_LIFE = 2.0, 5.0
 INITIAL_GAP = 0.3  # a new gateway loads its pipelines' catalogs
 MAX_EXPECTED_GAP = 60.0
@@ -35,6 +41,7 @@ class _Process:
     member: GatewayMember | None = None  # from its latest heartbeat
     responsive_time: float = math.inf  # of its first heartbeat since it last timed out or was removed
     expected_gap: float = 0.0
+    urgent_timeout: float = MIN_TIMEOUT  # the least timeout while it is redundant
     refusal_time: float = -math.inf
     peak_gap: DecayingValue = field(default_factory=lambda: DecayingValue(GAP_HALF_LIFE))
 
@@ -42,8 +49,9 @@ class _Process:
         """For a process that has failed: the latest time at which that became apparent."""
         return now if self.heard_time == -math.inf else min(now, self.heard_time + MAX_TIMEOUT + self.expected_gap)
 
-    def has_timed_out(self, now: float) -> bool:
-        timeout = min(max(GAP_FACTOR * self.peak_gap.get_value(self.heard_time), MIN_TIMEOUT), MAX_TIMEOUT)
+    def has_timed_out(self, now: float, is_redundant: bool = False) -> bool:
+        min_timeout = self.urgent_timeout if is_redundant else MIN_TIMEOUT
+        timeout = min(max(GAP_FACTOR * self.peak_gap.get_value(self.heard_time), min_timeout), MAX_TIMEOUT)
         return now >= self.heard_time + timeout + self.expected_gap
 
 
@@ -56,7 +64,8 @@ class GatewayDetector:
         self._incarnations: dict[Link, int] = {}
         self._cluster_workers: dict[str, frozenset[int]] = {}  # of the members' clusters
         self._cluster_names: frozenset[str] | None = None
-        self._owners: set[int] = set()  # of shards
+        self._partners: dict[int, set[int]] = {}  # by owner: the other owner of each of its shards, or 0 for none
+        self._shard_epoch, self._shard_time = 0, -math.inf  # of the latest change of a shard's owners
         self._failure_counts: dict[str, DecayingValue] = {}  # by name
         self._failed = self._joined = frozenset[int]()
         self._failure_times: dict[int, float] = {}  # of each of `_failed`
@@ -70,6 +79,10 @@ class GatewayDetector:
         A step that made a dead gateway a shard's first owner would leave no owner with the open windows.
         """
         return not self.suspects <= self._failed or self._has_recent_failure
+
+    def find_min_timeout(self, incarnations: Iterable[int]) -> float:
+        """Return the least timeout that the deadlines give any of these members."""
+        return min((self._processes[key].urgent_timeout for key in incarnations), default=MIN_TIMEOUT)
 
     def list_new_reports(self, now: float, includes_relayed: bool = False) -> tuple[GatewayMember, ...]:
         """Return the latest heartbeats' content, where it differs from the epoch. Those heard directly prevail."""
@@ -90,7 +103,7 @@ class GatewayDetector:
         self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
         for incarnation in self.members:
             self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
-        self._owners = {owner for item in epoch.ownerships for shard in item.shards for owner in shard.owners}
+        self._record_shards([shard for item in epoch.ownerships for shard in item.shards], now)
         self._cluster_names = frozenset(epoch.cluster_names)
         self._cluster_workers = {
             name: frozenset(epoch.incarnations[epoch.get_cluster_slots(epoch.cluster_names.index(name))].tolist()) - {0}
@@ -106,6 +119,7 @@ class GatewayDetector:
             process.peak_gap.record_peak(gap, now)
         process.heard_time, process.link, process.member = now, link, member
         process.expected_gap = min(heartbeat.expected_gap, MAX_EXPECTED_GAP) if heartbeat.expected_gap > 0 else 0.0
+        process.urgent_timeout = min(MIN_TIMEOUT, max(SUSPICION_TIMEOUT, DEADLINE_SHARE * heartbeat.deadline))
         self._incarnations[link] = member.incarnation
         if now >= process.refusal_time + REFUSAL_INTERVAL and (reason := self._find_refusal(member)):
             process.refusal_time = now
@@ -120,18 +134,16 @@ class GatewayDetector:
 
     def add_votes(self, worker_votes: Votes, now: float) -> Votes:
         """Return `worker_votes` with the votes on gateways, as the same object until either changes."""
-        failed, suspects = set(), set()
-        for incarnation, member in self.members.items():
-            if now >= (process := self._processes[incarnation]).heard_time + SUSPICION_TIMEOUT:
-                suspects.add(incarnation)
-                workers = self._cluster_workers.get(member.cluster)
-                if (
-                    process.heard_time == -math.inf
-                    or process.has_timed_out(now)
-                    or (workers and workers <= worker_votes.failed)
-                ):
-                    failed.add(incarnation)
-        self.suspects = frozenset(suspects)
+        failed, processes = set(), self._processes
+        self.suspects = frozenset(key for key in self.members if now >= processes[key].heard_time + SUSPICION_TIMEOUT)
+        for incarnation in self.suspects:
+            process, workers = processes[incarnation], self._cluster_workers.get(self.members[incarnation].cluster)
+            if (
+                process.heard_time == -math.inf
+                or process.has_timed_out(now, self._is_redundant(incarnation, now))
+                or (workers and workers <= worker_votes.failed)
+            ):
+                failed.add(incarnation)
         self._failure_times = {
             key: self._failure_times.get(key, self._processes[key].find_failure_time(now)) for key in failed
         }
@@ -142,6 +154,19 @@ class GatewayDetector:
             votes = replace(worker_votes, failed_gateways=self._failed, joined_gateways=self._joined)
             self._merged_votes = (worker_votes, votes)
         return self._merged_votes[1]
+
+    def _record_shards(self, shards: list[Shard], now: float) -> None:
+        self._partners = {}
+        for shard in shards:
+            for owner, partner in permutations((*shard.owners, 0)[:2]):
+                self._partners.setdefault(owner, set()).add(partner)
+        if (shard_epoch := max((shard.generation for shard in shards), default=0)) > self._shard_epoch:
+            self._shard_epoch, self._shard_time = shard_epoch, now
+
+    def _is_redundant(self, incarnation: int, now: float) -> bool:
+        """Just after a change, a new second owner may lack its snapshot, and a new first one replays its log."""
+        partners = self._partners.get(incarnation, {0})
+        return now >= self._shard_time + MAX_TIMEOUT and partners <= self.members.keys() - self.suspects
 
     def _is_recorded(self, report: GatewayMember) -> bool:
         member = self.members.get(report.incarnation)
@@ -154,7 +179,7 @@ class GatewayDetector:
         count = self._failure_counts[member.name].get_value(now) if member.name in self._failure_counts else 0.0
         backoff = min(
             BASE_BACKOFF * (2**count - 1),
-            MAX_BACKOFF if self.members or member.incarnation in self._owners else MAX_URGENT_BACKOFF,
+            MAX_BACKOFF if self.members or member.incarnation in self._partners else MAX_URGENT_BACKOFF,
         )
         return process.heard_time >= process.responsive_time + backoff and self._find_refusal(member) is None
 

@@ -6,13 +6,13 @@ from ridethrough.model.epoch import CauseKind
 from ridethrough.placer.detection.membership import FAILURE_QUIET_PERIOD, MembershipChange
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.gateways.connector_owners import ShardReports
-from ridethrough.placer.gateways.detector import CONNECTION_TIMEOUT, GatewayDetector
+from ridethrough.placer.gateways.detector import CONNECTION_TIMEOUT, MIN_TIMEOUT, GatewayDetector
 from ridethrough.placer.gateways.members import GatewayChange
 from ridethrough.placer.gateways.planning import find_step_time, has_connector_step
 from ridethrough.transport.messages import InputReport, Votes
 from ridethrough.transport.node import Instant
 
-MAX_FAILURE_DELAY = 0.1  # while further gateways, or workers, are suspected
+MAX_FAILURE_DELAY = 0.1  # while further gateways, or workers, are suspected; a short deadline shortens it
 MIN_CHANGE_INTERVAL = 0.1  # between two epochs that remove no failed gateway
 CONNECTOR_CHECK_INTERVAL = 0.25
 
@@ -40,7 +40,8 @@ class GatewayPolicy:
     def select_repair(self, are_workers_suspected: bool, now: Instant) -> MembershipChange | None:
         """Return the epoch for `failed`, unless they may still leave together with other gateways or with workers."""
         is_settled = not are_workers_suspected and self._detector.suspects <= self.failed
-        delay = FAILURE_QUIET_PERIOD if is_settled else MAX_FAILURE_DELAY
+        urgency = self._detector.find_min_timeout(self.failed) / MIN_TIMEOUT
+        delay = FAILURE_QUIET_PERIOD if is_settled else MAX_FAILURE_DELAY * urgency
         if not self.failed or now.monotonic < self._detection.monotonic + delay:
             return None
         change, detected_ms = GatewayChange(self.failed), int(self._detection.wall * 1000)

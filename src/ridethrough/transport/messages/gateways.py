@@ -16,6 +16,7 @@ class GatewayHeartbeat(Message, frozen=True):
 
     member: GatewayMember
     expected_gap: float = 0.0  # seconds for which it may soon be silent, because it loads a pipeline's sources
+    deadline: float = math.inf  # seconds; the shortest among the pipelines whose HTTP requests wait for their owners
 
 
 class GatewayRefusal(Message, frozen=True):
