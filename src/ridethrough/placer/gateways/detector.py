@@ -140,7 +140,7 @@ class GatewayDetector:
             process, workers = processes[incarnation], self._cluster_workers.get(self.members[incarnation].cluster)
             if (
                 process.heard_time == -math.inf
-                or process.has_timed_out(now, self._is_redundant(incarnation, now))
+                or process.has_timed_out(now, self._is_redundant(incarnation))
                 or (workers and workers <= worker_votes.failed)
             ):
                 failed.add(incarnation)
@@ -163,10 +163,11 @@ class GatewayDetector:
         if (shard_epoch := max((shard.generation for shard in shards), default=0)) > self._shard_epoch:
             self._shard_epoch, self._shard_time = shard_epoch, now
 
-    def _is_redundant(self, incarnation: int, now: float) -> bool:
-        """Just after a change, a new second owner may lack its snapshot, and a new first one replays its log."""
+    def _is_redundant(self, incarnation: int) -> bool:
+        """One that fell silent at a change of the shards may not have sent its snapshots to their second owners."""
         partners = self._partners.get(incarnation, {0})
-        return now >= self._shard_time + MAX_TIMEOUT and partners <= self.members.keys() - self.suspects
+        has_settled = self._processes[incarnation].heard_time >= self._shard_time + SUSPICION_TIMEOUT
+        return has_settled and partners <= self.members.keys() - self.suspects
 
     def _is_recorded(self, report: GatewayMember) -> bool:
         member = self.members.get(report.incarnation)
