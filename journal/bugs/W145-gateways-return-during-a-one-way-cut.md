@@ -29,4 +29,5 @@ would have withheld it. A successor without a log waits from the moment at which
 members, that equals a failure of all placers, in which they must go on. For the placers, it equals the loss of those members, after which a new one must
 take over. The same holds for a gateway that is no member, and for a claim by another input: no cut-off owner knows whom to ask.
 
-**Tests:** `test_former_owners_that_reach_their_successor_but_no_placer_stop_before_it_counts` and the one before it, in `tests/simulation/test_ownership.py`
+**Tests:** That of W142, which now tolerates no violation and also runs with connected gateways, and
+`tests/gateway/connectors/http/test_forwarding.py::test_a_successor_that_skips_the_epoch_of_its_takeover_waits_from_when_it_learns_of_it`

@@ -9,10 +9,9 @@ from tests.simulation import senders
 from tests.simulation.claimants import run_cluster
 from tests.simulation.faults import FaultInjector
 from tests.simulation.link_faults import measure_lost_coverage
-from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import OWNERSHIP_MODES, RECEIVER_FAULTS, Fault, Schedule, draw_ownership_schedule
 from tests.simulation.test_schedules import check_schedule
-from tests.simulation.workload import MAIN_PIPELINE, compute_reading
+from tests.simulation.workload import MAIN_PIPELINE
 
 SEEDS_PER_TEST = 10
 WARMUP_SECONDS = 3.0  # for the first claims, and for the largest lead of a sender
@@ -89,61 +88,38 @@ def test_a_partition_between_two_members_loses_no_coverage_and_needs_no_epoch(mo
         check_schedule(Schedule(seed, **fields), cut_gateways)
 
 
-def post_next_reading(cluster, host, source):
-    """Return whether the gateway on `host` acknowledges the reading that the sender of `source` sends next."""
-    sender, responses = next(item for item in cluster.senders if source in item.source_names), []
-    timestamp_ns = (int((cluster.scheduler.wall_time + sender._lead) * 1e9) // sender.period_ns + 1) * sender.period_ns
-    rows = [senders.Row(source, "value", timestamp_ns, compute_reading(MAIN_PIPELINE, source, "value", timestamp_ns))]
-    cluster.monitor.acknowledgements.record_attempt(rows)
-    host.process.call_later(0, lambda: host.process.node.handle_request("", senders.Request(rows), responses.append))
-    cluster.scheduler.run_for(0.2)
-    return any(response.is_answered and not response.refused for response in responses)
-
-
 def find_source_without_owner(cluster, host):
     shards = cluster.monitor.head.find_ownership(MAIN_PIPELINE).shards
     shard = next(item for item in shards if host.process.node.membership.owner not in item.owners)
     return f"sub-{shard.sources.min()}"
 
 
-def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_renew_its_former_owners_leases():
-    acknowledgements = []
+@pytest.mark.parametrize("are_gateways_connected", [False, True])
+def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_renew_its_former_owners_leases(
+    monkeypatch, are_gateways_connected
+):
+    answering_hosts, record_response = set(), senders.Sender.record_response
 
     def isolate_placers(cluster):
+        def record_answer(sender, process, rows, response):
+            if response.is_answered and any(row.source == source for row in rows):
+                answering_hosts.add(process.host.name)
+            record_response(sender, process, rows, response)
+
         cluster.scheduler.run_for(WARMUP_SECONDS)
         successor, *former_owners = cluster.receivers
         source = find_source_without_owner(cluster, successor)
-        minority = [*cluster.placers, *cluster.hosts_by_cluster["c0"]]
+        minority = [*cluster.placers, *([] if are_gateways_connected else cluster.hosts_by_cluster["c0"])]
         majority = [host for host in (*cluster.workers, *former_owners) if host not in minority]
         cluster.network.block_routes(routes := [*product(minority, majority), *product(majority, minority)])
-        cluster.scheduler.run_for(5.0)  # beyond the lease and `max_lead_ms`
-        acknowledgements.extend(post_next_reading(cluster, host, source) for host in cluster.receivers)
+        cluster.scheduler.run_for(3.0)  # beyond the takeover and the lease
+        with monkeypatch.context() as patches:
+            patches.setattr(senders.Sender, "record_response", record_answer)
+            cluster.scheduler.run_for(3.0)  # beyond `max_lead_ms`
         cluster.network.unblock_routes(routes)
 
-    outcome = run_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
-    assert acknowledgements == [True, False, False] and not outcome.violations
-
-
-@pytest.mark.parametrize("epoch_delay", [0.0, 4.0])
-def test_former_owners_that_reach_their_successor_but_no_placer_stop_before_it_counts(epoch_delay):
-    """With an `epoch_delay`, the successor skips the epoch of the takeover, and learns of it after `Shard.start_ns`."""
-    acknowledgements = []
-
-    def isolate_placers(cluster):
-        cluster.scheduler.run_for(WARMUP_SECONDS)
-        successor, *former_owners = cluster.receivers
-        source = find_source_without_owner(cluster, successor)
-        others = [*cluster.workers, *former_owners]
-        cluster.network.block_routes(routes := [*product(cluster.placers, others), *product(others, cluster.placers)])
-        cluster.network.block_routes(delayed_routes := list(product(cluster.placers, [successor])))
-        cluster.scheduler.run_for(epoch_delay)
-        cluster.network.unblock_routes(delayed_routes)
-        cluster.scheduler.run_for(6.0)
-        acknowledgements.extend(post_next_reading(cluster, host, source) for host in cluster.receivers)
-        cluster.network.unblock_routes(routes)
-
-    outcome = run_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
-    assert acknowledgements == [True, False, False] and not outcome.violations
+    check_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
+    assert answering_hosts == {"gateway-0"}
 
 
 def test_members_that_reach_each_other_lose_no_coverage_without_placers():

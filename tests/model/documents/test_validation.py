@@ -70,7 +70,7 @@ def median_kind(tmp_path, monkeypatch):
         ({"sources.0.value": 10**400}, 'sources[0] "sub-1": value: expected a number'),
         (
             {"sources.0": "sub-1"},
-            'sources[0]: expected a mapping with the keys name, value, rate, metrics, attributes, hold_ms, aliases, '
+            "sources[0]: expected a mapping with the keys name, value, rate, metrics, attributes, hold_ms, aliases, "
             'got "sub-1"',
         ),
         ({"sources.1.name": "sub-1"}, 'sources[1] "sub-1": duplicate name, also used by sources[0]'),

@@ -220,6 +220,20 @@ def test_without_a_surviving_copy_readings_are_late_until_none_can_have_been_acc
     assert list_whole_windows(cluster) == [0, 4]
 
 
+def test_a_successor_that_skips_the_epoch_of_its_takeover_waits_from_when_it_learns_of_it(cluster):
+    """Until then it has confirmed the former owners' epoch."""
+    owners = cluster.list_owners(0)
+    [successor] = set(cluster.gateways) - set(owners)
+    cluster.is_delayed = lambda item: item in cluster.gateways
+    cluster.commit(failed=[owner.owner for owner in owners])
+    cluster.run_for(3000)
+    cluster.commit(may_move=True)
+    cluster.is_delayed = lambda item: item in owners
+    cluster.deliver_events()
+    requests = post_readings(cluster, 6500, [successor], [0])
+    assert [item[0].outcomes.tolist() for item in requests] == [[Outcome.LATE]] * 20 + [[]] * 15
+
+
 def test_a_backup_whose_log_has_overflowed_covers_only_later_windows(cluster):
     primary, backup = cluster.list_owners(0)
     backup.pipeline.backup.log.max_size = 300
