@@ -11,6 +11,7 @@ from ridethrough.model.epoch import UNASSIGNED
 from ridethrough.placer.api.requests import create_drain_request, create_undeploy_request
 from ridethrough.placer.planning.allocation import Allocator
 from ridethrough.placer.planning.handover import Handover
+from ridethrough.placer.planning.state_reports import StateReports
 from ridethrough.worker.operator_host.replica import OperatorReplica
 from ridethrough.worker.replication import resumption
 from ridethrough.worker.replication.routes import StreamRoutes
@@ -208,7 +209,6 @@ def test_a_state_is_resumed_after_the_replicas_of_its_provisional_state_have_cra
     check_resumption(*collect_results(make_schedule(**LARGE_FLEET), crash_successors))
 
 
-@pytest.mark.xfail(reason="L36: the crashed holder may have sent its log", raises=AssertionError, strict=True)
 def test_a_state_is_resumed_after_one_holder_and_both_successors_have_crashed():
     def crash_successors(cluster):
         cluster.scheduler.run_for(8)
@@ -217,10 +217,30 @@ def test_a_state_is_resumed_after_one_holder_and_both_successors_have_crashed():
             crash_hosts(cluster, [holders[0], *list_holders(cluster)])
             cluster.scheduler.run_for(3)
         start_crashed_workers(cluster)
-        cluster.scheduler.run_for(15)
+        wait_for_offers(cluster)
 
-    [results] = collect_results(make_schedule(**LARGE_FLEET), crash_successors)
-    assert results[-1].payload[0] == results[1].payload[0]
+    check_resumption(*collect_results(make_schedule(**LARGE_FLEET), crash_successors))
+
+
+def test_a_resumed_state_has_no_durable_result_until_an_epoch_records_its_replicas():
+    def crash_successors(cluster):
+        cluster.scheduler.run_for(8)
+        primary, standby = list_holders(cluster)
+        with isolate_hosts(cluster, [standby]):
+            with isolate_hosts(cluster, [primary]):
+                cluster.scheduler.run_for(3)
+            with mock.patch.object(StateReports, "holds_final_state", return_value=False):
+                cluster.scheduler.run_for(10)
+                logs = [
+                    host.process.node.operators.replicas["grid", "classifier"].log for host in list_holders(cluster)
+                ]
+                assert not any(log.resumable_term for log in logs)
+                crash_hosts(cluster, dict.fromkeys([primary, *list_holders(cluster)]))
+                cluster.scheduler.run_for(3)
+        start_crashed_workers(cluster)
+        wait_for_offers(cluster)
+
+    check_resumption(*collect_results(make_schedule(**LARGE_FLEET), crash_successors))
 
 
 def isolate_next_holders(cluster, exit_stack):

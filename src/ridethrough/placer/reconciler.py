@@ -73,6 +73,11 @@ class Withholding:
                 logger.warning("%s", self.description)
 
 
+def _follows_reports(epoch: Epoch) -> bool:
+    """Whether the operators' reports can call for an adjustment."""
+    return bool(epoch.resource_names) or epoch.provisional_terms is not None
+
+
 class Reconciler:
     def __init__(
         self,
@@ -137,7 +142,7 @@ class Reconciler:
         has_replicas = bool(state.specification.operator_keys or settings.standby_budget) and epoch.incarnations.any()
         self._rebalance_time = rebalance_time
         self._standby_check_time = now + standby_delay if has_replicas else math.inf
-        self._demand_check_time = now + DEMAND_CHECK_INTERVAL if has_replicas and epoch.resource_names else math.inf
+        self._demand_check_time = now + DEMAND_CHECK_INTERVAL if has_replicas and _follows_reports(epoch) else math.inf
 
     def repair_failures(self, agreed: Votes, blocking_reason: str | None, now: Instant) -> None:
         """Call this on every tick. `blocking_reason` is why this placer may commit no repair."""
@@ -230,7 +235,7 @@ class Reconciler:
         return now >= min(self._standby_check_time, self._demand_check_time)
 
     async def _adjust_replicas(self, state: State, start_time: float) -> None:
-        self._demand_check_time = start_time + DEMAND_CHECK_INTERVAL if state.epoch.resource_names else math.inf
+        self._demand_check_time = start_time + DEMAND_CHECK_INTERVAL if _follows_reports(state.epoch) else math.inf
         checks_standbys = start_time >= self._standby_check_time
         if checks_standbys:  # for the case that the adjustment fails
             self._standby_check_time = start_time + ADJUSTMENT_RETRY_DELAY

@@ -25,24 +25,12 @@ class OperatorOutput(msgspec.Struct, frozen=True, array_like=True):
     exclusions: tuple[bytes, bytes] | None = None
 
 
-class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Which other workers may have the state of an offered log."""
-
-    receiver_term: int  # in which the offer is made
-    last_window: int
-    peer_terms: tuple[tuple[int, int], ...]  # the items of `StateLog.peer_terms`
-    last_epoch: int = 0  # in which the holder had its role; 0 if a provisional state displaced the log
-
-
 class _Sequenced(msgspec.Struct, frozen=True, array_like=True, gc=False, kw_only=True):
     sequence: int = 0  # 0 for a `StartRecord`; the stream's other records count from 1
     resumable_term: int = 0  # of the sender's log
     offered_start_window: int | None = None  # of the log that a `StartRecord` offers on behalf of a former replica
     resumable_replicas: tuple[tuple[int, int], ...] = ()  # of the sender's log, in a `SynchronizedRecord`
     definitions: tuple[bytes, ...] = ()  # in a `SynchronizedRecord`: those of the log that the receiver may lack
-    lineage: Lineage | None = (
-        None  # in an offer's `StartRecord`, unless it is unknown or the log is a provisional state
-    )
 
 
 class Record(_Sequenced, frozen=True):

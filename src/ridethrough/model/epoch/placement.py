@@ -95,7 +95,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     # Of the primary and the standby in the previous term, one array for each. Empty in an epoch of release 0.2.1.
     previous_incarnations: tuple[IntArray, ...] = ()
     previous_starts: tuple[IntArray, ...] = ()
-    first_terms: IntArray | None = None  # since the operator was deployed, or since the last epoch without this field
+    provisional_terms: BoolArray | None = None
     primary_starts: IntArray | None = None
     standby_starts: IntArray | None = None
     learner_starts: IntArray | None = None
@@ -149,7 +149,8 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
 
     def find_replica(self, operator: int, slot: int) -> Replica | None:
         """Return the replica of `operator` that the worker in `slot` has."""
-        terms = _get_item(self.terms, operator), _get_item(self.previous_terms, operator)
+        is_provisional = bool(_get_item(self.provisional_terms, operator))
+        terms = _get_item(self.terms, operator), _get_item(self.previous_terms, operator), is_provisional
         if slot == UNASSIGNED:
             return None
         if slot == self.operator_slots.item(operator):
@@ -160,9 +161,6 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
         if slot == self.get_learner_slot(operator):
             return Replica(OperatorRole.LEARNER, True, _get_item(self.learner_starts, operator), *terms)
         return None
-
-    def get_first_term(self, operator: int) -> int:
-        return _get_item(self.first_terms, operator)
 
     def list_previous_replicas(self, operator: int) -> tuple[tuple[int, int], ...]:
         """Return the incarnation and the start of the primary and the standby of `operator` in its previous term."""

@@ -18,7 +18,8 @@ class Replica(NamedTuple):
     is_warm: bool  # whether the worker loads the operator
     start: int  # the epoch since which the worker has had one of the roles without interruption
     term: int  # the epoch in which the operator's primary or standby last changed
-    previous_term: int  # the last earlier term that had a primary, or 0
+    previous_term: int  # the last earlier term that may have had a durable result, or 0
+    is_term_provisional: bool  # no replica of `term` is known to hold a final state, so no result is durable yet
 
 
 class RunningReplicas(msgspec.Struct, frozen=True, eq=False):

@@ -6,6 +6,8 @@ import msgspec
 
 REPORT_INTERVAL = 2.0  # seconds between a worker's reports while no phase changes
 
+OperatorKey = tuple[str, str]  # the names of the pipeline and the operator
+
 
 class OperatorRole(StrEnum):
     PRIMARY = "primary"
@@ -40,3 +42,4 @@ class OperatorReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     error_count: int = 0  # of its current version, during this assignment
     last_error: str = ""  # remains after the operator has recovered
     last_error_ms: int = 0
+    is_state_provisional: bool = False  # a former replica's log may still replace it

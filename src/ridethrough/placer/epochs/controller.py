@@ -231,10 +231,11 @@ class Controller:
             await self.commit_planned(base, proposal, solution, transaction)
 
     async def adjust_replicas(self, checks_standbys: bool) -> None:
-        """Follow the measured demands, and with `checks_standbys`, replace missing and exposed standbys."""
+        """Follow the operators' reports, and with `checks_standbys`, replace missing and exposed standbys."""
         base = self.get_state()
         proposal = await self._create_background_proposal(base, CauseKind.ADJUSTMENT)
-        clusters = await self._runtime.compute(partial(proposal.adjust_placement, checks_standbys))
+        confirms_term = self.reports.get_state_reports().can_confirm_term(base)
+        clusters = await self._runtime.compute(partial(proposal.adjust_placement, checks_standbys, confirms_term))
         if clusters is not None:
             await self.commit_planned(base, proposal, clusters)
 
@@ -292,8 +293,9 @@ class Controller:
                 previous = adopt_running_owners(base, running) if change.cause is CauseKind.RESTORE else base
             proposal = Proposal(previous, specification, change, self.settings)
             placement = proposal.repair_placement()
-            return proposal.build_state(placement, number, self._runtime.read_clock().wall)
+            return proposal.build_state(placement, number, self._runtime.read_clock().wall, reports=reports)
 
+        reports = self.reports.get_state_reports()
         # A prepared repair blocks the event loop for only milliseconds, so it needs no thread.
         await self._commit_state(base, build_repair, is_inline=change.is_prepared)
 
@@ -302,7 +304,12 @@ class Controller:
     ) -> State | None:
         wall_time = self._runtime.read_clock().wall
         build_state = partial(
-            proposal.build_state, placement, wall_time=wall_time, changes=transaction.changes, cipher=self._cipher
+            proposal.build_state,
+            placement,
+            wall_time=wall_time,
+            changes=transaction.changes,
+            cipher=self._cipher,
+            reports=self.reports.get_state_reports(),
         )
         for _ in range(MAX_REBASE_COUNT):
             if not (latest := self.get_state()).has_placement_of(base):

@@ -24,7 +24,7 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
     mapping = _map_operators(backup.record, running)
     replicas = read_replicas(epoch, fleet, mapping, mapping != UNASSIGNED)
     replica_fields = replicas.build_epoch_fields(
-        epoch.number if epoch else 0, fleet, replicas.slots, replicas.is_warm, specification.is_aggregate
+        epoch.number if epoch else 0, fleet, replicas.slots, replicas.is_warm, specification
     )
     merged = replace(
         backup.epoch,

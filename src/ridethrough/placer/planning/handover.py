@@ -12,9 +12,9 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.model.epoch import UNASSIGNED, Epoch
 from ridethrough.model.errors import RidethroughError
-from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorPhase, OperatorReport
+from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorKey, OperatorPhase, OperatorReport
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.planning.measurements import OperatorKey, ReportTable
+from ridethrough.placer.planning.measurements import ReportTable
 
 # An operator whose primary is not ready has no results to lose. Its new replica gets this long to receive the state.
 UNREADY_PRIMARY_TIMEOUT = 1.5 * REPORT_INTERVAL

@@ -11,11 +11,18 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from ridethrough.model.reports.operator_report import REPORT_INTERVAL, OperatorPhase, OperatorReport, OperatorRole
+from ridethrough.model.reports.operator_report import (
+    REPORT_INTERVAL,
+    OperatorKey,
+    OperatorPhase,
+    OperatorReport,
+    OperatorRole,
+)
 from ridethrough.model.resources import CPU, MEASURED_RESOURCES, MEMORY, SCALE, select_memory
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.replicas import PRIMARY, STANDBY, Replicas
+from ridethrough.placer.planning.state_reports import StateReports
 from ridethrough.transport.messages import OperatorReports
 
 # How many consecutive samples must lie beyond which factor of the demand.
@@ -30,8 +37,6 @@ MEMORY_STEP_MIB = 0.5  # memory that grows by less in `MAX_SETTLING_SECONDS` is 
 MAX_SETTLING_SECONDS = 600.0
 MAX_SAMPLE = 1e9
 COLD_START_SECONDS = 1.0  # beyond loading: starting a process and restoring a state cost about a window
-
-OperatorKey = tuple[str, str]  # the names of the pipeline and the operator
 
 
 class _MemoryTrend(NamedTuple):
@@ -181,11 +186,13 @@ class ReportTable:
     def __init__(self) -> None:
         self._reports: dict[int, tuple[int, dict[OperatorKey, OperatorReport]]] = {}  # by incarnation, with the epoch
         self._histories: dict[tuple[OperatorKey, OperatorRole], _History] = {}
+        self._stateful_keys: set[OperatorKey] = set()
 
     def record_reports(self, message: OperatorReports, state: State | None, now: float) -> None:
         """A sample counts only if `state` assigns that replica to the sender."""
         reports = {(report.pipeline, report.operator): report for report in message.operators}
         self._reports[message.incarnation] = (message.epoch, reports)
+        self._stateful_keys.update(key for key, report in reports.items() if report.is_stateful and report.holds_state)
         if state is None or (slot := state.epoch.find_slot(message.incarnation)) is None:
             return
         for key, report in reports.items():
@@ -208,9 +215,13 @@ class ReportTable:
         epoch, reports = self._reports.get(incarnation, (0, {}))
         return reports.get(key) if epoch >= min_epoch else None
 
+    def get_state_reports(self) -> StateReports:
+        return StateReports(self._reports.copy(), frozenset(self._stateful_keys))
+
     def remove_obsolete(self, incarnations: Collection[int], keys: Collection[OperatorKey]) -> None:
         self._reports = {key: value for key, value in self._reports.items() if key in incarnations}
         self._histories = {key: value for key, value in self._histories.items() if key[0] in keys}
+        self._stateful_keys.intersection_update(keys)
 
     def get_measurements(self) -> Measurements:
         return Measurements(self._histories.copy())

@@ -24,6 +24,7 @@ from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.history import describe_cause, finish_state
 from ridethrough.placer.planning.measurements import NO_MEASUREMENTS, Measurements
 from ridethrough.placer.planning.replicas import LEARNER, PRIMARY
+from ridethrough.placer.planning.state_reports import NO_REPORTS, StateReports
 from ridethrough.solver import planner
 from ridethrough.solver.objective import compute_expected_loss
 
@@ -122,7 +123,7 @@ class Proposal:
         expected_loss = compute_expected_loss(allocator.problem, clusters)
         return planner.Solution(clusters, expected_loss, None, solution.solve_seconds + second[0].solve_seconds)
 
-    def adjust_placement(self, checks_standbys: bool) -> IntArray | None:
+    def adjust_placement(self, checks_standbys: bool, confirms_term: bool = False) -> IntArray | None:
         """Return the placement for the measured demands, or None if neither they nor the replicas would change."""
         assert self._base is not None
         epoch = self._base.epoch
@@ -130,10 +131,10 @@ class Proposal:
             not np.array_equal(value, getattr(epoch, name)) for name, value in self._build_resource_fields().items()
         ):
             return self.repair_placement()
-        if not checks_standbys:
+        if not (checks_standbys or confirms_term):
             return None
         self._record_slots(self._slots)
-        return self.previous_clusters if self.changes_replicas() else None
+        return self.previous_clusters if confirms_term or self.changes_replicas() else None
 
     def changes_replicas(self) -> bool:
         """Return whether the epoch of `previous_clusters` has other replicas or staged pipelines than the base."""
@@ -170,6 +171,7 @@ class Proposal:
         changes: tuple[AdminChange, ...] = (),
         predecessor: State | None = None,
         cipher: RequesterCipher | None = None,
+        reports: StateReports = NO_REPORTS,
     ) -> tuple[State, StoredHistoryEntry]:
         """Return the verified epoch that runs `placement`, and its history entry, which lists `changes`.
 
@@ -208,7 +210,7 @@ class Proposal:
             addresses=fleet.addresses,
             schedulable=fleet.schedulable,
             relay_slots=fleet.relay_slots.astype(np.int32),
-            **self._allocator.replicas.build_epoch_fields(number, fleet, slots, is_warm, specification.is_aggregate),
+            **self._allocator.replicas.build_epoch_fields(number, fleet, slots, is_warm, specification, reports),
             secondary_slots=None if secondary_slots is None else secondary_slots.astype(np.int32),
             planned_clusters=None if planned is None else planned.astype(np.int32),
             complete_clusters=complete.astype(np.int32) if stores_complete else None,

@@ -31,7 +31,7 @@ class ReplicaConfig:
     is_warm: bool
     start: int
     term: int
-    first_term: int  # an earlier one belongs to another deployment of the operator; 0 if it is unknown
+    is_term_provisional: bool
     previous_term: int
     previous_replicas: tuple[tuple[int, int], ...]  # the incarnation and start of that term's primary and standby
     was_in_previous_term: bool  # as its primary or standby
@@ -56,7 +56,6 @@ class ReplicaConfig:
 
 class OfferTarget(NamedTuple):
     slot: int  # UNASSIGNED while the operator has no replica
-    term: int
     definition_digest: bytes
 
 
@@ -103,20 +102,18 @@ def find_offer_targets(record: EpochRecord, names: Collection[tuple[str, str]]) 
         for index, spec in graph.specs.items():
             name, operator = (deployment.name, spec.name), deployment.operator_offset + index
             if name in names and epoch.previous_terms is not None and epoch.previous_terms[operator]:
-                slot, digest = _find_offer_slot(epoch, operator), build_definition(graph, spec).digest
-                receiver = epoch.find_replica(operator, slot)
-                targets[name] = OfferTarget(slot, receiver.term if receiver else 0, digest)
+                targets[name] = OfferTarget(_find_offer_slot(epoch, operator), build_definition(graph, spec).digest)
     return targets
 
 
-def compute_absent_share(epoch: Epoch) -> float:
+def _compute_absent_share(epoch: Epoch) -> float:
     has_joined = epoch.get_address_table() != b""
     return float((epoch.incarnations[has_joined] == 0).mean())
 
 
 def list_configs(record: EpochRecord, slot: int, round_trip: float) -> Iterator[tuple[tuple[str, str], ReplicaConfig]]:
     epoch, operators = record.epoch, record.epoch.list_replica_operators(slot)
-    get_absent_share = functools.cache(lambda: compute_absent_share(epoch))
+    get_absent_share = functools.cache(lambda: _compute_absent_share(epoch))
     staged_graphs = {item.name: record.graphs[item.graph_digest] for item in epoch.staged_deployments}
     for deployment in epoch.deployments:
         graph, staged_graph = record.graphs[deployment.graph_digest], staged_graphs.get(deployment.name)
@@ -140,7 +137,7 @@ def list_configs(record: EpochRecord, slot: int, round_trip: float) -> Iterator[
                 is_warm=replica.is_warm,
                 start=replica.start,
                 term=replica.term,
-                first_term=epoch.get_first_term(operator),
+                is_term_provisional=replica.is_term_provisional,
                 previous_term=replica.previous_term,
                 previous_replicas=previous_replicas,
                 was_in_previous_term=(epoch.incarnations.item(slot), replica.start) in previous_replicas,

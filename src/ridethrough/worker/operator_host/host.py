@@ -16,7 +16,6 @@ from ridethrough.worker.operator_host.instance import ProcessLauncher
 from ridethrough.worker.operator_host.replica import OperatorReplica
 from ridethrough.worker.operator_host.reports import create_report, describe_phase
 from ridethrough.worker.operator_host.windows import Submission
-from ridethrough.worker.replication.lineage import EpochHistory
 from ridethrough.worker.replication.log import StateLog
 from ridethrough.worker.replication.resumption import RetainedState
 from ridethrough.worker.replication.routes import StreamRoutes, needs_answer
@@ -39,7 +38,6 @@ class OperatorHost:
         self._epoch = 0
         self._round_trip = 0.0
         self._record: EpochRecord | None = None
-        self._epochs = EpochHistory()
         self.routes = StreamRoutes(incarnation, network, self._restart_streams)
         self._streams = StreamScheduler()
         self._senders: dict[int, tuple[_Holder, StreamSender]] = {}  # by stream
@@ -57,11 +55,10 @@ class OperatorHost:
 
     def activate_epoch(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         """`slot` is None if the worker runs nothing in this epoch."""
-        previous_epoch, self._epoch, self._is_report_stale = self._epoch, record.epoch.number, True
-        self._epochs.add_record(record)
+        self._epoch, self._is_report_stale = record.epoch.number, True
         configs = {} if slot is None else dict(list_configs(record, slot, self._round_trip))
         self._record = record
-        self._retain_states(configs, previous_epoch)
+        self._retain_states(configs)
         for name, replica in list(self.replicas.items()):
             config = replica.config
             if name in configs and configs[name].definition.kind == config.definition.kind:
@@ -90,7 +87,6 @@ class OperatorHost:
     def record_ownership_epoch(self, record: EpochRecord) -> None:
         """`record` has the placement of the last activated epoch."""
         self._epoch, self._is_report_stale = record.epoch.number, True
-        self._epochs.add_record(record)
 
     @property
     def max_load_seconds(self) -> float:
@@ -127,9 +123,7 @@ class OperatorHost:
                     opened = replica.open_stream(record, message.incarnation)
                 elif not replica.config.receives_offers:  # one of the two workers has an older epoch
                     continue
-                elif replica.resumption.review_offer(
-                    message.incarnation, record, replica.config, self._epochs, now.wall
-                ):
+                elif replica.resumption.is_offer_useful(message.incarnation, record.term, record.offered_start_window):
                     opened = replica.resumption.open_stream(message.incarnation, record, now.monotonic)
                 elif not replica.may_decline_offer:
                     continue
@@ -143,7 +137,7 @@ class OperatorHost:
                 self._is_report_stale |= not receiver.is_synchronized
                 replica.apply_record(receiver, record, now)
                 if replica.displaced_log is not None:
-                    self._retain_log(replica, replica.displaced_log, 0)
+                    self._retain_log(replica, replica.displaced_log)
                     replica.displaced_log, has_new_offers = None, True
                 if not isinstance(record, InputRecord):
                     unacknowledged[receiver], self._due[replica] = replica, None
@@ -236,21 +230,21 @@ class OperatorHost:
     def _update_routes(self, now: float) -> None:
         self.routes.set_addresses({sender.follower.address for _, sender in self._list_senders()}, now)
 
-    def _retain_states(self, configs: dict[_Name, ReplicaConfig], previous_epoch: int) -> None:
+    def _retain_states(self, configs: dict[_Name, ReplicaConfig]) -> None:
         """Keep the log of each primary and standby whose assignment has ended, and address every offer."""
         for name, replica in self.replicas.items():
             config, log = replica.config, replica.log
             is_continued = name in configs and configs[name].start == config.start
             if log is not None and not is_continued:
-                self._retain_log(replica, log, previous_epoch)
+                self._retain_log(replica, log)
         self._address_offers()
 
-    def _retain_log(self, replica: OperatorReplica, log: StateLog, last_epoch: int) -> None:
+    def _retain_log(self, replica: OperatorReplica, log: StateLog) -> None:
         name, config = replica.name, replica.config
         if config.role in (OperatorRole.PRIMARY, OperatorRole.STANDBY):
             if name in self.retained_states and not log.resumable_term:
                 self._remove_holder(self.retained_states.pop(name))
-            self.retained_states.setdefault(name, RetainedState(name, config.term, last_epoch, log, self._streams))
+            self.retained_states.setdefault(name, RetainedState(name, config.term, log, self._streams))
 
     def _address_offers(self) -> None:
         assert self._record is not None

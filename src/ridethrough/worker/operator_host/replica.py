@@ -4,7 +4,8 @@
    release time, never earlier. A committed window is never evaluated again.
 2. A follower accepts only the stream of its current term's primary.
 3. A log that predates a worker's uninterrupted assignment is used only as an offer; see `resumption`.
-4. A result is provisional unless its epoch is in the current term and the followers have acknowledged its state.
+4. A result is provisional unless its epoch is in the current term, that term is not provisional, and the followers
+   have acknowledged its state.
 5. A warm standby evaluates when its primary falls silent. An epoch reuses an evaluation only if it has itself produced
    an input with the same key, on the same state.
 6. A primary without a log first receives that of a standby from an earlier term, which by then is in its term. If that
@@ -217,8 +218,6 @@ class OperatorReplica:
             held, received = self.runner.log, receiver.log
             if held and received and received.resumable_term and held.head.start_window < received.head.start_window:
                 self.displaced_log = held
-            if received is not None and isinstance(record, SynchronizedRecord):
-                received.peer_terms = {self.config.sender_incarnation: self.config.term}
             if isinstance(record, CommitRecord | SnapshotRecord | SynchronizedRecord):
                 self.runner.log = self._tail.rebase_entries(held, received)
         if self.runner.is_primary:
@@ -276,7 +275,7 @@ class OperatorReplica:
 
     def _is_log_current(self, learner_config: ReplicaConfig) -> bool:
         """Whether every durable result needed this former learner's acknowledgement. 0.2.0 has no `previous_term`."""
-        is_next_term = self.config.previous_term in (0, learner_config.term) or self.config.was_in_previous_term
+        is_next_term = self.config.previous_term <= learner_config.term or self.config.was_in_previous_term
         return is_next_term and self._synchronized_term == learner_config.term
 
     def _set_recovery_timeout(self, timeout: float) -> None:
@@ -474,8 +473,6 @@ class OperatorReplica:
             return next_time
         for sender in self.senders.values():
             next_time = min(next_time, sender.advance(log, now))
-            if log is not None and self.runner.is_primary and sender.acknowledged and not sender.follower.is_learner:
-                log.peer_terms = {follower.incarnation: follower.term for follower in self.senders}
         for number, window in self._windows.items():
             if now >= window.forwarding_time or (window.inherited and window.forwarded is None):
                 window.forwarded, window.forwarding_time = window.find_best_input(), math.inf
@@ -497,7 +494,7 @@ class OperatorReplica:
             return False
         if not self.runner.is_primary or submission.commit_epoch < self.config.term:
             return True
-        if self.runner.log is not None and self.runner.log.resumable_term:
+        if self.config.is_term_provisional or (self.runner.log is not None and self.runner.log.resumable_term):
             return True
         required = [sender for sender in self.senders.values() if sender.is_required]
         has_standby = any(not sender.follower.is_learner for sender in required)

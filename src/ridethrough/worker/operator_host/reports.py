@@ -6,8 +6,8 @@ from ridethrough.worker.operator_host.instance import MIB
 from ridethrough.worker.operator_host.replica import OperatorReplica
 
 
-def describe_phase(replica: OperatorReplica) -> tuple[OperatorPhase, bool, bool]:
-    """Return the fields of the report that the placers act on: `phase`, `holds_state` and `is_update_ready`."""
+def describe_phase(replica: OperatorReplica) -> tuple[OperatorPhase, bool, bool, bool]:
+    """Return the fields that the placers act on: `phase`, `holds_state`, `is_update_ready`, `is_state_provisional`."""
     config, runner = replica.config, replica.runner
     phase = OperatorPhase.READY if runner.is_ready else OperatorPhase.STARTING
     is_synchronized = config.role != OperatorRole.LEARNER or bool(replica.receiver and replica.receiver.is_synchronized)
@@ -15,6 +15,7 @@ def describe_phase(replica: OperatorReplica) -> tuple[OperatorPhase, bool, bool]
         OperatorPhase.FAILING if runner.error else phase if config.is_warm else OperatorPhase.UNLOADED,
         runner.is_stateless or (runner.log is not None and is_synchronized),
         config.staged_definition is None or not config.is_warm or runner.is_update_ready,
+        runner.log is not None and runner.log.resumable_term > 0,
     )
 
 
@@ -22,7 +23,7 @@ def create_report(replica: OperatorReplica, now: Instant) -> OperatorReport | No
     if replica.config.role is None:
         return None
     instance, log = replica.runner.current_instance, replica.runner.log
-    phase, holds_state, is_update_ready = describe_phase(replica)
+    phase, holds_state, is_update_ready, is_state_provisional = describe_phase(replica)
     staged = replica.runner.staged_instance
     state_bytes = len(log.snapshot) if log else 0
     failed = instance if instance and instance.error_count else None
@@ -45,4 +46,5 @@ def create_report(replica: OperatorReplica, now: Instant) -> OperatorReport | No
         error_count=failed.error_count if failed else 0,
         last_error=failed.last_error if failed else "",
         last_error_ms=round(1000 * (now.wall - now.monotonic + failed.last_error_time)) if failed else 0,
+        is_state_provisional=is_state_provisional,
     )

@@ -30,9 +30,6 @@ class StateLog:
         self.snapshot = snapshot
         self.resumable_term = resumable_term  # of a provisional state: the first term whose log may replace it; else 0
         self.resumable_replicas: tuple[tuple[int, int], ...] = ()  # the incarnation and start of that term's replicas
-        # By incarnation, the last term in which a worker has sent or been sent this log. A term in which both replicas
-        # have it replaces the earlier entries, because it fences their offers. None until it is first replicated.
-        self.peer_terms: dict[int, int] | None = None
         self.definitions: dict[
             bytes, Definition
         ] = {}  # by digest: the versions that its entries and open windows may need
@@ -47,7 +44,7 @@ class StateLog:
     def copy_log(self) -> "StateLog":
         """The copy shares the snapshot and the inputs."""
         log = copy.copy(self)
-        log.entries, log.positions, log.peer_terms = self.entries[:], self.positions[:], copy.copy(self.peer_terms)
+        log.entries, log.positions = self.entries[:], self.positions[:]
         return log
 
     def append_entry(self, entry: WindowInput) -> None:

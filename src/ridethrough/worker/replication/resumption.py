@@ -4,10 +4,9 @@ Such a worker retains its log and offers it to the operator's primary, or to a s
 declines it, which a primary does only once its standby has its log. A primary that has started without a log runs on a
 *provisional* state, whose results are provisional while an offer can replace it.
 
-An offer counts only from the last term with a primary before the receiver's assignment, or from a later one. Both
+An offer counts only from `Replica.previous_term` at the start of the receiver's assignment, or from a later term. Both
 replicas of that term have the state of every result that was not provisional, and an older log may not. A worker
 that was one of them without learning of that term offers an earlier term of the same assignment, which counts too.
-An older log counts only if the offers together prove that no later term has received its state; see `lineage`.
 """
 
 import math
@@ -18,7 +17,6 @@ from ridethrough.model.reports.operator_report import OperatorRole
 from ridethrough.transport.node import Instant
 from ridethrough.worker.operator_host.config import OfferTarget, ReplicaConfig
 from ridethrough.worker.operator_host.runner import Runner
-from ridethrough.worker.replication.lineage import EpochHistory, Offer, is_latest_offer
 from ridethrough.worker.replication.log import StateLog
 from ridethrough.worker.replication.stream import Follower, StreamReceiver, StreamScheduler, StreamSender
 
@@ -33,12 +31,10 @@ class RetainedState:
 
     has_provisional_output = False
 
-    def __init__(
-        self, name: tuple[str, str], term: int, last_epoch: int, log: StateLog, streams: StreamScheduler
-    ) -> None:
+    def __init__(self, name: tuple[str, str], term: int, log: StateLog, streams: StreamScheduler) -> None:
         self.name, self.log = name, log
         self.senders: dict[Follower, StreamSender] = {}
-        self._term, self._last_epoch, self._streams = term, last_epoch, streams
+        self._term, self._streams = term, streams
 
     def set_receiver(self, epoch: Epoch, target: OfferTarget) -> None:
         if (slot := target.slot) == UNASSIGNED:
@@ -47,7 +43,6 @@ class RetainedState:
         follower = Follower(epoch.get_address(slot), epoch.incarnations.item(slot), 0, self._term, is_learner=False)
         sender = self.senders.get(follower) or StreamSender(self.name, follower, self._streams, None)
         sender.is_offer, sender.known_digests = True, {target.definition_digest}
-        sender.receiver_term, sender.last_epoch = target.term, self._last_epoch
         self.senders = {follower: sender}
 
     def advance(self, now: Instant) -> float:
@@ -61,16 +56,12 @@ class Resumption:
         self.receiver: StreamReceiver | None = None
         self._runner = runner
         self._role: OperatorRole | None = None
-        self._start = self._sender_incarnation = self._offered_term = 0
+        self._start = self._sender_incarnation = 0
         self._stream_timeout = self._provisional_timeout = -math.inf
         self._promotion_time = self._output_time = -math.inf
         self._max_output_delay = 0.0
-        self._offers: dict[int, Offer] = {}  # by the holder's incarnation; those of `_term`
-        self._term = 0
 
     def configure(self, config: ReplicaConfig, now: float) -> None:
-        if config.term != self._term:
-            self._term, self._offers = config.term, {}
         previous_role = self._role if config.start == self._start else None
         self._role, self._start = config.role, config.start
         if previous_role in (None, OperatorRole.LEARNER):
@@ -102,36 +93,12 @@ class Resumption:
         log = self._runner.log
         return self._output_time if log is not None and log.resumable_term else -math.inf
 
-    def review_offer(
-        self, incarnation: int, record: StartRecord, config: ReplicaConfig, epochs: EpochHistory, wall_time: float
-    ) -> bool:
-        """Record the offer `record` of the worker `incarnation`, and return whether its log is to be received."""
-        assert record.offered_start_window is not None
-        self._record_lineage(incarnation, record, config, epochs, wall_time)
-        return self._is_offer_useful(incarnation, record.term, record.offered_start_window)
-
-    def _record_lineage(
-        self, incarnation: int, record: StartRecord, config: ReplicaConfig, epochs: EpochHistory, wall_time: float
-    ) -> None:
-        self._offers.pop(incarnation, None)
-        lineage, start_window = record.lineage, record.offered_start_window
-        if lineage is None or start_window is None or lineage.receiver_term != config.term:
-            return
-        # After that many windows, a later term may have a finalized state, whose holders are still to return.
-        is_recent = config.schedule.find_first_open_window(wall_time) - lineage.last_window <= MAX_PROVISIONAL_WINDOWS
-        age = wall_time - epochs.find_provisional_time(lineage.last_epoch, config.term)  # a cut-off log may still grow
-        is_recent &= age * 1000 / config.schedule.window_ms < MAX_PROVISIONAL_WINDOWS
-        if is_recent and 0 < config.first_term <= record.term:
-            peer_terms = {
-                key: term for key, term in lineage.peer_terms if key != config.incarnation or term < config.start
-            }
-            self._offers[incarnation] = Offer(start_window, record.term, peer_terms)
-
-    def _is_offer_useful(self, incarnation: int, term: int, start_window: int) -> bool:
+    def is_offer_useful(self, incarnation: int, term: int, start_window: int) -> bool:
+        """Whether to receive the log that the worker `incarnation` had in `term`."""
         log = self._runner.log
         fence = self._runner if log is None else log
         min_term = dict(fence.resumable_replicas).get(incarnation, fence.resumable_term)
-        if not fence.resumable_term or (term < min_term and not is_latest_offer(self._offers, incarnation)):
+        if not fence.resumable_term or term < min_term:
             return False
         return not self._runner.is_stateless if log is None else start_window < log.head.start_window
 
@@ -143,7 +110,6 @@ class Resumption:
             return None
         if receiver is None or receiver.stream < record.stream:
             receiver = self.receiver = StreamReceiver(record.stream, None)
-            self._offered_term = record.term
             self._sender_incarnation, self._stream_timeout = incarnation, now + OFFER_TIMEOUT
         return receiver if receiver.stream == record.stream else None
 
@@ -154,7 +120,6 @@ class Resumption:
         if receiver.is_synchronized and receiver.log is not None:
             self.receiver = None
             if self._runner.log is None or self._runner.log.resumable_term:
-                receiver.log.peer_terms = {self._sender_incarnation: self._offered_term}
                 self._runner.resume_state(receiver.log)
 
     def finalize_state(self, is_replicated: bool, now: float) -> float:

@@ -79,8 +79,6 @@ class StreamSender:
         self.follower = follower
         self.is_warm = False  # a warm follower takes its own snapshots
         self.is_offer = False  # of a former replica's log; `follower.term` is that replica's last term
-        self.receiver_term = follower.term  # differs only for an offer
-        self.last_epoch = 0  # of an offer; see `Lineage`
         self.known_digests: set[bytes] = set()  # of the definitions that the follower has from its epoch
         self.fence_without_log: tuple[int, tuple[tuple[int, int], ...]] = (0, ())  # resumable term and replicas
         self.acknowledged: Position | None = None
@@ -192,8 +190,7 @@ class StreamSender:
         if now >= self._retry_time:  # the follower ignores the record until it has this term's epoch
             fields = (self.stream, *self._name, self.follower.term, self.follower.start)
             start_window = log.head.start_window if log and self.is_offer else None
-            lineage = self._describe_lineage(log) if log and self.is_offer else None
-            self._queue.append(records.StartRecord(*fields, offered_start_window=start_window, lineage=lineage))
+            self._queue.append(records.StartRecord(*fields, offered_start_window=start_window))
             self._retry_time = now + self._retry_interval
             self._retry_interval = min(2 * self._retry_interval, MAX_RETRY_INTERVAL)
         return self._retry_time
@@ -215,11 +212,6 @@ class StreamSender:
             self._sequence += not isinstance(record, records.StartRecord)
             yield replace(record, sequence=self._sequence, resumable_term=self._resumable_term)
 
-    def _describe_lineage(self, log: StateLog) -> records.Lineage | None:
-        if log.peer_terms is None or log.resumable_term:
-            return None
-        return records.Lineage(self.receiver_term, log.head.last_window, tuple(log.peer_terms.items()), self.last_epoch)
-
     def _accept_position(self, acknowledgement: StateAcknowledgement) -> None:
         self.acknowledged, self._evaluated_counts = acknowledgement.position, acknowledgement.evaluated_counts
 
@@ -234,8 +226,6 @@ class StreamSender:
             self._transfer = None
         self._is_open = True
         if log is not None:
-            if log.peer_terms is not None:
-                log.peer_terms[self.follower.incarnation] = self.receiver_term
             if index is None:
                 self.offer_snapshot(log, is_required=True)
             else:
