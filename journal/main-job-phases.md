@@ -163,3 +163,8 @@ confirmed, and so it is unknown whether the gateways could meet this deadline. A
 | From a pause | 0.32 to 0.37 | 0.38 to 0.39 |
 
 Recovery did not improve, and a pause's is slower. The older commit's load generator sends its last readings at the window's end, which adds to its latency.
+
+## Run 5: the standby epoch
+
+**Question.** Does the standby epoch keep 90% through the loss of the root's power domain, from producers and through gateways, and what does it cost without a fault?
+With delayed links, 32 cores carry the gateways at 480 workers. But a fault's reconnections and a domain's restart saturate them, so the losses there are the host's.
