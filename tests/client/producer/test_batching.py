@@ -15,12 +15,17 @@ WORKER_COUNT, LEAF_SIZE = 96, 4
 WINDOW_NS = 10**8
 
 
-def run_windows(stop_window):
-    """Each leaf's four sources seal 0, 8, 16 and 24 ms after a window's end. Source 0 ends at `stop_window`."""
+def start_data_plane():
     pipeline = make_pipeline(WORKER_COUNT, LEAF_SIZE, window_ms=100, deadline_ms=250, outputs=(Output("root"),))
     plane = DataPlane(replace(pipeline, operators=pipeline.operators[:-1]), WORKER_COUNT)
     results, [producer] = plane.add_subscriber().add_subscription("root").results, plane.producers
     plane.assign_operators([*range(WORKER_COUNT), 0], relay_slots=np.zeros(0, np.int32))
+    return plane, producer, results
+
+
+def run_windows(stop_window):
+    """Each leaf's four sources seal 0, 8, 16 and 24 ms after a window's end. Source 0 ends at `stop_window`."""
+    plane, producer, results = start_data_plane()
     for window in range(8):
         sources = np.arange(window >= stop_window, WORKER_COUNT * LEAF_SIZE)
         start_ns = WINDOW * 10**9 + window * WINDOW_NS
@@ -44,3 +49,17 @@ def test_a_source_that_stops_costs_no_other_source_its_window():
     counts, results = run_windows(stop_window=5)
     for window in range(5, 8):
         assert (counts[window], results[window].missing) == (WORKER_COUNT, ["sub-0"])
+
+
+def test_a_late_owner_sends_no_report_before_its_rows():
+    plane, producer, results = start_data_plane()
+    sources = np.arange(WORKER_COUNT * LEAF_SIZE)
+    for window in range(8):
+        start_ns = WINDOW * 10**9 + window * WINDOW_NS
+        plane.run_at((window + 1) / 10 + 0.14)
+        plane.submit_readings(producer, sources, np.full(len(sources), start_ns), np.ones(len(sources)))
+        producer.set_watermark(start_ns + WINDOW_NS, sources, plane.now)
+    plane.run_at(0.96)
+    counts = Counter(frame.window - WINDOW * 10 for frame in plane.list_delivered(RowFrame))
+    assert [counts[window] for window in range(4, 8)] == [WORKER_COUNT] * 4
+    assert [result.coverage for result in results[-4:]] == [1] * 4

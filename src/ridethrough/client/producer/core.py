@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from pyroaring import BitMap
 
 from ridethrough.client.follower import EpochFollower
-from ridethrough.client.producer.batching import RowHold
+from ridethrough.client.producer.batching import ReportFilter, RowHold
 from ridethrough.client.producer.claims import ClaimTable
 from ridethrough.client.producer.defaults import DEFAULT_MAX_LEAD_MS
 from ridethrough.client.producer.held_values import HoldTimer
@@ -69,7 +69,7 @@ class ProducerCore:
         self.source_indices: dict[str, int] = {}
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
         self._endpoint = Endpoint(network, self.handle_message, self._record_acknowledgement)
-        self._outbox, self._hold = Outbox(self._endpoint), RowHold()
+        self._outbox, self._hold, self._report_filter = Outbox(self._endpoint), RowHold(), ReportFilter()
         self.owner = owner or network.keychain.incarnation
         self.format_version = 0  # grows when the open windows are given up, and `sealer`'s times may have fallen
         self.input = InputKey(InputKind.PRODUCER, is_redundant)  # of the calls that name none
@@ -330,7 +330,11 @@ class ProducerCore:
             if self._hold.end_time == math.inf or (self.sealer.find_oldest_sealed_window(now.wall) or 0) <= window:
                 self.send_sealed(now)
             unsealed = self.sealer.report_unsealed(window, self._is_reported)
-            self._send_frames(self._router.route_reports(unsealed, now.wall), now)
+            router = self._router
+            unsealed = self._report_filter.omit_late_sources(
+                unsealed, self.sealer, router.is_owned, router.worker_count, schedule
+            )
+            self._send_frames(router.route_reports(unsealed, now.wall), now)
         return now.monotonic + schedule.get_report_time(self._reported_window + 1) - now.wall
 
     def _handle_clock_step(self, view: PipelineView, step: float, now: Instant) -> None:
