@@ -26,7 +26,7 @@ from ridethrough.transport.tcp import TcpNetwork
 from ridethrough.worker.server import logger as worker_logger
 from ridethrough.worker.server import run_worker
 
-# A production placer has its own cores. Here it would get the CPU share of one worker among hundreds.
+# A production placer or gateway has its own cores. Here it would get the CPU share of one worker among many.
 _MAX_WORKERS_AT_NORMAL_PRIORITY = 200
 _WORKER_NICENESS = 10
 
@@ -47,7 +47,11 @@ class NodeRunner:
         # By node ID, written by the workers. 0 until a worker has started.
         self.incarnations = memoryview(mmap.mmap(-1, 8 * len(self.topology.nodes))).cast("q")
         self._node_ids = self.topology.index_addresses()
-        self._worker_count = len(self.topology.list_nodes(NodeKind.WORKER, self.config.host_index))
+        worker_count = len(self.topology.list_nodes(NodeKind.WORKER, self.config.host_index))
+        has_gateway = len(self.topology.hosts) > 1 and self.topology.list_nodes(
+            NodeKind.GATEWAY, self.config.host_index
+        )
+        self._has_low_priority_workers = worker_count > _MAX_WORKERS_AT_NORMAL_PRIORITY or bool(has_gateway)
         placers = self.topology.list_nodes(NodeKind.PLACER)
         self.etcd_routes = [
             Route(f"etcd-{source.id}-{peer.id}", source.id, peer.id, self.topology.get_address(peer, "etcd_peer"))
@@ -66,7 +70,7 @@ class NodeRunner:
             event_log = EventLog(self.directory.get_event_log_path(node))
             TcpNetwork.link_type = create_traced_link_type(TcpNetwork.link_type, event_log)
         if node.kind is NodeKind.WORKER:
-            if self._worker_count > _MAX_WORKERS_AT_NORMAL_PRIORITY:
+            if self._has_low_priority_workers:
                 _lower_priority()
             worker_logger.addFilter(partial(self._capture_incarnation, node.id))
             listen = f"{self.config.listen_host}:{node.ports['frames']}"

@@ -51,7 +51,8 @@ def open_session(config: ClientConfig, timeout_s: float, round_trip: float = 0.0
 class Balancer:
     """Takes the gateways in turn, and skips one that has failed or timed out until it passes a health check.
 
-    An attempt that has timed out stays open, so that an overloaded gateway's work is not wasted.
+    An attempt that has timed out stays open, so that an overloaded gateway's work is not wasted. Each doubles the
+    timeout, because copies would keep the gateways overloaded.
     """
 
     def __init__(
@@ -76,7 +77,7 @@ class Balancer:
     async def post_request(self, path: str, body: bytes, content_type: str) -> Response:
         """Retry until a gateway answers with status 200."""
         attempts: dict[asyncio.Task[bytes | None], str] = {}
-        attempt_count = int(self._is_proxied)
+        attempt_count, start_time = int(self._is_proxied), time.monotonic()
         try:
             while True:
                 for url in self._order_urls():
@@ -91,6 +92,9 @@ class Balancer:
                     await asyncio.sleep(RETRY_DELAY_S)
                 elif (reply := await self._wait_for_reply(attempts)) is not None:
                     return Response(reply, attempt_count > 1)
+        except asyncio.CancelledError:
+            self._response_times.append(time.monotonic() - start_time)  # a lower bound
+            raise
         finally:
             for task in attempts:
                 task.cancel()
@@ -111,7 +115,8 @@ class Balancer:
 
     async def _wait_for_reply(self, attempts: dict[asyncio.Task[bytes | None], str]) -> bytes | None:
         """Remove the finished tasks from `attempts`. Return None after a failure or the retry timeout."""
-        done, _ = await asyncio.wait(attempts, timeout=self._retry_timeout_s, return_when=asyncio.FIRST_COMPLETED)
+        timeout = self._retry_timeout_s * 2 ** (len(attempts) - 1)
+        done, _ = await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
         for task in done:
             url = attempts.pop(task)
             if (reply := task.result()) is not None:
