@@ -40,3 +40,10 @@ def test_a_window_is_released_shortly_before_its_deadline_and_closed_at_it(deadl
     assert schedule.get_release_time(WINDOW) == pytest.approx(deadline - margin, rel=0, abs=1e-6)
     assert [shift for shift in (-200, -0.001, 0.001) if schedule.is_window_open(WINDOW, deadline + shift)] == [-0.001]
     assert [schedule.find_first_open_window(deadline + shift) for shift in (-0.001, 0.001)] == [WINDOW, WINDOW + 1]
+
+
+@pytest.mark.parametrize("deadline_ms", [250, 1000])
+def test_an_evaluation_s_flush_follows_the_arrival_of_its_inputs_and_leaves_it_time(deadline_ms):
+    schedule = WindowSchedule(100, deadline_ms, 5, 0.02)
+    for inputs, evaluation, aggregate in zip(*map(schedule.list_flush_offsets, (1, 0.5, 0)), strict=True):
+        assert inputs + schedule.round_trip / 2 < evaluation < aggregate

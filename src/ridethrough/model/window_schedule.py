@@ -103,14 +103,14 @@ class WindowSchedule:
         `height` is the number of operators that follow it. The times form *waves* from the leaves to the outputs, so a
         flush causes no further one downstream, however the inputs are spread. One wave follows the owners' reports, and
         the last leaves just the time to arrive. A long slack has earlier ones too, for slow operators and subscribers
-        that accept a lower coverage.
+        that accept a lower coverage. A fraction of `height` leaves time for an evaluation, and adds no link.
         """
         position, horizon = 1 - height / self.hop_count, min(self.slack, RECENT_SECONDS)
-        latest = self.release_delay - (height + 1) * self.round_trip / 2
+        latest = self.release_delay - (int(height) + 1) * self.round_trip / 2
         offsets = [latest - horizon * (first + position * (last - first)) for first, last in FINAL_WAVES]
         if self.short_wait < MAX_SHORT_WAIT:
             return offsets
-        lead = position * MAX_SHORT_WAIT / 2 + (self.hop_count - height) * self.round_trip / 2
+        lead = position * MAX_SHORT_WAIT / 2 + (self.hop_count - int(height)) * self.round_trip / 2
         return [*(start + lead for start in EARLY_WAVES if start + lead < offsets[0]), *offsets]
 
     def find_flush_time(self, window: int, wall_time: float, height: float, flush_count: int) -> float:

@@ -23,6 +23,7 @@ class LocalOperator:
     index: int  # in the pipeline
     epoch: int  # that of the assignment, or one less for the standby epoch's copy
     level: int
+    flush_height: float  # see `WindowSchedule.list_flush_offsets`
     spec: OperatorSpec | None  # None for an aggregate
     needs_source_means: bool
     output_name: str | None
@@ -78,6 +79,17 @@ def compute_capacity_share(record: EpochRecord, slot: int) -> float:
     return int(epoch.capacities[cluster]) / max(int(epoch.schedulable[epoch.get_cluster_slots(cluster)].sum()), 1)
 
 
+def _compute_flush_height(graph: CompiledGraph, index: int) -> float:
+    """An evaluation gets half of the time between its last input's flush and that of an aggregate in its position."""
+    height, inputs = (
+        graph.heights[index],
+        graph.input_operators[graph.input_offsets[index] : graph.input_offsets[index + 1]],
+    )
+    if index not in graph.specs:
+        return height
+    return (height + min((graph.heights[child] for child in inputs.tolist()), default=height + 1)) / 2
+
+
 def build_assignment(record: EpochRecord, deployment: Deployment, slot: int, round_trip: float) -> Assignment | None:
     """Return None if the worker in `slot` has only tabular operators of `deployment`."""
     epoch, original, instances = record.epoch, record.graphs[deployment.graph_digest], record.get_instances(deployment)
@@ -91,6 +103,7 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int, rou
             index=instances.get_operator(index),
             epoch=epoch.placement.number - instances.is_secondary(index),
             level=graph.levels.item(index),
+            flush_height=_compute_flush_height(graph, index),
             spec=graph.specs.get(index),
             needs_source_means=graph.needs_source_means.item(index),
             output_name=graph.output_names.get(index),

@@ -83,9 +83,9 @@ class Computation:
             operator, state = operators[index], self._states[index]
             if (stage := _compute_stage(operator, state)) <= state.stage:
                 if state.flush_time == math.inf:
-                    # An evaluation gets half of the time between its inputs' flush and that of an aggregate.
-                    height = self.assignment.graph.heights[index] + (operator.spec is not None) / 2
-                    wall_time = schedule.find_flush_time(self.window, now.wall, height, state.flush_count)
+                    wall_time = schedule.find_flush_time(
+                        self.window, now.wall, operator.flush_height, state.flush_count
+                    )
                     state.flush_time = now.monotonic + wall_time - now.wall
                 if now.monotonic < state.flush_time:
                     next_time = min(next_time, state.flush_time)
