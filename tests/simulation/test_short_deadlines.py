@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.link_faults import measure_lost_coverage
-from tests.simulation.schedule import Schedule, draw_fast_schedule
+from tests.simulation.schedule import Schedule, draw_fast_schedule, draw_overlapping_schedule
 from tests.simulation.test_schedules import check_schedule
 
 WARMUP_SECONDS = 1.5  # for the claims, and for the first measured round trips
@@ -17,6 +17,10 @@ def make_schedule(window_ms, deadline_ms, round_trip):
 def test_random_schedules_violate_no_promise():
     for seed in range(12):
         check_schedule(draw_fast_schedule(seed))
+
+
+def test_overlapping_events_violate_no_promise_with_a_standby_epoch():
+    assert sum(check_schedule(draw_overlapping_schedule(seed)).counts["standby_results"] for seed in range(5))
 
 
 @pytest.mark.parametrize("timing", [(20, 100, 0.02), (100, 250, 0.04), (100, 400, 0.075)])
