@@ -193,7 +193,9 @@ class Monitor(logging.Handler):
         self.history.append(observation.describe_result(observer, self._scheduler.wall_time, result))
         self.on_time_coverages[observer.partition("#")[0]][window] = result.coverage * result.on_time
         view = result._view
-        computed = self._find_computed_sources(view, result.epoch, window, view.graph.outputs[result.output])
+        # The result may name a later ownership epoch of the view's placement.
+        number = view.record.epoch.number - (result.commit_epoch - result.epoch)
+        computed = self._find_computed_sources(view, number, window, view.graph.outputs[result.output])
         if foreign := result.covered - computed:
             self.report_violation(Promise.FAILOVER, f"{description}: sources {list(foreign)} are from another epoch")
         names = {result.source_names[index] for index in result.covered}
