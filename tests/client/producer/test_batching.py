@@ -62,4 +62,4 @@ def test_a_late_owner_sends_no_report_before_its_rows():
     plane.run_at(0.96)
     counts = Counter(frame.window - WINDOW * 10 for frame in plane.list_delivered(RowFrame))
     assert [counts[window] for window in range(4, 8)] == [WORKER_COUNT] * 4
-    assert [result.coverage for result in results[-4:]] == [1] * 4
+    assert [result.coverage for result in list(results)[-4:]] == [1] * 4
