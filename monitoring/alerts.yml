@@ -223,6 +223,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps dropping {{ $labels.protocol }} messages: {{ $labels.reason }}"
+      - alert: RidethroughInputUnusable
+        expr: ridethrough_gateway_input_unusable == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses most of {{ $labels.input }} for {{ $labels.pipeline }}: {{ $labels.reason }}"
       - alert: RidethroughGatewayCutOff
         expr: ridethrough_gateway_connected == 0
         for: 15s

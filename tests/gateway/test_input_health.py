@@ -13,8 +13,8 @@ def record_seconds(health, times, used_count, refused_count):
 @pytest.mark.parametrize(
     ("times", "used_count", "expected"),
     [
-        (range(4), 2, ("6 of 10 messages are refused as malformed; the log has a sample", "sample 3")),
-        ([0, 60], 0, ("3 of 3 messages are refused as malformed; the log has a sample", "sample 60")),
+        (range(4), 2, ("6 of 10 messages are refused as malformed", "sample 3", "malformed", True)),
+        ([0, 60], 0, ("3 of 3 messages are refused as malformed", "sample 60", "malformed", True)),
         (range(4), 3, None),
         (range(2), 0, None),
     ],

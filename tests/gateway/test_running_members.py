@@ -119,6 +119,22 @@ async def test_a_stopped_gateway_hands_its_shards_over_first(members, tmp_path):
     assert (await find_cause(admin, "extra")).endswith("gateway left: extra")
 
 
+async def test_an_unusable_http_input_is_reported_with_a_sample_and_fails_no_health_check(members, tmp_path):
+    async def post_until_reported():
+        assert (await gateway.send_request("POST", "/v1/pipelines/grid/readings", b'{"station": "s1"}'))[0] == 400
+        return any(sample in text for text in (await admin.get_status()).gateways["faulty"].problems)
+
+    cluster, admin = members
+    async with start_gateway(cluster, tmp_path, name="faulty") as gateway:
+        await wait_for_gateways(admin, lambda items: "faulty" in items)
+        sample = "requests are refused as malformed; sample: line 1: Object missing required field `source`"
+        await wait_until(post_until_reported)
+        assert sample in (await gateway.wait_for_health(200))["warnings"][0]
+        anonymous = (await gateway.send_request("GET", "/healthz", headers={"Authorization": ""}))[1]
+        assert "malformed" in str(anonymous) and "sample" not in str(anonymous)
+        assert await gateway.read_metric("input_unusable", input="HTTP", reason="malformed") == 1
+
+
 @pytest.mark.parametrize(
     ("fields", "reason"), [({"name": "gateway:0"}, "give each its own `name`"), ({"cluster": "c9"}, "no cluster 'c9'")]
 )

@@ -295,6 +295,18 @@ tests:
           - exp_labels: {severity: warning, instance: a, protocol: kafka, reason: malformed}
             exp_annotations: {summary: "a keeps dropping kafka messages: malformed"}
 
+  - name: unusable input
+    interval: 1m
+    input_series:
+      - {series: 'ridethrough_gateway_input_unusable{instance="a", pipeline="grid", input="HTTP", reason="unknown"}', values: _x4 1x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: RidethroughInputUnusable, exp_alerts: []}
+      - eval_time: 7m
+        alertname: RidethroughInputUnusable
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, pipeline: grid, input: HTTP, reason: unknown}
+            exp_annotations: {summary: "a refuses most of HTTP for grid: unknown"}
+
   - name: gateway inputs and sinks
     interval: 1m
     input_series:

@@ -28,6 +28,7 @@ from ridethrough.gateway.formats.readings import (
 )
 from ridethrough.gateway.formats.records import TimestampNs
 from ridethrough.gateway.http_errors import HttpError
+from ridethrough.gateway.input_health import RefusalTable
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import CATCH_UP_S, MAX_SENDER_LAG_SHARE, OverloadController
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
@@ -110,6 +111,7 @@ class PipelineInput:
         self.name = name
         self.start_ns = start_ns  # every reading that has arrived since then has reached `producer`
         self.problems: dict[str, str] = {}  # why each input is blocked; empty while it works
+        self.refusals = RefusalTable(name)
         self.max_lead_ns = context.config.max_lead_ms * 10**6
         self.streams = StreamTable(self.declare_gap, self.read_time_ns, self.max_lead_ns)
         self.source_values: FloatArray = np.zeros(0)  # as shares of the pipeline's value

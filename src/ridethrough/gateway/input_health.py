@@ -1,16 +1,41 @@
 """Tells whether an input drops or refuses most of what it gets. Performs no I/O and reads no clock."""
 
+import logging
 from collections import Counter
 from typing import NamedTuple
 
+logger = logging.getLogger(__name__)
+
 INTERVAL_S = 2.0
-_MIN_INTERVAL_COUNT = 2  # a replay of expired readings, or a single invalid message, fills only one
+MIN_INTERVAL_COUNT = 2  # a replay of expired readings, or a single invalid message, fills only one
 _IDLE_TIMEOUT_S = 120.0  # an input that gets nothing is healthy
 
 
 class Problem(NamedTuple):
-    cause: str  # for /healthz, which needs no token, so it quotes no input
-    sample: str  # for the log
+    cause: str  # it quotes no input, because /healthz shows it without a token
+    sample: str
+    reason: str = ""  # a metric's label
+    is_blocking: bool = True  # it makes /healthz fail
+
+    def format_text(self, includes_sample: bool = True) -> str:
+        return f"{self.cause}; sample: {self.sample}" if includes_sample else self.cause
+
+
+class RefusalTable:
+    """The inputs of one pipeline that drop or refuse most of what they get, by label."""
+
+    def __init__(self, pipeline: str) -> None:
+        self.problems: dict[str, Problem] = {}
+        self._pipeline = pipeline
+
+    def set_problem(self, label: str, problem: Problem | None) -> None:
+        if problem is None:
+            self.problems.pop(label, None)
+            return
+        if label not in self.problems:
+            fields = {"pipeline": self._pipeline, "input": label, "cause": problem.cause, "sample": problem.sample}
+            logger.error("an input is unusable", extra=fields)
+        self.problems[label] = problem
 
 
 class InputHealth:
@@ -39,7 +64,7 @@ class InputHealth:
     def describe_problem(self, now: float) -> Problem | None:
         """Return the most frequent cause with a sample, or None while the input is healthy."""
         self._close_interval(now)
-        return self._problem if self._failed_interval_count >= _MIN_INTERVAL_COUNT else None
+        return self._problem if self._failed_interval_count >= MIN_INTERVAL_COUNT else None
 
     def _open_interval(self, now: float) -> None:
         self._close_interval(now)
@@ -53,8 +78,8 @@ class InputHealth:
             return
         if (refused_count := self._refused_counts.total()) > self._used_count:
             [(cause, _)], total = self._refused_counts.most_common(1), refused_count + self._used_count
-            text = f"{refused_count} of {total} {self._unit} are refused as {cause}; the log has a sample"
-            self._problem = Problem(text, self._samples[cause])
+            text = f"{refused_count} of {total} {self._unit} are refused as {cause}"
+            self._problem = Problem(text, self._samples[cause], cause)
             self._failed_interval_count, self._problem_time = self._failed_interval_count + 1, now
         else:
             self._failed_interval_count = 0

@@ -10,10 +10,12 @@ from functools import partial
 from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.connectors.http.forwarder import Forwarder
+from ridethrough.gateway.connectors.http.health import LABEL as HTTP_LABEL
 from ridethrough.gateway.connectors.http.submission import HttpInput
 from ridethrough.gateway.early_readings import EarlyReadingRecord, find_default_path
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.ingest import IngestContext, PipelineInput
+from ridethrough.gateway.input_health import Problem
 from ridethrough.gateway.membership import Membership
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import OverloadController, read_busy_seconds
@@ -115,6 +117,12 @@ class InputRegistry:
             elif self._is_required(name) and (entry.attempt_count > 1 or entry.start_time < limit):
                 problems.append(f"pipeline {quote_value(name)}: its producer cannot open")
         return problems
+
+    def list_refusals(self) -> list[tuple[str, str, Problem]]:
+        """Return the pipeline, the label and the problem of each input that drops or refuses most of what it gets."""
+        for http in filter(None, (entry.http for entry in self._entries.values())):
+            http.pipeline.refusals.set_problem(HTTP_LABEL, http.health.describe_problem(time.monotonic()))
+        return [(item.name, *entry) for item in self.list_pipelines() for entry in item.refusals.problems.items()]
 
     def _is_required(self, name: str) -> bool:
         """A member can own a shard of any pipeline. Another gateway opens an HTTP input at its first request."""

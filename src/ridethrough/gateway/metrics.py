@@ -26,6 +26,12 @@ class GatewayMetrics:
         self.blocked_partitions = Gauge(
             "kafka_blocked_partitions", "Partitions that cannot be read", ["topic", "pipeline", "reason"], **options
         )
+        self.unusable_inputs = Gauge(
+            "input_unusable",
+            "1 while an input drops or refuses most of its data",
+            ["pipeline", "input", "reason"],
+            **options,
+        )
         self.errors = Counter("errors", "Failures of an adapter, after which it retries", ["adapter"], **options)
         options["registry"] = self.output_registry = CollectorRegistry()  # served by the output process
         self.result_streams = Gauge("result_streams", "Open HTTP result streams", **options)

@@ -213,8 +213,14 @@ class Gateway:
 
         return handle_if_known
 
-    def _list_problems(self) -> list[str]:
-        return self._inputs.list_problems() + self._connectors.list_failures()
+    def _list_problems(self, is_blocking: bool | None = None, includes_samples: bool = True) -> list[str]:
+        """`is_blocking` selects those that make the health check fail, or the others."""
+        problems = [] if is_blocking is False else self._inputs.list_problems() + self._connectors.list_failures()
+        return problems + [
+            f"{label} for pipeline {pipeline}: {problem.format_text(includes_samples)}"
+            for pipeline, label, problem in self._inputs.list_refusals()
+            if is_blocking in (None, problem.is_blocking)
+        ]
 
     def _check_epoch(self) -> None:
         if not self._epoch_number:
@@ -232,12 +238,17 @@ class Gateway:
             raise HttpError(503, f"the gateway is cut off: most relays of epoch {self._epoch_number} do not answer")
         if self._outputs.is_unresponsive:
             raise HttpError(503, "the gateway's output process does not answer")
-        if problems := self._list_problems():
+        is_reader = Role.READER in find_request_roles(self._config, request)
+        if problems := self._list_problems(True, is_reader):
             raise HttpError(503, f"an input is blocked: {'; '.join(problems)}")
-        return create_json_response({"epoch": self._epoch_number})
+        warnings = self._list_problems(False, is_reader)
+        return create_json_response({"epoch": self._epoch_number} | ({"warnings": warnings} if warnings else {}))
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         body = await self._outputs.fetch_metrics()
+        self._metrics.unusable_inputs.clear()
+        for pipeline, label, problem in self._inputs.list_refusals():
+            self._metrics.unusable_inputs.labels(pipeline, label, problem.reason).set(1)
         body += await asyncio.to_thread(generate_latest, self._metrics.registry)  # 10,000 devices take 0.1 s
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 

@@ -96,6 +96,8 @@ class ConnectorHost:
         by_name = self._topics.list_problems(now - FAILURE_TIMEOUT_S) | self._devices.list_problems()
         if by_name:
             problems.append(f"{len(by_name):,} of its connectors have a problem")
+        if self._config.pmus:
+            problems += [f"{label}: {text}" for label, text in self._devices.list_problems(is_placed=False).items()]
         return InputReport(
             self._membership.owner,
             self._applied_digest,

@@ -14,6 +14,8 @@ from ridethrough.gateway.connectors.c37118.feed import PipelineFeed
 from ridethrough.gateway.connectors.c37118.frames import decode_configuration
 from ridethrough.gateway.connectors.c37118.receiver import load_kernels
 from ridethrough.gateway.formats.readings import Schema
+from ridethrough.gateway.ingest import IngestReport
+from ridethrough.gateway.input_health import RefusalTable
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.streams import StreamTable
 from tests.gateway.connectors.c37118.devices import encode_frame, make_configuration
@@ -29,11 +31,13 @@ def make_input(sources, metrics=("value",), name="grid", **fields):
         for _, readings in parts:
             for source, timestamp in zip(readings.sources.tolist(), readings.timestamps.tolist(), strict=True):
                 timestamps[sources[source]].append(timestamp)
+        return IngestReport(accepted=sum(len(readings.sources) for _, readings in parts))
 
     defaults = {
         "name": name,
         "streams": streams,
         "problems": {},
+        "refusals": RefusalTable(name),
         "timestamps": timestamps,
         "get_schema": lambda: schema,
         "read_time_ns": time.time_ns,

@@ -178,7 +178,9 @@ async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_
                 health = await gateway.wait_for_health(status)
             finally:
                 sending.cancel()
-            assert status == 200 or (cause in health["error"] and sample not in health["error"])
+            if status == 503:
+                anonymous = (await gateway.send_request("GET", "/healthz", headers={"Authorization": ""}))[1]
+                assert cause in anonymous["error"] and sample not in anonymous["error"] and sample in health["error"]
     assert re.search(f"input is unusable.*{sample}", (tmp_path / "gateway.log").read_text())
 
 
@@ -373,7 +375,7 @@ async def test_a_reload_gives_inputs_and_outputs_a_new_password_and_keeps_the_qu
         fields = {"inputs": (KafkaInput(topic="reloaded-input", pipeline="reloaded"),), "properties": properties}
         return replace(configure_output(kafka, "reloaded"), brokers=(kafka.secure_address,), **fields)
 
-    async with start_gateway(cluster, tmp_path, 503, kafka=configure_login("wrong-password")) as gateway:
+    async with start_gateway(cluster, tmp_path, 503, kafka=configure_login("wrong-password"), **NON_MEMBER) as gateway:
         await gateway.wait_for_metric("kafka_blocked_partitions", reason="unauthorized")
         await write_window(gateway, "reloaded", 1)
         invalid = replace(configure_login(PASSWORD), properties={"no.such.property": 1})

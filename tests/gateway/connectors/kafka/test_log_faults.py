@@ -21,6 +21,7 @@ from ridethrough.gateway.connectors.kafka.clients import build_properties
 from ridethrough.gateway.connectors.kafka.reader import TopicReader
 from ridethrough.gateway.formats.readings import Schema
 from ridethrough.gateway.ingest import IngestReport
+from ridethrough.gateway.input_health import RefusalTable
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.retry import run_with_retries
 from ridethrough.gateway.sinks.archive import EncodedResult
@@ -51,6 +52,7 @@ class RecordingPipeline:
 
     def __init__(self):
         self.values, self.problems, self.read_time_ns = [], {}, time.time_ns
+        self.refusals = RefusalTable(self.name)
         self.streams = StreamTable(lambda *_: None, time.time_ns)
         self._schema = Schema(expiry_ms=time.time_ns() // 10**6 - 600_000)
         self._schema.update_names(["a"], ["value"])

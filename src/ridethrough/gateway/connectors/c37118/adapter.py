@@ -23,7 +23,7 @@ from ridethrough.gateway.connectors.c37118.receiver import SHED, FrameReceiver
 from ridethrough.gateway.connectors.c37118.standby import StandbyMonitor
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.model.arrays import NO_INDICES, IntArray
+from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch.connectors import ShardReport
 
@@ -146,13 +146,14 @@ class DeviceAdapter:
         rows = zip(shard_ids.tolist(), np.bincount(positions, loads), np.bincount(positions, is_pending), strict=True)
         return {shard_id: ShardReport(round(load), round(count)) for shard_id, load, count in rows if shard_id}
 
-    def list_problems(self) -> dict[str, str]:
-        """Return why each placed device that has a problem delivers less than it should, by its connector's name."""
-        problems = {device.key[2]: device.failure for device in self.devices.values() if device.failure}
-        for feed in self._receiver.feeds.values():
-            problems = {feed.devices[index].key[2]: text for index, text in feed.mapping_problems.items()} | problems
-        problems.pop("", None)
-        return problems
+    def list_problems(self, is_placed: bool = True) -> dict[str, str]:
+        """Return why each placed, or else each pinned, device delivers less than it should, by its label."""
+        problems: dict[Device, str] = {}
+        for name, feed in self._receiver.feeds.items():
+            found = self._monitors[name][1].device_problems | feed.mapping_problems
+            problems = {feed.devices[index]: text for index, text in found.items() if index in feed.devices} | problems
+        problems |= {device: device.failure for device in self.devices.values() if device.failure}
+        return {device.label: text for device, text in problems.items() if device.key[0] == is_placed}
 
     def _remove_device(self, device: Device) -> None:
         self._connections.stop_device(device)
@@ -219,11 +220,16 @@ class DeviceAdapter:
     def _check_devices(self, now: float) -> None:
         self._log.report_omitted()
         pinned = [device.definition for device in self.devices.values() if not device.key[0]]
+        is_mapped = self._mark_mapped_devices()
         for name, (_, health) in self._monitors.items():
-            health.update_problem([item.stream for item in pinned if name in item.pipelines], now)
+            health.update_problem([item.stream for item in pinned if name in item.pipelines], is_mapped, now)
         if not (self._cluster.is_connected() or self._cluster.is_epoch_confirmed(0.0, now)):
             for device in [item for item in self._receiver.connected.values() if item.definition.is_exclusive]:
                 self._receiver.close_connection(device, CUT_OFF)  # it may refuse its new owner until then
+
+    def _mark_mapped_devices(self) -> BoolArray:
+        counts = [feed.decoder.devices["reading_count"] for feed in self._receiver.feeds.values()]
+        return np.asarray(np.any(counts, axis=0))
 
     def _apply_shedding(self) -> None:
         """Close the devices whose sources are all shed, and open the readmitted ones. A closed device costs nothing."""
@@ -232,7 +238,7 @@ class DeviceAdapter:
         if list(map(id, shedding)) == list(map(id, self._applied_shedding)):
             return
         self._applied_shedding = [*shedding]
-        is_mapped = np.any([feed.decoder.devices["reading_count"] > 0 for feed in feeds], axis=0)
+        is_mapped = self._mark_mapped_devices()
         indices = set(
             (is_mapped & ~np.any([feed.mark_admitted_devices() for feed in feeds], axis=0)).nonzero()[0].tolist()
         )

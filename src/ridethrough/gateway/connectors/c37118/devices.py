@@ -47,6 +47,11 @@ class Device:
     request_time: float = -math.inf  # monotonic, of its latest command
     failure: str = ""  # why its latest connection ended, until it streams again; it has no address
 
+    @property
+    def label(self) -> str:
+        """Its connector's name, or its entry in the gateway's file."""
+        return self.key[2] or f"pmus[{self.key[1]}]"
+
 
 def has_same_endpoint(first: PmuStream, second: PmuStream) -> bool:
     return _get_endpoint(first) == _get_endpoint(second)

@@ -14,6 +14,7 @@ from ridethrough.gateway.formats.name_table import ByteArray
 from ridethrough.gateway.ingest import PipelineInput
 from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
+from ridethrough.gateway.report_health import record_report
 from ridethrough.model.arrays import BoolArray, IntArray, compute_offsets
 from ridethrough.model.epoch.owners import InputKey, InputKind
 
@@ -105,11 +106,15 @@ class PipelineFeed:
             pipeline.record_lag(
                 self.stream, counts["late"], int(self.decoder.devices["previous_ns"][frames[:, 0]].max())
             )
-        self.health.record_use(len(decoded.readings.sources) + counts["shed"], now)  # shedding has its own alert
+        self.health.record_use(counts["shed"], now)  # shedding has its own alert
         for cause, count in counts.items():
             if count and cause != "shed":
-                self.health.record_refusal(cause, count, f"in a poll of {last_device.definition.stream.address}", now)
+                self.health.record_refusal(cause, count, f"in a poll of {last_device.label}", now)
         self._parts.append(decoded)
+
+    def record_dropped_frames(self, device: Device, reason: str, count: int) -> None:
+        reading_count = count * self.decoder.devices["reading_count"].item(device.index)
+        self.health.record_refusal(reason, reading_count, f"in a frame of {device.label}", time.monotonic())
 
     def submit_readings(self) -> None:
         if not (parts := self._parts):
@@ -120,7 +125,8 @@ class PipelineFeed:
             pipeline.count_readings(PROTOCOL, part.unusable_counts)
             if len(part.gaps):
                 pipeline.declare_gap(part.gaps[:, 1], part.gaps[:, 0])
-        pipeline.submit_readings([(self.stream, part.readings) for part in parts], PROTOCOL)
+        report = pipeline.submit_readings([(self.stream, part.readings) for part in parts], PROTOCOL)
+        record_report(self.health, pipeline, report, parts[-1].readings, "late")  # a faster stream has sealed those
         if len(watermarks := np.concatenate([part.watermarks for part in parts])):
             sources, boundaries = watermarks.T.copy()
             pipeline.set_watermarks(boundaries, sources, self.stream)

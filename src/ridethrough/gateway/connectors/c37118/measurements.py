@@ -37,6 +37,7 @@ _INVALID, _TIME_QUALITY, _LATE, _SHED, _READING_COUNT, _GAP_COUNT, _WATERMARK_CO
 _FRAME_TIME_ERRORS = np.array([0.0, *(float(f"1e{exponent}") for exponent in range(-9, 2)), *[math.inf] * 4])
 _STATION_TIME_ERRORS = np.array([0.0, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3, 1e-2, math.inf])
 
+REFUSAL_COLUMNS = {reason: f"{reason}_count" for reason in ("invalid", "time_quality", "late", "future")}
 DEVICE_DTYPE = np.dtype(
     [
         *((name, "i8") for name in ("time_base", "field_start", "field_end", "field_limit")),
@@ -49,6 +50,9 @@ DEVICE_DTYPE = np.dtype(
         ("is_interrupted", "i8"),  # frames before the next one may have been lost
         ("is_concentrator", "i8"),  # the time quality in FRACSEC then describes no station's clock
         ("max_time_error_s", "f8"),
+        *((name, "i8") for name in ("frame_count", *REFUSAL_COLUMNS.values())),  # since the last health check
+        ("refused_ns", "i8"),  # of the latest refused reading
+        ("refused_status", "i8"),  # its STAT; 0 if its whole frame was late
     ]
 )
 # The progress of one source and metric, over all devices that carry it.
@@ -492,6 +496,7 @@ def _decode_frames(
         is_consecutive = is_tracked and abs(timestamp - previous_ns - period) < period // 2
         boundary = (timestamp // window_ns + 1) * window_ns
         device["outlier_count"] += 1
+        device["frame_count"] += 1
         if is_tracked:
             device["previous_ns"], device["arrival_ns"], device["outlier_count"] = timestamp, now_ns, 0
         stream_ns = timestamp if is_tracked or period == 0 else _estimate_stream_time(device, now_ns)
@@ -500,6 +505,8 @@ def _decode_frames(
             _remove_carriers(devices, frames[row, 0], fields, all_progress, all_series, True)
         if timestamp + period + period // 2 + int(MAX_MISSING_SHARE * window_ns) < earliest_ns:
             counts[_LATE] += device["reading_count"]  # the next frame declares a gap, which ends before any open window
+            device["late_count"] += device["reading_count"]
+            device["refused_ns"], device["refused_status"] = timestamp, 0
             continue
         is_regular = is_consecutive and earliest_ns <= timestamp and timestamp + period < boundary
         is_regular &= frame_error <= device["max_time_error_s"]
@@ -540,6 +547,12 @@ def _decode_frames(
             elif is_recorded and _is_unbridged(series, timestamp, window_ns, lateness_ns):
                 _append_row(output.gaps, counts, _GAP_COUNT, source, series["resumed_ns"])
                 series["resumed_ns"] = 0
+            if not is_recorded or timestamp < earliest_ns:
+                device["refused_ns"], device["refused_status"] = timestamp, status
+                device["invalid_count"] += not is_valid
+                device["time_quality_count"] += is_valid and not is_usable
+                device["late_count"] += is_usable and timestamp < earliest_ns
+                device["future_count"] += is_usable and timestamp > latest_ns
             if timestamp < earliest_ns:
                 counts[_LATE] += 1
                 continue

@@ -198,6 +198,8 @@ class FrameReceiver:
         while dropped:
             reason, count = dropped.popitem()
             self._metrics.dropped_messages.labels(PROTOCOL, reason).inc(count)
+            for feed in self.feeds.values():
+                feed.record_dropped_frames(device, reason, count)
         if session.configuration is not None and index in self.unconfigured:
             del self.unconfigured[index]
             due_time = time.monotonic() + compute_period_ns(session.configuration.data_rate) / 1e9

@@ -69,12 +69,16 @@ class IngestHandlers:
             if input_format == "json" and pipeline.http_mapping is not None:
                 decode = http.get_mapped_decoder(pipeline.http_mapping).decode_body
             version = (schema := pipeline.get_request_schema(watermark_ns)).version
-            readings = await decode(body, schema)
+            try:
+                readings = await decode(body, schema)
+            except InvalidInputError as error:
+                http.health.record_invalid_request(error)
+                raise
             stream = http.open_stream(_get_client_key(request), parameters.redundant)
             stream.record_messages(1, len(readings.sources), _REQUEST_COSTS[input_format])
-            return create_json_response(
-                await http.submit_readings(readings, watermark_ns, stream, compute_fingerprint(body), version)
-            )
+            report = await http.submit_readings(readings, watermark_ns, stream, compute_fingerprint(body), version)
+            http.health.record_request(pipeline, report, readings)
+            return create_json_response(report)
 
     async def post_watermark(self, request: web.Request) -> web.Response:
         usage = self._admit_request(request)

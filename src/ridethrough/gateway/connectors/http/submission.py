@@ -15,6 +15,7 @@ from ridethrough.gateway.connectors.http.forwarder import (
     CUT_OFF_REASON,
     Forwarder,
 )
+from ridethrough.gateway.connectors.http.health import HttpHealth
 from ridethrough.gateway.connectors.http.operations import FAILED, NO_READINGS, REPLAYED, SHED, Completion, Operation
 from ridethrough.gateway.connectors.http.refused_ranges import encode_refused_ranges
 from ridethrough.gateway.connectors.http.request_log import RequestLog
@@ -100,6 +101,7 @@ class HttpInput:
     ) -> None:
         """`network` drives `forwarder` and `membership`."""
         self.pipeline = pipeline
+        self.health = HttpHealth()
         self.request_log = RequestLog()
         self._producer: Producer = pipeline.producer
         self._membership = membership

@@ -16,14 +16,14 @@ from ridethrough.gateway.connectors.kafka.clients import PROTOCOL
 from ridethrough.gateway.connectors.kafka.messages import Body, MessageDecoder, SortedMessages
 from ridethrough.gateway.connectors.kafka.tracker import TopicTracker
 from ridethrough.gateway.formats.readings import Readings, concatenate_readings
-from ridethrough.gateway.ingest import FORMAT_COSTS, IngestReport, PipelineInput
+from ridethrough.gateway.ingest import FORMAT_COSTS, PipelineInput
 from ridethrough.gateway.input_health import InputHealth
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.overload import CATCH_UP_S
+from ridethrough.gateway.report_health import record_report
 from ridethrough.gateway.streams import NO_STREAM, InputCosts, InputStream
 from ridethrough.model.arrays import IndexArray
 from ridethrough.model.connectors import KafkaConnector
-from ridethrough.model.documents.messages import quote_value
 from ridethrough.model.epoch.owners import InputKey, InputKind
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.window_schedule import WindowSchedule
@@ -33,7 +33,6 @@ logger = logging.getLogger(__name__)
 # An expired reading shows that its source was observed before the open windows. The decoders skip none of this many
 # readings after a partition is gained, or a share of them for a deadline below 1 s. That bounds the cost at high rates.
 _UNFILTERED_READING_COUNT = 2_000_000
-_REFUSAL_CAUSES = ("late", "future", "non_finite", "out_of_range", "unknown", "not_owner")
 _SAMPLE_BYTES = 100
 _CONVERTED_COSTS = InputCosts(10_000, 1000, 1100)  # of Avro and Protobuf
 
@@ -66,7 +65,7 @@ class PipelineFeed:
 
     def close(self) -> None:
         self._tracker.remove_pipeline(self.pipeline.name)
-        self.pipeline.problems.pop(self._label, None)
+        self.pipeline.refusals.set_problem(self._label, None)
 
     def update_binding(self) -> None:
         pipeline, schema = self.pipeline, self.pipeline.get_schema()
@@ -131,12 +130,11 @@ class PipelineFeed:
     def report_health(self) -> None:
         now = time.monotonic()
         problem = self._message_health.describe_problem(now) or self._reading_health.describe_problem(now)
-        if problem and not self.pipeline.problems.get(self._label):
-            logger.error("a Kafka input is unusable", extra={"topic": self._settings.topic, **problem._asdict()})
-        self.pipeline.problems[self._label] = problem.cause if problem else ""
+        self.pipeline.refusals.set_problem(self._label, problem)
 
     def get_problem(self) -> str:
-        return self.pipeline.problems.get(self._label, "")
+        problem = self.pipeline.refusals.problems.get(self._label)
+        return problem.format_text() if problem else ""
 
     def get_stream(self, partition: int) -> InputStream:
         """Return the stream that the partitions of a group share, so that they have gaps and are shed together."""
@@ -211,32 +209,15 @@ class PipelineFeed:
 
     def _submit_batches(self, batches: list[Batch]) -> None:
         if parts := [(self.get_stream(batch.partition), batch.rows) for batch in batches if not batch.is_watermark]:
-            self._record_outcomes(self.pipeline.submit_readings(parts, PROTOCOL), parts[-1][1])
+            report = self.pipeline.submit_readings(parts, PROTOCOL)
+            expected_cause = "unknown" if len(self._settings.pipelines) > 1 else ""  # the other pipelines' readings
+            record_report(self._reading_health, self.pipeline, report, parts[-1][1], expected_cause)
         for batch in batches:
             if batch.partition == CLOCK:  # it is no message, so it moves no source to another stream
                 self.pipeline.set_watermarks(batch.rows.timestamps, batch.rows.sources, self.open_stream(0))
             elif batch.is_watermark and len(sources := batch.rows.sources):
                 timestamp_ns = int(batch.rows.timestamps[0])
                 self.pipeline.advance_watermark(timestamp_ns, sources, self.get_stream(batch.partition))
-
-    def _record_outcomes(self, report: IngestReport, readings: Readings) -> None:
-        """Shedding has its own alert. A shared topic is expected to have other pipelines' readings."""
-        now, is_shared = time.monotonic(), len(self._settings.pipelines) > 1
-        self._reading_health.record_use(report.accepted + report.repeated + report.shed, now)
-        for cause in _REFUSAL_CAUSES:
-            if (count := getattr(report, cause, 0)) and not (cause == "unknown" and is_shared):
-                self._reading_health.record_refusal(cause, count, self._describe_sample(cause, report, readings), now)
-
-    def _describe_sample(self, cause: str, report: IngestReport, readings: Readings) -> str:
-        if cause == "unknown":
-            return f"the pipeline lacks {quote_value(report.unknown_names[0]) if report.unknown_names else 'a metric'}"
-        if not len(readings.sources):
-            return "no sample"
-        # The first row that is the most extreme for `cause`.
-        keys = {"late": -readings.timestamps, "future": readings.timestamps}.get(cause, np.abs(readings.values))
-        row = int(keys.argmax())
-        sample = f"timestamp_ns {readings.timestamps[row]} at fleet time {self.pipeline.read_time_ns()}"
-        return f"{sample}, value {readings.values[row]}" + (f"; {report.hint}" if report.hint else "")
 
     def _drop_message(self, message: Message, error: InvalidInputError) -> None:
         self._metrics.dropped_messages.labels(PROTOCOL, "malformed").inc()
