@@ -22,9 +22,9 @@ NON_MEMBER = {"cluster": None, "peer_listen": None}
 
 
 class GatewayProcess:
-    def __init__(self, process, session, address, directory):
+    def __init__(self, process, session, address, config_path=None, log_path=None):
         self.process, self.session, self.address = process, session, address
-        self._config_path, self._log_path = directory / "gateway.toml", directory / "gateway.log"
+        self._config_path, self._log_path = config_path, log_path
 
     async def reload_config(self, **fields):
         """Change the file, send SIGHUP, and return the log entry of the outcome."""
@@ -106,7 +106,7 @@ async def start_gateway(cluster, directory, /, health_status=200, **fields):
         async with aiohttp.ClientSession(
             f"http://{address}", headers=headers, timeout=aiohttp.ClientTimeout(TIMEOUT_S)
         ) as session:
-            gateway = GatewayProcess(process, session, address, directory)
+            gateway = GatewayProcess(process, session, address, config_path, log_path)
             await gateway.wait_for_health(health_status)
             yield gateway
         if process.returncode is None:

@@ -35,7 +35,7 @@ from tests.gateway.pipelines import (
     post_window,
     summarize_metric,
 )
-from tests.gateway.processes import TIMEOUT_S, start_gateway
+from tests.gateway.processes import NON_MEMBER, TIMEOUT_S, start_gateway
 from tests.held_values import HoldObserver, make_holding_pipeline
 from tests.polling import wait_until
 
@@ -58,7 +58,7 @@ def send_readings(producer, topic, timestamp_ns, values, watermark_ns, partition
 
 
 async def write_window(gateway, name, value):
-    """Post a window, and wait until the gateway has its result."""
+    """Post a window, and wait for its result. `gateway` is no member: a broker's start could stall and evict one."""
     result_count = await gateway.read_metric("results_total")
     await asyncio.sleep(WINDOW_MS / 1000)
     await post_window(gateway, name, get_next_window_ns(), {"a": value, "b": 0})
@@ -428,7 +428,7 @@ async def test_a_paused_broker_delays_no_other_partition(cluster, kafka, tmp_pat
 async def test_the_output_follows_a_paused_broker_s_replacement(cluster, kafka, tmp_path):
     await deploy_pipeline(cluster, make_pipeline("paused", "ab"))
     kafka.create_topic("paused", [[1, 0]])
-    async with start_gateway(cluster, tmp_path, kafka=configure_output(kafka, "paused")) as gateway:
+    async with start_gateway(cluster, tmp_path, kafka=configure_output(kafka, "paused"), **NON_MEMBER) as gateway:
         await write_window(gateway, "paused", 1)
         await gateway.wait_for_metric("sink_results_total", outcome="written")
         kafka.processes[1].send_signal(signal.SIGSTOP)
@@ -446,7 +446,7 @@ async def test_a_fatal_producer_error_restarts_only_the_output(cluster, kafka, t
     await wait_until(lambda: len(kafka.admin.list_topics(timeout=TIMEOUT_S).brokers) == 2)
     kafka.create_topic("fatal", [[1]])
     segment_path = kafka.directory / "1" / "fatal-0" / f"{0:020}.log"
-    async with start_gateway(cluster, tmp_path, kafka=configure_output(kafka, "fatal")) as gateway:
+    async with start_gateway(cluster, tmp_path, kafka=configure_output(kafka, "fatal"), **NON_MEMBER) as gateway:
         sizes = []
         for value in (1, 2):
             await write_window(gateway, "fatal", value)
