@@ -16,9 +16,9 @@ from ridethrough.model.inventory import Inventory
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.specification import PipelineBlobs, decode_pipeline
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.gateways.exposure import list_gateway_shards
+from ridethrough.placer.gateways.exposure import list_planned_shards
 from ridethrough.process.sidecars import SidecarClient
-from ridethrough.solver.analysis.gateways import GatewayShard, create_equal_shards
+from ridethrough.solver.analysis.gateways import GatewayShard
 from ridethrough.solver.analysis.shortfall import DEFAULT_TARGET_COVERAGE, ShortfallProbability, estimate_shortfall
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.context import RepairContext
@@ -69,11 +69,6 @@ class WhatIfClient:
         seconds = self._controller.reports.get_measurements().compute_start_seconds(state.specification)
         return StartupTimes(seconds, state.warm_standbys)
 
-    def _list_gateway_shards(self, state: State) -> tuple[GatewayShard, ...]:
-        """The setting describes gateways that are no members."""
-        configured = self._core.config.settings.gateway_clusters
-        return create_equal_shards(configured, len(state.epoch.deployments)) or list_gateway_shards(state)
-
     async def _get_response(self, path: str) -> bytes:
         """The response is for an epoch that was current at or after the call."""
         requested_epoch = self._controller.get_state().epoch.number
@@ -94,7 +89,7 @@ class WhatIfClient:
                     np.diff(state.epoch.slot_offsets).astype(np.int64),
                     state.live_counts,
                     replace(hosts, repairs_failures=self._controller.settings.repair),
-                    self._list_gateway_shards(state),
+                    list_planned_shards(state, state.specification, self._core.config.settings),
                     self._get_startup_times(state),
                     state.repair_context,
                 )

@@ -358,7 +358,7 @@ class Controller:
         durations["store_seconds"] = self._runtime.read_clock().monotonic - built_time
         self._adopt_state(state)
         commit_seconds = None if entry.detected_ms is None else self.last_commit_seconds
-        fields = {"epoch": number, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}
+        fields = {"epoch": entry.epoch, "cause": entry.cause, "moved": entry.moved_count, "shed": entry.shed_count}
         logger.info("committed an epoch", extra=fields | durations | {"commit_seconds": commit_seconds})
         return state
 

@@ -4,13 +4,16 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.model.data.result import convert_bitmap
 from ridethrough.model.epoch.membership import GatewayMember
+from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.gateways.preferences import GatewayPool
-from ridethrough.solver.analysis.gateways import GatewayShard, compute_outage_probability
+from ridethrough.solver.analysis.gateways import GatewayShard, compute_outage_probability, create_equal_shards
 
 
 class _Dependency(NamedTuple):
@@ -72,6 +75,15 @@ def list_gateway_shards(state: State) -> tuple[GatewayShard, ...]:
         GatewayShard(owners, tuple(values.values()), replacements, is_forwarded)
         for (owners, replacements, is_forwarded), values in sorted(shares.items())
     )
+
+
+def list_planned_shards(state: State, specification: Specification, settings: PlacerSettings) -> tuple[GatewayShard, ...]:
+    """Return the shards of `state` with the pipelines of `specification`, or those that `settings` has for non-members."""
+    names, shards = list(specification.pipelines), []
+    for shard in list_gateway_shards(state):
+        shares = dict(zip(state.specification.pipelines, shard.shares, strict=True))
+        shards.append(replace(shard, shares=tuple(shares.get(name, 0.0) for name in names)))
+    return create_equal_shards(settings.gateway_clusters, len(names)) or tuple(shards)
 
 
 def compute_ingestion_losses(state: State) -> dict[str, float]:

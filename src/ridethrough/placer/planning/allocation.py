@@ -15,6 +15,7 @@ from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State, compute_ranks, load_graphs
+from ridethrough.placer.gateways.exposure import list_planned_shards
 from ridethrough.placer.planning.cold_operators import place_cold_operators, select_cold_operators
 from ridethrough.placer.planning.fleet import Fleet, translate_indices
 from ridethrough.placer.planning.handover import Handover
@@ -24,6 +25,7 @@ from ridethrough.placer.planning.requirements import find_required_operators
 from ridethrough.placer.planning.standby_epoch import StandbyEpochPlanner
 from ridethrough.placer.planning.standbys import StandbyPlanner, count_shared_risks, reserve_capacity
 from ridethrough.solver import planner
+from ridethrough.solver.joint.planner import improve_pair
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.packing.headroom import reserve_headroom
 from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
@@ -35,6 +37,7 @@ from ridethrough.solver.repair.standbys import remove_exposed_standbys
 # Moving an operator that has its own process costs as much as moving this many aggregates, plus one per second of load.
 PROCESS_MOVE_WEIGHT = 3.0
 TARGET_TIME_FACTOR = 4  # on the time limit, if a pipeline has a `target_coverage`
+PAIR_OPERATORS_PER_TIME_LIMIT = 1500  # a larger problem's pair search gets up to four times the time limit
 SUFFICIENT_GAIN = 0.02  # a share of the expected loss; packing may cost a rebalance all of its gain beyond this
 MAX_STANDBYS_IN_REPAIR = 32  # loading and copying more would delay the replay, so an adjustment adds them
 WARM_STANDBY_PREFERENCE = 2.0  # a cold standby replaces a warm one only if it avoids this many times the loss
@@ -215,8 +218,10 @@ class Allocator:
             return None
         clusters = self.find_clusters(slots)
         capacities = self._subtract_standbys(clusters, np.where(is_eligible, UNASSIGNED, self._warm_standbys))
-        time_limit = self._settings.solve_time_limit_s
-        if (found := pair.search_pair(slots, capacities, self._compute_move_weights(), time_limit, seed, stop)) is None:
+        time_limit = self._settings.solve_time_limit_s * np.clip(len(slots) / PAIR_OPERATORS_PER_TIME_LIMIT, 1, 4)
+        gateways = list_planned_shards(self._base, self._specification, self._settings) if self._base else ()
+        search = partial(improve_pair, time_limit=float(time_limit), seed=seed, stop=stop, gateways=gateways)
+        if (found := pair.search_pair(slots, capacities, self._compute_move_weights(), search)) is None:
             return None
         clusters, new_slots = found
         if new_slots is None:

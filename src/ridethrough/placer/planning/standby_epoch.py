@@ -4,8 +4,9 @@ The primary epoch and the states' replicas are allocated first, as if there were
 refusal or shedding. See journal/standby-epoch.md.
 """
 
+from collections.abc import Callable
+
 import numpy as np
-from numpy.typing import NDArray
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from ridethrough.model.epoch import UNASSIGNED
@@ -20,7 +21,6 @@ from ridethrough.solver.joint.instances import (
     find_copied,
     number_machines,
 )
-from ridethrough.solver.joint.planner import improve_pair
 from ridethrough.solver.problem import Problem
 
 
@@ -60,13 +60,12 @@ class StandbyEpochPlanner:
         slots: IntArray,
         capacities: IntArray,
         move_weights: FloatArray,
-        time_limit: float,
-        seed: int,
-        stop: NDArray[np.uint8],
+        search: Callable[[Problem, EpochPair, IntArray, bool], EpochPair | None],
     ) -> tuple[IntArray, IntArray | None] | None:
         """Plan better copies for the primaries `slots`, within `capacities`. Return None unless that is worthwhile.
 
-        Otherwise return the primaries' new clusters, and with machine resources, their slots.
+        Otherwise return the primaries' new clusters, and with machine resources, their slots. `search` is
+        `improve_pair` with its options.
         """
         fleet, clusters = self._fleet, self._find_clusters(slots)
         problem = self._problem.replace_move_weights(move_weights * self._was_placed)
@@ -77,9 +76,7 @@ class StandbyEpochPlanner:
         start = (
             EpochPair(pair) if problem.resources is None else create_packed_pair(problem, pair, machines, capacities)
         )
-        is_running = bool(self._was_placed.any())
-        found = improve_pair(problem, start, capacities, is_running, time_limit=time_limit, seed=seed, stop=stop)
-        if found is None:
+        if (found := search(problem, start, capacities, bool(self._was_placed.any()))) is None:
             return None
         self.adopt_copies(np.where(find_copied(problem, found.clusters), found.clusters[STANDBY], UNASSIGNED))
         if problem.resources is None:

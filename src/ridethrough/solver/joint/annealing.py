@@ -8,7 +8,7 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, compute_of
 from ridethrough.solver.jit import WordArray
 from ridethrough.solver.joint.instances import PRIMARY, STANDBY, count_differences, list_edges
 from ridethrough.solver.joint.moves import DIFFERENCES, Constraints, Graph, Prices, State, run_sweep
-from ridethrough.solver.joint.objective import PairObjective
+from ridethrough.solver.joint.objective import ALL_OUTPUTS_SHARE, PairObjective
 from ridethrough.solver.joint.scoring import tabulate_members
 from ridethrough.solver.problem import SHED, Problem, compute_flows
 from ridethrough.solver.search.budget import Budget
@@ -44,7 +44,9 @@ def _build_graph(problem: Problem, capacities: IntArray, is_placed: BoolArray, d
     pipelines = np.arange(len(problem.first_outputs))
     flows = compute_flows(problem.topology, is_placed)
     first_weights = compute_flows(problem.isolate_first_outputs(pipelines).topology, is_placed).output_weights
-    output_weights = np.column_stack([flows.output_weights, first_weights])
+    own_weights = flows.output_weights / problem.pipeline_weights.repeat(np.diff(problem.operator_offsets))
+    blended_weights = (1 - ALL_OUTPUTS_SHARE) * first_weights + ALL_OUTPUTS_SHARE * own_weights
+    output_weights = np.column_stack([flows.output_weights, blended_weights])
     operator_weights = flows.input_values[:, None] * output_weights
     inputs, consumers = list_edges(problem, is_placed)
     ends = np.concatenate([inputs, consumers])
@@ -138,7 +140,7 @@ class PairAnnealer:
         self._state.operators[:] = np.column_stack([*pair, differences])
         self._prices.sides[:], self._prices.risks[:] = sides, self._objective.compute_risk_prices(sides)
         self._rows.levels[:] = self._rows.multipliers[:] = 0.0
-        self._loads.limits[:] = self._capacities
+        self._loads.limits[:], self._losses.levels[:] = self._capacities, self._objective.ingestion_losses
         ends = np.arange(len(differences)).repeat(np.diff(graph.neighbor_offsets))
         for epoch, is_counted in ((PRIMARY, pair[PRIMARY] != SHED), (STANDBY, differences > 0)):
             clusters = pair[epoch]

@@ -20,7 +20,7 @@ _SUBTREE_MOVE_SHARE, _SWAP_SHARE = 0.12, 0.15
 
 
 class Graph(NamedTuple):
-    """A weight has two columns: the share of all outputs' value, and of the pipeline's first output."""
+    """A weight has two columns: the share of all outputs' value, and that in its pipeline's worst case."""
 
     topology: Topology
     placed: IntArray

@@ -7,13 +7,15 @@ import numpy as np
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.solver.joint.deadlines import Deadlines
 from ridethrough.solver.joint.instances import PRIMARY, STANDBY, list_edges
-from ridethrough.solver.joint.scoring import ScenarioLosses, compute_worst_coverages
+from ridethrough.solver.joint.scoring import ScenarioLosses
 from ridethrough.solver.problem import Problem
 
 # A price is in units of worst-case loss.
 _OWN_LOSS_PRICE = 0.1  # of each epoch's mean loss alone, which counts when a second failure hits the other epoch
 _EDGE_PRICE = 0.01  # if every edge of one epoch is between two clusters
 _MOVE_PRICES = (0.2, 0.02)  # of moving every operator of the primary, and of starting every copy of the standby
+# The worst case is that of the first output's loss, blended with this share of all outputs' weighted loss.
+ALL_OUTPUTS_SHARE = 0.5
 
 
 class PairCost(NamedTuple):
@@ -31,7 +33,11 @@ class PairObjective:
         is_placed: BoolArray,
         deadlines: Deadlines | None,
         previous: IntArray | None,
+        ingestion_losses: FloatArray | None = None,
     ) -> None:
+        """`ingestion_losses[pipeline, risk]` is the share of the sources that the risk takes from both epochs."""
+        shape = len(problem.first_outputs), problem.padding_risk + 1
+        self.ingestion_losses = np.zeros(shape) if ingestion_losses is None else ingestion_losses
         self.problem, self.capacities, self.is_placed, self.deadlines = problem, capacities, is_placed, deadlines
         self._inputs, self._consumers = list_edges(problem, is_placed)
         self.edge_price = _EDGE_PRICE / max(1, len(self._inputs))
@@ -50,7 +56,8 @@ class PairObjective:
     def compute_cost(self, pair: IntArray, losses: ScenarioLosses) -> PairCost:
         """`losses` is from `compute_risk_losses`."""
         mean_losses = (losses.pair + _OWN_LOSS_PRICE * losses.epochs.sum(axis=0)) @ self._risk_weights
-        loss = self.problem.pipeline_weights @ (1 - compute_worst_coverages(losses) + mean_losses)
+        blended = (1 - ALL_OUTPUTS_SHARE) * losses.first_outputs.min(axis=0) + ALL_OUTPUTS_SHARE * losses.pair
+        loss = self.problem.pipeline_weights @ ((blended + self.ingestion_losses).max(axis=1) + mean_losses)
         loss += self.edge_price * np.count_nonzero(pair[:, self._inputs] != pair[:, self._consumers])
         loss += (self.move_prices * find_moves(self.previous, pair)).sum()
         if self.deadlines is None:

@@ -1,13 +1,16 @@
 """The joint solver's interface: plan a pair, and restore its protection after `failover.repair_pair`."""
 
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.sparse import csr_array
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.solver import planner
+from ridethrough.solver.analysis.gateways import GatewayLosses, GatewayShard
 from ridethrough.solver.jit import create_random_state
 from ridethrough.solver.joint.annealing import PairAnnealer
 from ridethrough.solver.joint.bound import compute_coverage_bounds
@@ -18,6 +21,7 @@ from ridethrough.solver.joint.scoring import (
     compute_pair_losses,
     compute_risk_losses,
     compute_worst_coverages,
+    tabulate_members,
 )
 from ridethrough.solver.joint.search import PairSearch
 from ridethrough.solver.objective import compute_pipeline_losses
@@ -90,17 +94,21 @@ def improve_pair(
     time_limit: float,
     seed: int = 0,
     stop: NDArray[np.uint8] | None = None,
+    gateways: Sequence[GatewayShard] = (),
 ) -> EpochPair | None:
     """Return a pair with copies that is clearly better than the valid `start`, or None. It computes no bound.
 
     A pipeline that allows no standby epoch stays where it is. With `is_running`, moves have a price. Another thread
-    preempts the search by setting `stop[0]`.
+    preempts the search by setting `stop[0]`. A failure that takes all `gateways` of some sources gets less of the rest.
     """
     budget = Budget(time.perf_counter() + time_limit, np.zeros(1, np.uint8) if stop is None else stop)
     if not (is_placed := start.clusters[PRIMARY] != SHED).any():
         return None
     problem = problem.pin_operators(np.where(find_eligible(problem), SHED, start.clusters[PRIMARY]))
-    objective = PairObjective(problem, capacities, is_placed, None, start.clusters if is_running else None)
+    previous, outages = start.clusters if is_running else None, csr_array(tabulate_members(problem).T)
+    weights = np.eye(len(problem.graphs)) if gateways else ()
+    losses = [GatewayLosses(problem.inventory, gateways, row).compute_cut_shares(outages) for row in weights]
+    objective = PairObjective(problem, capacities, is_placed, None, previous, np.array(losses) if losses else None)
     search = PairSearch(objective, start, seed)
     initial_loss = search.best.cost.loss
     search.run(budget)
