@@ -40,6 +40,7 @@ OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded worke
 MAX_REBALANCE_DELAY = 60.0  # by an overload, a slow worker or a detoured link
 WITHHOLDING_REPORT_DELAY = 0.5
 STANDBY_CHECK_DELAY = 1.5  # after an epoch, so that copying states does not compete with its replay
+PROTECTION_DELAY = 0.5  # from a join to the rebalance that gives its capacity to a standby epoch
 DEMAND_CHECK_INTERVAL = REPORT_INTERVAL
 ADJUSTMENT_RETRY_DELAY = 10.0
 REBALANCE_RETRY_DELAY = 5.0  # after one that failed, or that was stopped for an epoch that was never committed
@@ -133,7 +134,10 @@ class Reconciler:
         if cause is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
             is_pending &= self._placement is None or not all(map(np.array_equal, self._placement, placement))
         self._placement = placement
-        rebalance_time = now + settings.rebalance_delay_s if is_pending else math.inf
+        delay = settings.rebalance_delay_s
+        if cause is CauseKind.JOIN and state.specification.allows_standby_epoch.any():
+            delay = min(delay, PROTECTION_DELAY)
+        rebalance_time = now + delay if is_pending else math.inf
         standby_delay = PREPARATION_TIMEOUT if state.retains_preparation else STANDBY_CHECK_DELAY
         if cause is CauseKind.ADJUSTMENT:  # frequent ones must not postpone a rebalance
             rebalance_time = min(rebalance_time, self._rebalance_time)

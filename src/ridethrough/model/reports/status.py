@@ -190,7 +190,7 @@ class HistoryEntry(msgspec.Struct, frozen=True):
     detected_ms: int | None
     committed_ms: int  # when the store confirmed the commit, or up to 0.25 s earlier
     down_clusters: list[str]  # that have had a worker and now have none
-    moved_count: int  # operators that changed worker
+    moved_count: int  # operators that changed worker, other than to that of their copy in the standby epoch
     shed_count: int
     drained_clusters: list[str] = []  # that are wholly drained
     added_clusters: list[str] = []  # that have a worker for the first time

@@ -34,13 +34,17 @@ def _locate_slots(epoch: Epoch, slots: IndexArray, cluster_indices: dict[str, in
 def pack_moves(base: State | None, state: State) -> tuple[int, int, bytes]:
     """Return the number of operators that change worker, the number of those that keep their cluster, and the list."""
     base = base or state
-    previous_slots = np.append(base.epoch.operator_slots, UNASSIGNED)
-    previous_slots = previous_slots[state.specification.map_operators(base.specification)]
-    cluster_indices: dict[str, int] = {}
-    previous = _locate_slots(base.epoch, previous_slots, cluster_indices)
+    mapping, cluster_indices = state.specification.map_operators(base.specification), dict[str, int]()
+    previous, copies = (
+        _locate_slots(
+            base.epoch, np.append(base.epoch.get_operator_slots(is_secondary), UNASSIGNED)[mapping], cluster_indices
+        )
+        for is_secondary in (False, True)
+    )
     current = _locate_slots(state.epoch, state.epoch.operator_slots, cluster_indices)
     keeps_cluster = previous[0] == current[0]
     is_listed = (previous[0] != UNASSIGNED) & ~(keeps_cluster & (previous[1] == current[1]))
+    is_listed &= ~np.equal(copies, current).all(axis=0) | (current[0] == UNASSIGNED)  # a copy runs there already
     is_moved, rows = is_listed & (current[0] != UNASSIGNED), np.flatnonzero(is_listed)[:MAX_LISTED_MOVES]
     operators = {}
     for deployment in state.epoch.deployments:

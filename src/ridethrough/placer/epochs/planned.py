@@ -75,6 +75,8 @@ def _plan_preparation(
         specification = base.specification.replace_staged(staged, target.specification.blobs)
         preparation = proposal.create_alternative(specification, MembershipChange(cause=CauseKind.PREPARATION))
         preparation.next_slots = next_slots
+        if next_slots is not None and target.epoch.secondary_slots is not None:  # protects while the links open
+            preparation.adopt_standby_epoch(target)
         is_omitted = preparation.add_replicas(handover)
         omitted = {
             (base.specification.operator_keys[operator], base.epoch.incarnations.item(handover.learner_slots[operator]))

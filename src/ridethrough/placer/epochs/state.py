@@ -12,7 +12,7 @@ from ridethrough.model.encoding import decode_blob
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, EpochRecord
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.epochs.specification import Specification
-from ridethrough.placer.planning.fleet import list_machine_indices
+from ridethrough.placer.planning.fleet import Allocation, list_machine_indices
 from ridethrough.solver.joint.scoring import compute_risk_losses, compute_worst_coverages
 from ridethrough.solver.objective import compute_pipeline_losses
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
@@ -29,7 +29,7 @@ class State:
 
     record: EpochRecord
     specification: Specification
-    prepared_repairs: dict[bytes, IntArray] = field(default_factory=dict)  # by the bytes of `Epoch.schedulable`
+    prepared_repairs: dict[bytes, Allocation] = field(default_factory=dict)  # by the bytes of `Epoch.schedulable`
     # The incarnations that each of them removes, unless a larger domain contains them and may be failing too.
     prepared_failures: set[frozenset[int]] = field(default_factory=set)
 

@@ -77,8 +77,10 @@ def list_gateway_shards(state: State) -> tuple[GatewayShard, ...]:
     )
 
 
-def list_planned_shards(state: State, specification: Specification, settings: PlacerSettings) -> tuple[GatewayShard, ...]:
-    """Return the shards of `state` with the pipelines of `specification`, or those that `settings` has for non-members."""
+def list_planned_shards(
+    state: State, specification: Specification, settings: PlacerSettings
+) -> tuple[GatewayShard, ...]:
+    """Return the shards of `state` with the pipelines of `specification`, or those of `gateway_clusters`."""
     names, shards = list(specification.pipelines), []
     for shard in list_gateway_shards(state):
         shares = dict(zip(state.specification.pipelines, shard.shares, strict=True))

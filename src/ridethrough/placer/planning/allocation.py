@@ -3,7 +3,6 @@
 import time
 from dataclasses import replace
 from functools import cached_property, partial
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +16,7 @@ from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State, compute_ranks, load_graphs
 from ridethrough.placer.gateways.exposure import list_planned_shards
 from ridethrough.placer.planning.cold_operators import place_cold_operators, select_cold_operators
-from ridethrough.placer.planning.fleet import Fleet, translate_indices
+from ridethrough.placer.planning.fleet import Allocation, Fleet, translate_indices
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.measurements import SURGE_FACTOR, Measurements, inherit_demands
 from ridethrough.placer.planning.replicas import LEARNER, PRIMARY, STANDBY, read_replicas
@@ -41,12 +40,6 @@ PAIR_OPERATORS_PER_TIME_LIMIT = 1500  # a larger problem's pair search gets up t
 SUFFICIENT_GAIN = 0.02  # a share of the expected loss; packing may cost a rebalance all of its gain beyond this
 MAX_STANDBYS_IN_REPAIR = 32  # loading and copying more would delay the replay, so an adjustment adds them
 WARM_STANDBY_PREFERENCE = 2.0  # a cold standby replaces a warm one only if it avoids this many times the loss
-
-
-class Allocation(NamedTuple):
-    slots: IntArray  # one row for each role
-    is_warm: BoolArray  # of each standby
-    secondary_slots: IntArray | None  # see `Epoch`
 
 
 class Allocator:

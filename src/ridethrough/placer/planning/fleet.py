@@ -49,6 +49,12 @@ def find_target_slots(target: str, inventory: Inventory, table: "Epoch | Fleet |
     return [slot for slot in slots if indices[slot] == int(index)] if is_valid else []
 
 
+class Allocation(NamedTuple):
+    slots: IntArray  # of the replicas, with one row for each role
+    is_warm: BoolArray  # of each standby
+    secondary_slots: IntArray | None  # see `Epoch`
+
+
 @dataclass(frozen=True, eq=False)
 class Fleet:
     """The fields have the meaning that they have in `Epoch`."""

@@ -18,8 +18,8 @@ from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.ownership.transition import build_ownership_fields
-from ridethrough.placer.planning.allocation import Allocation, Allocator
-from ridethrough.placer.planning.fleet import build_fleet, find_target_slots
+from ridethrough.placer.planning.allocation import Allocator
+from ridethrough.placer.planning.fleet import Allocation, build_fleet, find_target_slots
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.history import describe_cause, finish_state
 from ridethrough.placer.planning.measurements import NO_MEASUREMENTS, Measurements
@@ -63,15 +63,19 @@ class Proposal:
         self.next_slots: IndexArray | None = None  # of a preparation; see `Epoch`
 
     def repair_placement(self) -> IntArray:
-        base, slots = self._base, None
+        base, prepared = self._base, None
         if base is not None and base.specification is self._specification and self._change.failed:
-            slots = base.prepared_repairs.get(self._fleet.schedulable.tobytes())
-        return self._record_slots(self._allocator.repair_slots() if slots is None else slots)
+            prepared = base.prepared_repairs.get(self._fleet.schedulable.tobytes())
+        clusters = self._record_slots(self._allocator.repair_slots() if prepared is None else prepared.slots[PRIMARY])
+        if prepared is not None and self._change.cause is CauseKind.FAILURE:  # another cause keeps more replicas
+            self._replica_slots[clusters.tobytes()] = prepared
+        return clusters
 
     def prepare_repair(self) -> None:
         """Store the repair in the base state, where an equal change finds it."""
         assert self._base is not None
-        self._base.prepared_repairs[self._fleet.schedulable.tobytes()] = self._allocator.repair_slots()
+        allocation = self._allocator.assign_replicas(self._allocator.repair_slots())
+        self._base.prepared_repairs[self._fleet.schedulable.tobytes()] = allocation
 
     def adapt_placement(self, clusters: IntArray, copy_clusters: IntArray | None = None) -> IntArray | None:
         """Fit `clusters` to the live capacities, or return None if that would shed a running or new operator."""
@@ -145,6 +149,11 @@ class Proposal:
         is_same &= secondary_slots is None or np.array_equal(secondary_slots, epoch.get_operator_slots(True))
         has_terms = epoch.terms is not None  # an epoch of the first release has none
         return not (is_same and has_terms and epoch.staged_deployments == self._specification.staged)
+
+    def adopt_standby_epoch(self, target: State) -> None:
+        """Start the standby epoch of `target`, which has the same workers and operators, where its copies fit now."""
+        secondary_slots = target.epoch.get_operator_slots(True).astype(np.int64)
+        self._allocator.standby_epoch.adopt_standby_epoch(secondary_slots, target.is_paired, self._slots)
 
     def add_replicas(self, handover: Handover) -> BoolArray:
         """Make `previous_clusters` a placement that only adds replicas. Return the learners that do not fit."""

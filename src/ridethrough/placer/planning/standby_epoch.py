@@ -55,6 +55,12 @@ class StandbyEpochPlanner:
         self.copy_clusters = np.where(self._specification.allows_standby_epoch, clusters, UNASSIGNED)
         self._is_copied = self.copy_clusters != UNASSIGNED
 
+    def adopt_standby_epoch(self, secondary_slots: IntArray, is_paired: BoolArray, slots: IntArray) -> None:
+        """Plan a later commit's standby epoch, of the pipelines `is_paired`, beside the present primaries `slots`."""
+        pair = self._find_clusters(np.stack([slots, np.where(is_paired, secondary_slots, slots)]))
+        self.adopt_copies(np.where(find_copied(self._problem, pair), pair[STANDBY], UNASSIGNED))
+        self._copy_slots = np.where(self._is_copied, secondary_slots, UNASSIGNED)
+
     def search_pair(
         self,
         slots: IntArray,
@@ -86,12 +92,14 @@ class StandbyEpochPlanner:
 
     def request_standbys(self, slots: IntArray, replica_slots: IntArray) -> None:
         """Set `state_slots` to a worker in the cluster of each planned copy, preferably one of `replica_slots`."""
-        preferred = self._select_copy_slots(self.copy_clusters, slots)
+        is_usable = self._problem.find_runnable(self.copy_clusters, self._capacities)
+        clusters = np.where(is_usable, self.copy_clusters, UNASSIGNED)
+        preferred = self._select_copy_slots(clusters, slots)
         for holders in replica_slots[::-1]:
-            is_held = self._fleet.schedulable[holders] & (self._find_clusters(holders) == self.copy_clusters)
+            is_held = self._fleet.schedulable[holders] & (self._find_clusters(holders) == clusters)
             preferred = np.where(is_held & (holders != slots), holders, preferred)
         if self._problem.resources is None:
-            preferred = self._assign_workers(slots, self.copy_clusters, preferred)[STANDBY]
+            preferred = self._assign_workers(slots, clusters, preferred)[STANDBY]
         self.state_slots = np.where(self._specification.is_aggregate | (preferred == slots), UNASSIGNED, preferred)
 
     def find_state_copies(self, slots: IntArray) -> BoolArray:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, IntArray, sum_by_index
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from ridethrough.solver.greedy import assign_in_order
 from ridethrough.solver.joint.instances import (
     PRIMARY,
@@ -25,6 +25,8 @@ from ridethrough.solver.problem import SHED, Problem, compute_flows
 from ridethrough.solver.repair.failover import repair, repair_machines
 
 _MIN_SWAP_GAIN = 0.01  # of coverage. A swap promotes every state's standby, which one leaf's machine does not justify.
+_MAX_NEW_LEAF_COUNT = 100  # more new copies would delay the primary's replay, so a later search adds them
+_MAX_SAFE_EXPOSURE = 0.99  # a cluster above it fails together with the primary's root
 
 
 class FreeCapacity(NamedTuple):
@@ -91,22 +93,27 @@ def retain_copies(
 ) -> tuple[IntArray, IntArray]:
     """Return `pair` and its `machines`, in the numbering of `Packing`, with only the copies that fit.
 
-    `pair[PRIMARY]` must be valid, and is not changed. `pair[STANDBY]` is SHED for a copy that has lost its cluster.
+    `pair[PRIMARY]` must be valid, and is not changed. `pair[STANDBY]` has no usable cluster for a displaced copy,
+    which moves to where failures cost the primary least.
     """
     primary, free = pair[PRIMARY], free or _compute_free_capacity(problem, pair[PRIMARY], machines[PRIMARY], capacities)
-    is_displaced = ~problem.find_runnable(pair[STANDBY], capacities)
-    standby = np.where(is_displaced | (primary == SHED), primary, pair[STANDBY])
-    is_copy = find_copied(problem, np.stack([primary, standby])) & ~free.is_counted
+    is_displaced = ~problem.find_runnable(pair[STANDBY], capacities) & (primary != SHED) & ~free.is_counted
+    standby = np.where(problem.find_runnable(pair[STANDBY], capacities) & (primary != SHED), pair[STANDBY], primary)
+    is_copy = find_copied(problem, np.stack([primary, np.where(is_displaced, SHED, standby)])) & ~free.is_counted
     limits = free.units if problem.resources is None else capacities - problem.compute_loads(primary)
-    # A displaced copy may take the capacity of leaves' copies, because all copies upstream of it depend on it.
-    is_upper = is_copy & ~problem.is_leaf
-    copies = np.where(is_upper & ~is_displaced, standby, SHED)
-    evict_overflow(problem, copies, limits, is_upper)
-    if (is_pending := is_upper & (copies == SHED)).any():
-        placed = _place_upper_copies(problem, primary, np.where(is_pending, SHED, standby), copies, limits)
-        copies[is_pending] = placed[is_pending]
-    copies = np.where(is_copy & problem.is_leaf, standby, copies)
-    evict_overflow(problem, copies, limits, is_upper)
+    # The upper copies come first, because all copies upstream of one depend on it.
+    is_upper, copies, exposures = is_copy & ~problem.is_leaf, np.full_like(primary, SHED), None
+    for is_selected in (is_upper, is_copy & problem.is_leaf):
+        copies = np.where(is_selected & ~is_displaced, standby, copies)
+        evict_overflow(problem, copies, limits, is_upper)
+        is_pending = is_selected & (copies == SHED)
+        is_pending[problem.density_order[(is_pending & ~is_upper)[problem.density_order]][:-_MAX_NEW_LEAF_COUNT]] = (
+            False
+        )
+        if is_pending.any():
+            exposures = _compute_exposures(problem, primary, is_copy) if exposures is None else exposures
+            placed = _place_copies(problem, standby, is_pending, limits - problem.compute_loads(copies), exposures)
+            copies, standby = np.maximum(copies, placed), np.where(placed == SHED, standby, placed)
     packed = machines[STANDBY]
     if problem.resources is not None:
         packing = Packing(problem, capacities, np.full_like(primary, SHED))
@@ -142,23 +149,32 @@ def _compute_free_capacity(
     return FreeCapacity(units, shares - sum_by_index(machines, resources.demands[:, 1:], len(shares)), is_counted)
 
 
-def _place_upper_copies(
-    problem: Problem, primary: IntArray, standby: IntArray, copies: IntArray, limits: IntArray
+def _compute_exposures(problem: Problem, primary: IntArray, is_selected: BoolArray) -> FloatArray:
+    """Return, for each cluster, the sum over its risks of what they cost the selected operators' primary epochs."""
+    pipelines = np.logical_or.reduceat(is_selected, problem.operator_offsets[:-1])
+    losses = compute_risk_losses(problem, np.stack([primary, primary]))
+    risk_losses = np.maximum(losses.epochs, losses.first_outputs)[PRIMARY, pipelines].max(axis=0)
+    exposures: FloatArray = (risk_losses - risk_losses[problem.padding_risk])[problem.cluster_risks].sum(axis=1)
+    return exposures
+
+
+def _place_copies(
+    problem: Problem, standby: IntArray, is_pending: BoolArray, free: IntArray, exposures: FloatArray
 ) -> IntArray:
-    """Return `standby` with its unplaced operators, preferably on the clusters whose failures cost `primary` least."""
-    is_pending = (standby == SHED) & (primary != SHED)
-    pipelines = np.logical_or.reduceat(is_pending, problem.operator_offsets[:-1])
-    losses = compute_risk_losses(problem, np.stack([primary, primary])).epochs[PRIMARY, pipelines].max(axis=0)
-    exposures, free = losses[problem.cluster_risks].max(axis=1), limits - problem.compute_loads(copies)
-    standby, order = standby.copy(), problem.topology.topological_order[::-1]
-    for limit in (np.median(exposures[free > 0]) if (free > 0).any() else 0.0, np.inf):
-        is_placed, usable = standby != SHED, np.where(exposures <= limit, free, 0)
-        loads = problem.compute_loads(standby)
-        assign_in_order(problem, standby, (usable + loads) * (usable > 0), order[(is_pending & ~is_placed)[order]])
+    """Return the clusters of the pending copies that fit `free`, the less exposed first and never the most."""
+    standby, order = np.where(is_pending, SHED, standby), problem.topology.topological_order[::-1]
+    levels = exposures[free > 0]
+    for limit in (min(np.median(levels), _MAX_SAFE_EXPOSURE), _MAX_SAFE_EXPOSURE, np.inf) if len(levels) else ():
+        if (is_placed := ~is_pending | (standby != SHED)).all():
+            break
+        usable = np.where((exposures <= limit) & (exposures < exposures.max()), free, 0)
+        assign_in_order(
+            problem, standby, (usable + problem.compute_loads(standby)) * (usable > 0), order[~is_placed[order]]
+        )
         added = np.where(is_placed, SHED, standby)
         evict_overflow(problem, added, usable, is_placed)
         standby, free = np.where(is_placed, standby, added), free - problem.compute_loads(added)
-    return standby
+    return np.where(is_pending, standby, SHED)
 
 
 def _find_upstream(problem: Problem, is_selected: BoolArray) -> BoolArray:
