@@ -3,7 +3,7 @@ import pytest
 
 from ridethrough.solver.jit import create_random_state
 from ridethrough.solver.joint.annealing import PairAnnealer
-from ridethrough.solver.joint.objective import PairObjective
+from ridethrough.solver.joint.objective import ALL_OUTPUTS_SHARE, PairObjective
 from ridethrough.solver.joint.scoring import compute_risk_losses
 from ridethrough.solver.joint.sides import rank_sides
 from ridethrough.solver.search.budget import Budget
@@ -25,6 +25,7 @@ def test_incremental_levels_equal_recomputed_ones_and_never_understate_a_loss():
         annealer.reset(pair, sides)
         assert levels == pytest.approx(annealer._rows.levels, abs=1e-9)
         assert np.array_equal(operators, annealer._state.operators)
-        exact = np.where(sides == 0, *compute_risk_losses(problem, pair).first_outputs)
+        losses = compute_risk_losses(problem, pair)
+        exact = np.where(sides == 0, *(1 - ALL_OUTPUTS_SHARE) * losses.first_outputs + ALL_OUTPUTS_SHARE * losses.epochs)
         assert (annealer._losses.levels >= exact - 1e-9).all()
     assert changed_count > 50

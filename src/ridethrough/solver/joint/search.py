@@ -80,7 +80,7 @@ class PairSearch:
             return self.best
         self._annealer.reset(start, sides)
         self._annealer.anneal(sweep_count, budget.take_share(_ANNEALING_SHARE))
-        if (packed := self._pack_pair(budget)) is None:
+        if budget.stop[0] or (packed := self._pack_pair(budget)) is None:
             return self.best
         candidate = self._score_pair(packed, sides)
         self.best = min(self.best, candidate, key=lambda candidate: candidate.cost)
