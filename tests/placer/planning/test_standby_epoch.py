@@ -13,6 +13,7 @@ from ridethrough.model.graph import build_graph
 from ridethrough.placer.api.status import build_pipeline_statuses
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.epochs import planned
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.ownership.epoch import build_ownership_state
@@ -40,10 +41,10 @@ def make_workload(seed, utilization=0.6, has_resources=False, standby_epoch="alw
     return replace(pipeline, standby_epoch=standby_epoch), inventory
 
 
-def deploy_pipeline(base, pipeline):
+def deploy_pipeline(base, pipeline, settings=SETTINGS):
     pipelines = base.specification.pipelines | {pipeline.name: compile_pipeline(pipeline)}
     specification = Specification(base.specification.inventory_blob, pipelines, ())
-    proposal = Proposal(base, specification, MembershipChange(cause="deploy"), SETTINGS)
+    proposal = Proposal(base, specification, MembershipChange(cause="deploy"), settings)
     return proposal.build_state(proposal.solve_placement(), base.epoch.number + 1, 0)[0]
 
 
@@ -61,6 +62,20 @@ def rebalance_state(state):
 
 def fail_clusters(state, clusters):
     return apply_change(state, MembershipChange(state.list_members(clusters)))
+
+
+def fail_and_return(state):
+    repaired = fail_clusters(state, state.main_domain)
+    identities = list_identities(state.specification.inventory)
+    joined = [item for item in identities if item.incarnation not in repaired.epoch.incarnations]
+    return apply_change(repaired, MembershipChange(joined=joined))
+
+
+def compute_domain_loss(state, clusters):
+    (coverages,) = pairs.enumerate_coverages(
+        state.specification.problem, state.pair, np.isin(range(10), clusters)[None]
+    )
+    return 1 - coverages[0].max()
 
 
 def get_slots(state):
@@ -134,13 +149,39 @@ def test_a_prepared_repair_of_a_pair_equals_the_one_computed_at_the_failure():
 
 
 def test_a_rebalance_restores_the_protection_after_a_return(paired_state):
-    repaired = fail_clusters(paired_state, paired_state.main_domain)
-    identities = list_identities(paired_state.specification.inventory)
-    joined = [item for item in identities if item.incarnation not in repaired.epoch.incarnations]
-    returned = apply_change(repaired, MembershipChange(joined=joined))
+    returned = fail_and_return(paired_state)
     restored = rebalance_state(returned)
     assert enumerate_worst_case(returned) < enumerate_worst_case(paired_state) - 0.05 < enumerate_worst_case(restored)
     assert_accepted(restored)
+
+
+def test_the_preparation_of_that_rebalance_already_runs_the_new_copies(monkeypatch):
+    monkeypatch.setattr(planned, "MAX_UNPREPARED_MOVES", 0)
+    returned = fail_and_return(make_paired_state(1))
+    proposal = Proposal(returned, returned.specification, MembershipChange(cause=CauseKind.REBALANCE), SETTINGS)
+    _, _, preparation = planned._plan_preparation(
+        returned, proposal, proposal.rebalance_placement(np.zeros(1, np.uint8))
+    )
+    prepared = preparation.build_state(preparation.previous_clusters, returned.epoch.number + 1, 0)[0]
+    assert np.array_equal(prepared.epoch.operator_slots, returned.epoch.operator_slots)
+    assert enumerate_worst_case(prepared) > enumerate_worst_case(returned) + 0.05
+    assert_accepted(prepared)
+
+
+def test_the_history_counts_no_move_for_an_operator_whose_copy_takes_over():
+    state = make_paired_state(1)
+    proposal = Proposal(state, state.specification, MembershipChange(state.list_members(state.main_domain)), SETTINGS)
+    repaired, entry = proposal.build_state(proposal.repair_placement(), state.epoch.number + 1, 0)
+    is_new = get_slots(state) != repaired.epoch.operator_slots
+    assert entry.moved_count == is_new.all(axis=0).sum() < is_new[0].sum()
+
+
+def test_the_copies_avoid_the_domain_that_also_takes_the_gateways():
+    (pipeline, inventory), state = make_workload(1), make_paired_state(1)
+    domain = max(state.domains, key=lambda clusters: compute_domain_loss(state, clusters))
+    shards = ((inventory.clusters[domain[0]].name,), ("outside",), ("outside",))
+    informed = deploy_pipeline(make_empty_state(inventory), pipeline, replace(SETTINGS, gateway_clusters=shards))
+    assert compute_domain_loss(informed, domain) < compute_domain_loss(state, domain) / 2
 
 
 def test_a_later_pipeline_takes_the_capacity_of_the_copies():

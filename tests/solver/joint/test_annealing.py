@@ -26,6 +26,8 @@ def test_incremental_levels_equal_recomputed_ones_and_never_understate_a_loss():
         assert levels == pytest.approx(annealer._rows.levels, abs=1e-9)
         assert np.array_equal(operators, annealer._state.operators)
         losses = compute_risk_losses(problem, pair)
-        exact = np.where(sides == 0, *(1 - ALL_OUTPUTS_SHARE) * losses.first_outputs + ALL_OUTPUTS_SHARE * losses.epochs)
+        exact = np.where(
+            sides == 0, *(1 - ALL_OUTPUTS_SHARE) * losses.first_outputs + ALL_OUTPUTS_SHARE * losses.epochs
+        )
         assert (annealer._losses.levels >= exact - 1e-9).all()
     assert changed_count > 50

@@ -30,6 +30,7 @@ PREPARATION_TIMEOUT = 300.0  # afterwards, the leader removes the learners and t
 MAX_PLANNING_ATTEMPTS = 4
 COMMIT_ALLOWANCE = 2.0  # from the readiness of a preparation's replicas to its planned epoch
 MAX_UNPREPARED_MOVES = 100  # their handshakes cost less than the replay that a preparation epoch causes
+MIN_EARLY_PROTECTION = 0.05  # of worst-case coverage; a smaller gain is not worth starting copies twice
 MAX_AWAITED_LINKS = 150  # of one client, which opens its spare links one by one
 
 
@@ -54,12 +55,22 @@ def _find_next_slots(epoch: Epoch, target: Epoch) -> IndexArray | None:
     return moves if np.count_nonzero(moves != UNASSIGNED) > MAX_UNPREPARED_MOVES else None
 
 
-def _estimate_connection_time(next_slots: IndexArray | None) -> float:
-    """Return the seconds from a preparation epoch until the links of `next_slots` are open. No node reports them."""
-    if next_slots is None:
+def _estimate_connection_time(epoch: Epoch) -> float:
+    """Return the seconds from the preparation `epoch` until the links of its moves are open. No node reports them."""
+    if epoch.next_slots is None:
         return 0.0
-    link_count = min(len(np.unique(next_slots)), MAX_AWAITED_LINKS)
+    destinations = epoch.next_slots[epoch.next_slots != epoch.get_operator_slots(True)]  # a copy's are open already
+    link_count = min(len(np.unique(destinations)), MAX_AWAITED_LINKS)
     return ACTIVATION_PERIOD + LINK_UPDATE_SPREAD + link_count * SPARE_LINK_INTERVAL
+
+
+def _protects_earlier(base: State, target: State, trial: Proposal) -> bool:
+    """Return whether the standby epoch of `target` should start before the primary's moves, as it can after a join."""
+    if target.epoch.secondary_slots is None:
+        return False
+    trial.adopt_standby_epoch(target)
+    coverages = trial.build_state(trial.previous_clusters, base.epoch.number + 1, 0.0)[0].worst_case_coverages
+    return sum(coverages.values()) > sum(base.worst_case_coverages.values()) + MIN_EARLY_PROTECTION
 
 
 def _plan_preparation(
@@ -73,10 +84,11 @@ def _plan_preparation(
             return placement, handover, None
         staged = tuple(item for item in target.epoch.deployments if item.name in handover.staged_pipelines)
         specification = base.specification.replace_staged(staged, target.specification.blobs)
-        preparation = proposal.create_alternative(specification, MembershipChange(cause=CauseKind.PREPARATION))
-        preparation.next_slots = next_slots
-        if next_slots is not None and target.epoch.secondary_slots is not None:  # protects while the links open
+        create = partial(proposal.create_alternative, specification, MembershipChange(cause=CauseKind.PREPARATION))
+        preparation = create()
+        if next_slots is not None and _protects_earlier(base, target, create()):
             preparation.adopt_standby_epoch(target)
+        preparation.next_slots = next_slots
         is_omitted = preparation.add_replicas(handover)
         omitted = {
             (base.specification.operator_keys[operator], base.epoch.incarnations.item(handover.learner_slots[operator]))
@@ -134,10 +146,11 @@ async def prepare_change(
     if preparation is None:
         return base, placement
     state: State | None = base
-    connection_seconds = _estimate_connection_time(preparation.next_slots)
+    opens_links = preparation.next_slots is not None
     # An earlier epoch may have prepared it, but after any other cause, the leader would soon remove the learners.
-    if connection_seconds or preparation.changes_replicas() or (base.is_preparing and not base.retains_preparation):
+    if opens_links or preparation.changes_replicas() or (base.is_preparing and not base.retains_preparation):
         state = await controller.commit_placement(base, preparation, preparation.previous_clusters)
+    connection_seconds = _estimate_connection_time(state.epoch) if state and opens_links else 0.0
     timeout = PREPARATION_TIMEOUT if proposal.is_background else REQUEST_TIMEOUT
     start_time = runtime.read_clock().monotonic
     async with transaction.yield_turn():
