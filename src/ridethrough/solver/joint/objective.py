@@ -13,7 +13,7 @@ from ridethrough.solver.problem import Problem
 # A price is in units of worst-case loss.
 _OWN_LOSS_PRICE = 0.1  # of each epoch's mean loss alone, which counts when a second failure hits the other epoch
 _EDGE_PRICE = 0.01  # if every edge of one epoch is between two clusters
-_MOVE_PRICES = (0.2, 0.02)  # of moving every operator of the primary, and of starting every copy of the standby
+_MOVE_PRICES = (0.3, 0.02)  # of moving every operator of the primary, and of starting every copy of the standby
 # The worst case is that of the first output's loss, blended with this share of all outputs' weighted loss.
 ALL_OUTPUTS_SHARE = 0.5
 

@@ -1,5 +1,6 @@
 """Searches for a valid pair: short runs choose the `sides`, and a long one optimizes the pair for them."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +9,16 @@ from ridethrough.model.arrays import IntArray, sum_by_index
 from ridethrough.solver.greedy import find_root
 from ridethrough.solver.jit import create_random_state
 from ridethrough.solver.joint.annealing import PairAnnealer
-from ridethrough.solver.joint.instances import PRIMARY, STANDBY, EpochPair, Instances, number_machines
+from ridethrough.solver.joint.failover import retain_copies
+from ridethrough.solver.joint.instances import (
+    PRIMARY,
+    STANDBY,
+    EpochPair,
+    Instances,
+    create_packed_pair,
+    find_copied,
+    number_machines,
+)
 from ridethrough.solver.joint.objective import PairCost, PairObjective
 from ridethrough.solver.joint.scoring import compute_risk_losses
 from ridethrough.solver.joint.sides import NO_SIDE, find_safe_clusters, rank_sides, separate_backbones
@@ -80,14 +90,13 @@ class PairSearch:
             return self.best
         self._annealer.reset(start, sides)
         self._annealer.anneal(sweep_count, budget.take_share(_ANNEALING_SHARE))
-        if budget.stop[0] or (packed := self._pack_pair(budget)) is None:
-            return self.best
-        candidate = self._score_pair(packed, sides)
+        candidates = [] if budget.stop[0] else [self._score_pair(pair, sides) for pair in self._pack_pairs(budget)]
+        candidate = min(candidates, key=lambda candidate: candidate.cost, default=self.best)
         self.best = min(self.best, candidate, key=lambda candidate: candidate.cost)
         return candidate
 
-    def _pack_pair(self, budget: Budget) -> EpochPair | None:
-        """Return the annealer's pair, changed to fit every cluster and machine, or None.
+    def _pack_pairs(self, budget: Budget) -> Iterator[EpochPair]:
+        """Yield the annealer's pair, changed to fit every cluster and machine in each way that succeeds.
 
         The annealer makes room first, because the packing code's moves disregard the sides.
         """
@@ -97,19 +106,27 @@ class PairSearch:
             instances = Instances(self._problem, annealer.get_pair())
             problem, clusters = instances.problem, instances.clusters
             if problem.resources is None:
-                return (
-                    instances.extract_pair(clusters, None, capacities)
-                    if fit_placement(problem, clusters, capacities)
-                    else None
-                )
+                if fit_placement(problem, clusters, capacities):
+                    yield instances.extract_pair(clusters, None, capacities)
+                return
             packing = self._pack_within_clusters(instances)
             unpacked = np.where(packing.machines == SHED, clusters, SHED)
             if (unpacked == SHED).all():
                 break
+            yield from self._drop_copies(annealer.get_pair(), packing.machines[instances.indices])
             annealer.lower_limits(sum_by_index(unpacked, problem.column_demands, problem.cluster_count))
-        if not packing.insert_all(clusters != SHED, EJECTION_WORK_LIMIT):
-            return None
-        return instances.extract_pair(packing.get_clusters(), packing.machines, capacities)
+        if packing.insert_all(clusters != SHED, EJECTION_WORK_LIMIT):
+            yield instances.extract_pair(packing.get_clusters(), packing.machines, capacities)
+
+    def _drop_copies(self, pair: IntArray, machines: IntArray) -> Iterator[EpochPair]:
+        """Complete the partial packing `machines` at the copies' expense, which moves few operators of the primary."""
+        problem, capacities = self._problem, self._objective.capacities
+        packing = Packing(problem, capacities, pair[PRIMARY], machines[PRIMARY], machines[PRIMARY] != SHED)
+        if packing.insert_all(pair[PRIMARY] != SHED, EJECTION_WORK_LIMIT):
+            primary = packing.get_clusters()
+            pair = np.stack([primary, np.where(find_copied(problem, pair), pair[STANDBY], primary)])
+            pair, machines = retain_copies(problem, pair, np.stack([packing.machines, machines[STANDBY]]), capacities)
+            yield create_packed_pair(problem, pair, machines, capacities)
 
     def _pack_within_clusters(self, instances: Instances) -> Packing:
         """Return a packing of as many instances as fit the machines of their own clusters."""
