@@ -1,11 +1,30 @@
-"""A stand-in for the requests to a Confluent schema registry that its client's serializers and the gateway make."""
+"""A stand-in for the requests to a Confluent schema registry that its client's serializers and the gateway make.
 
+Its replies follow `SchemasResource`, `SchemaString` and `ProtobufSchema.toDynamicSchema` in the registry's source.
+"""
+
+import base64
 import contextlib
 import json
 import threading
 import uuid
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import unquote, urlsplit
+from urllib.parse import parse_qs, unquote, urlsplit
+
+from google.protobuf.descriptor_pb2 import FileDescriptorProto
+
+
+def _rebuild_descriptor(text):
+    """The registry stores the schema as text. Its descriptor has that text's relative names, some without a type."""
+    file = FileDescriptorProto.FromString(base64.b64decode(text))
+    file.name, messages = "default", list(file.message_type)
+    while messages:
+        message = messages.pop()
+        messages += message.nested_type
+        for field in (item for item in message.field if item.type_name):
+            field.type_name = field.type_name.removeprefix(f".{file.package}").removeprefix(".")
+            field.ClearField("type")
+    return base64.b64encode(file.SerializeToString()).decode()
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -44,7 +63,16 @@ class _Handler(BaseHTTPRequestHandler):
         elif schema is None:
             self._send_json(404, {"error_code": 40403, "message": "Schema not found"})
         else:
-            self._send_json(200, schema)
+            self._send_json(200, schema if self.command == "POST" else self._format_schema(schema, "subject" in fields))
+
+    def _format_schema(self, schema, has_version):
+        """Empty fields and the default type are omitted."""
+        keys = ("schema", "schemaType", "references", *(("subject", "version", "id") if has_version else ()))
+        reply = {key: schema[key] for key in keys if schema.get(key) and schema[key] != "AVRO"}
+        if schema.get("schemaType") == "PROTOBUF":
+            is_serialized = parse_qs(urlsplit(self.path).query).get("format") == ["serialized"]
+            reply["schema"] = _rebuild_descriptor(schema["schema"]) if is_serialized else 'syntax = "proto3";'
+        return reply
 
     def _send_json(self, status, document):
         self.send_response(status)

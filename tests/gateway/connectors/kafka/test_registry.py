@@ -131,6 +131,24 @@ async def test_an_invalid_message_affects_no_other(registry, message_format):
     assert "does not start with a schema registry's ID" in errors[0] and "cannot load schema 99" in errors[-1]
 
 
+async def test_a_schema_may_import_every_built_in_type_and_have_maps_enums_and_optional_fields(registry):
+    text = """package: "grid" syntax: "proto3"
+    dependency: ["google/type/decimal.proto", "google/type/interval.proto", "google/type/phone_number.proto"]
+    message_type { name: "Reading" oneof_decl { name: "_spare" }
+        enum_type { name: "Quality" value { name: "GOOD" number: 0 } }
+        nested_type { name: "TagsEntry" options { map_entry: true }
+            field { name: "key" number: 1 type: TYPE_STRING } field { name: "value" number: 2 type: TYPE_STRING } }
+        field { name: "power" number: 1 type_name: "google.type.Decimal" }
+        field { name: "quality" number: 2 type_name: "Quality" }
+        field { name: "tags" number: 3 label: LABEL_REPEATED type_name: "TagsEntry" }
+        field { name: "spare" number: 4 type: TYPE_DOUBLE oneof_index: 0 proto3_optional: true } }"""
+    descriptor = text_format.Parse(text, descriptor_pb2.FileDescriptorProto()).SerializeToString()
+    registry.schemas.append({"id": 1, "schemaType": "PROTOBUF", "schema": base64.b64encode(descriptor).decode()})
+    body = b"\0\0\0\0\x01\0" + b"\x0a\x06\x0a\x0441.5" + b"\x1a\x06\x0a\x01k\x12\x01v"
+    record = json.loads(await create_converter(registry, "protobuf")(body, None))
+    assert record == {"power": {"value": "41.5"}, "quality": "GOOD", "tags": {"k": "v"}}
+
+
 async def test_a_schema_of_the_other_format_is_named(registry):
     body, _ = create_serializer(registry, "protobuf")("a", TIME_MS, 1.0)
     with pytest.raises(InvalidInputError, match="its type is PROTOBUF; expected AVRO"):

@@ -15,9 +15,10 @@ from urllib.parse import urlsplit
 import fastavro
 import msgspec
 from confluent_kafka.schema_registry import Schema, SchemaReference, SchemaRegistryClient
-from confluent_kafka.schema_registry.common import protobuf  # noqa: F401  # registers the built-in imports
+from confluent_kafka.schema_registry.common import protobuf  # noqa: F401  # registers most built-in imports
 from confluent_kafka.schema_registry.serde import SchemaId
 from google.protobuf import descriptor_pb2, descriptor_pool, json_format, message_factory
+from google.type import decimal_pb2, interval_pb2, phone_number_pb2  # type: ignore[import-untyped]  # noqa: F401
 
 from ridethrough.gateway.config import KafkaConfig
 from ridethrough.gateway.connectors.kafka.clients import REQUEST_TIMEOUT_S
