@@ -94,6 +94,12 @@ def test_an_ambiguous_or_oversized_alias_is_refused(aliases, message):
         parse_pipeline(msgspec.json.encode(add_aliases(make_version("ab"), **aliases)), "grid.json")
 
 
+def test_an_alias_matches_in_each_unicode_form_that_no_other_source_has():
+    aliases = {"a": ("Zu\u0308rich", "Old\xa0Town", "\uff42"), "b": ("Old Town",)}
+    catalog = build_catalog(build_graph(add_aliases(make_version("ab"), **aliases)))
+    assert catalog.aliases == {"Zu\u0308rich": 0, "Z\xfcrich": 0, "Old\xa0Town": 0, "\uff42": 0, "Old Town": 1}
+
+
 def test_explain_takes_an_alias_and_a_catalog_without_one_keeps_its_encoding():
     view = make_view(make_state(add_aliases(make_version("ab"), b=(ALIAS,))))
     assert explain_source(view, "root", ALIAS, None, False).source == "b"

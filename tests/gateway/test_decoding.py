@@ -12,6 +12,7 @@ from ridethrough.gateway.formats.json_lines import decode_json_lines
 from ridethrough.gateway.formats.line_filter import mark_skipped_lines, split_lines
 from ridethrough.gateway.formats.readings import EXPIRED, SHED, UNKNOWN, Schema
 from ridethrough.gateway.formats.records import convert_records, decode_records
+from ridethrough.gateway.ingest import load_decoder
 from ridethrough.model.errors import InvalidInputError
 from tests.gateway.encoding import encode_arrow, encode_json, encode_table
 
@@ -220,6 +221,14 @@ def test_a_metric_index_keeps_its_meaning_across_updates():
 async def test_an_invalid_json_line_is_reported_by_number(line, message):
     with pytest.raises(InvalidInputError, match=f"^line 3001: .*{message}"):
         await decode_json_lines(JSON * 1000 + line + b"\n" + JSON, SCHEMA)
+
+
+@pytest.mark.parametrize("prefix", [b"", b"\xef\xbb\xbf\r\n "])
+async def test_a_json_array_is_a_batch_without_a_mapping(prefix):
+    assert (
+        list_columns(await load_decoder("json")(prefix + json.dumps(ROWS, indent=2).encode(), SCHEMA))
+        == EXPECTED_COLUMNS
+    )
 
 
 async def test_a_large_json_body_lets_other_tasks_run():

@@ -2,6 +2,7 @@
 
 import codecs
 import logging
+import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache, partial
@@ -17,6 +18,7 @@ from ridethrough.gateway.early_readings import EarlyReadingRecord, compute_slots
 from ridethrough.gateway.extras import require_extra
 from ridethrough.gateway.formats.digest import compute_fingerprint
 from ridethrough.gateway.formats.json_lines import decode_json_lines
+from ridethrough.gateway.formats.mapped_json import MappedDecoder
 from ridethrough.gateway.formats.readings import (
     EXPIRED,
     UNKNOWN,
@@ -46,6 +48,7 @@ InputFormat = Literal["json", "arrow"]
 # Nanoseconds of each message, and of each shed and used reading. See journal/gateway-overload.md.
 FORMAT_COSTS = {"json": InputCosts(3000, 150, 220), "arrow": InputCosts(100_000, 48, 60)}
 _MAX_WATERMARK_BYTES = 2 * 2**20  # this message is decoded in one step
+_ARRAY_PATTERN = re.compile(rb"(?:\xef\xbb\xbf)?\s{0,1000}\[")
 _OUTCOMES = ("accepted", "late", "future", "non_finite", "out_of_range", "unknown", "not_owner", "shed")
 
 
@@ -71,9 +74,16 @@ class Watermark(msgspec.Struct):
     sources: msgspec.Raw  # names; required, so that a sender cannot seal the windows of other senders by omission
 
 
+def _decode_json(data: bytes, schema: Schema) -> Awaitable[Readings]:
+    """An array is read with the default mapping, whose fields are those of a line."""
+    if _ARRAY_PATTERN.match(data):
+        return MappedDecoder(FieldMapping()).decode_body(data, schema)
+    return decode_json_lines(data, schema)
+
+
 def load_decoder(input_format: InputFormat) -> Decoder:
     if input_format == "json":
-        return decode_json_lines
+        return _decode_json
     require_extra("pyarrow", "arrow")
     from ridethrough.gateway.formats.arrow import decode_arrow
 

@@ -1,5 +1,7 @@
 """The compact forms of a pipeline: a `CompiledGraph` for workers and clients, and a `Catalog` for clients only."""
 
+import unicodedata
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Any
 
@@ -17,7 +19,7 @@ from ridethrough.model.arrays import (
 )
 from ridethrough.model.encoding import ENCODER, compute_digest, encode_blob
 from ridethrough.model.graph import PipelineGraph
-from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, reads_source_means
+from ridethrough.model.pipeline import AGGREGATE_KIND, ANOMALY_KIND, Source, reads_source_means
 from ridethrough.model.resources import MEMORY, expand_resources
 
 MAX_LEAD_MS = 120_000  # a window that starts later than this is refused, which bounds a worker's memory
@@ -256,6 +258,18 @@ def compile_graph(graph: PipelineGraph) -> CompiledGraph:
     )
 
 
+def _index_aliases(sources: Sequence[Source]) -> dict[str, int]:
+    """Add the Unicode normal forms, which look the same, unless one also belongs to another source."""
+    aliases = {alias: index for index, source in enumerate(sources) for alias in source.aliases}
+    forms: dict[str, set[int]] = {}
+    for alias, index in aliases.items():
+        for form in () if alias.isascii() else ("NFC", "NFD", "NFKC"):
+            forms.setdefault(unicodedata.normalize(form, alias), set()).add(index)
+    for source in sources if forms else ():
+        forms.pop(source.name, None)
+    return {text: min(indices) for text, indices in forms.items() if len(indices) == 1} | aliases
+
+
 def build_catalog(graph: PipelineGraph) -> Catalog:
     pipeline = graph.pipeline
     counts = np.array([source.rate or 0.0 for source in pipeline.sources]) * pipeline.window_ms / 1000
@@ -266,14 +280,13 @@ def build_catalog(graph: PipelineGraph) -> Catalog:
     }
     required_counts = pipeline.min_completeness * counts
     hold_ms = [source.hold_ms or 0 for source in pipeline.sources]
-    aliases = {alias: index for index, source in enumerate(pipeline.sources) for alias in source.aliases}
     return Catalog(
         source_names=tuple(source.name for source in pipeline.sources),
         source_values=graph.source_values,
         declared_counts=np.floor(counts + tolerance).astype(np.int64),
         required_counts=np.maximum(np.floor(required_counts + tolerance), 1).astype(np.int64),
         operator_names=tuple(operator.name for operator in pipeline.operators),
-        aliases=aliases or msgspec.UNSET,
+        aliases=_index_aliases(pipeline.sources) or msgspec.UNSET,
         has_metrics=np.ravel([masks[source.metrics] for source in pipeline.sources]) if any(masks) else None,
         hold_ms=hold_ms if any(hold_ms) else msgspec.UNSET,
     )
