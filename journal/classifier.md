@@ -137,3 +137,43 @@ itself, which is already further ahead, so the branch is copied before each wind
 above four, or above a million series for the scored window, the earlier way costs less memory and stays. The outputs and the
 encoded states were equal to the previous version's, bit for bit, in 150 random runs with revisions, omitted commits and restores.
 A fused Numba kernel is still not built, for the reason above.
+
+## Maturity, young wander and coherent rounding
+
+[R20](bugs/R20-young-baseline.md) showed that ten windows cannot give both stated rates, and each attempt on [R26](bugs/R26-wander-alerts.md) was withdrawn for missing young steps.
+Saying `warming_up` for longer removes that conflict. First-window detection of six-sigma steps in white noise, by the windows learned:
+
+| Sources | 10 | 16 | 20 | 25 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 87.0 | 88.9 | 89.0 | 91.8 | 93.0 | 95.1 | 95.5 | 96.2 |
+| 2 | 89.2 | 92.3 | 93.6 | 95.0 | 95.4 | 95.9 | 96.8 | 97.0 |
+| 4 | 91.7 | 94.2 | 95.5 | 95.6 | 96.4 | 96.4 | 97.4 | 97.3 |
+| 100 | 93.1 | 94.8 | 95.8 | 95.3 | 96.8 | 96.3 | 97.3 | 97.5 |
+
+So a baseline is mature with 25 windows and 54 independent samples. Scores still begin at 10, so a large event is reported as early as before.
+A declared `warmup_windows` keeps its released meaning. In their first mature window, ten kinds of independent and correlated inputs found 95.4% or more.
+
+The flag alone left 9.6 alerts in 10,000 mature windows on four cross-correlated sources. The rows are from their first 300 windows, 1,200 inputs, seed 3:
+
+| Change | Alerting windows per input | Mature, per 10,000 | Cost |
+|---|---|---|---|
+| The flag only | 0.74 | 9.6 | |
+| An immature baseline relearns after 4 windows below three thresholds | 0.47 | 9.6 | R21's promise holds only once mature |
+| Also halve every young ramp and level score | 0.22 | 2.5 | Rejected: steps fell to 94.6%, and one white source's young ramps from 84 to 22% |
+| Instead, discount them only for correlated inputs | 0.23 | 2.7 | R26's test still had 3.7. Large ramp samples are replaced by one deviation, so a low ramp variance stayed low for 300 windows. |
+| **Widen those deviations, so that learning uses them too** | 0.23 | 2.3 | Ramps on 15 cross-correlated sources: 91% instead of 97% (seed 777). With 400 instead of 250 samples it was 85%. |
+
+R26's test then has 2.2, against 7.4. Seeds 11 to 26 have 0.4 to 3.6, and two exceed 3 through alerts that were flagged `warming_up`; without those, all are below 1.7.
+Seed 11 guided the last row, so it is not held out. Seed 778 was run once afterwards (`--inputs 30 --windows 2000`): at most 2.4 alerts in 10,000 windows on every signal of the benchmark.
+
+[W89](bugs/W89-rounded-correlated-sources.md) needed a large allowance for sources at one level, and W91 none for sources at different levels. The level residual modulo
+the resolution tells them apart: it is the same for all sources exactly when they round together.
+
+| Allowance | Alerts per 10,000, six inputs at one level | Six-sigma steps at different levels | At one level |
+|---|---|---|---|
+| Before | 5 to 106 | 97 to 98% | 99% |
+| In proportion to the phases' coherence | 0 to 5.5 | **81** to 98% | 40% |
+| **By its square, and at most 1.14 quantization steps (chosen)** | 0.8 to 7.6 | 95 to 98% | **69%** |
+| At most 1.05 steps | 1.3 to 12.3 | 96 to 99% | 85% |
+
+The last column is a real loss. Six deviations of such a total are about 1.3 quantization steps, and its ordinary noise reaches one step in 1% of the windows.

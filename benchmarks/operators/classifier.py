@@ -13,7 +13,7 @@ import numpy as np
 from scipy.signal import lfilter
 
 from ridethrough.operators.anomaly.baseline import Baseline
-from ridethrough.operators.anomaly.classifier import DEFAULT_THRESHOLD, DEFAULT_WARMUP_WINDOWS
+from ridethrough.operators.anomaly.classifier import DEFAULT_THRESHOLD
 from ridethrough.testbed.load.signals import SignalKind, compute_signal
 
 EVENT_INTERVAL = 150
@@ -46,16 +46,22 @@ def generate_signal(kind, seed, window_count, input_count, source_count):
     return 100 + lfilter([1], np.poly(poles), noise, axis=0)
 
 
-def find_alerts(values, is_covered=None):
-    """Return whether each window and input has an alert, and whether it was scored."""
+def score_windows(values, is_covered=None):
+    """Return the score of each window and input, or NaN, and whether it was warming up."""
     _, input_count, source_count = values.shape
-    baseline = Baseline(input_count, np.zeros(1, bool), DEFAULT_THRESHOLD, DEFAULT_WARMUP_WINDOWS)
-    scores = []
+    baseline = Baseline(input_count, np.zeros(1, bool), DEFAULT_THRESHOLD, None)
+    results = []
     for window, means in enumerate(values):
         sources = np.arange(means.size) if is_covered is None else np.flatnonzero(is_covered[window])
         arguments = (window + 1000, sources // source_count, sources, means.reshape(-1, 1)[sources])
-        scores.append(baseline.compute_scores(*arguments).scores[:, 0])
+        results.append(baseline.compute_scores(*arguments))
         baseline.learn_window(*arguments)
+    return tuple(np.array(column)[..., 0] for column in zip(*results, strict=True))
+
+
+def find_alerts(values, is_covered=None):
+    """Return whether each window and input has an alert, and whether it was scored."""
+    scores, _ = score_windows(values, is_covered)
     return np.abs(scores) > DEFAULT_THRESHOLD, ~np.isnan(scores)
 
 
@@ -102,7 +108,7 @@ def measure_signal(kind, source_count, options):
 def measure_cost(source_count, metric_count):
     """Print the cost of 16 inputs of which 1% of the sources are silent in each window."""
     generator, state, durations = np.random.default_rng(0), io.BytesIO(), []
-    baseline = Baseline(16, np.zeros(metric_count, bool), DEFAULT_THRESHOLD, DEFAULT_WARMUP_WINDOWS)
+    baseline = Baseline(16, np.zeros(metric_count, bool), DEFAULT_THRESHOLD, None)
     for window in range(30):
         sources = np.flatnonzero(generator.random(source_count) < 0.99)
         means = generator.normal(100, 1, (len(sources), metric_count))

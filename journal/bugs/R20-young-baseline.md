@@ -1,4 +1,4 @@
-# R20: A young baseline missed six-sigma steps (partly open)
+# R20: A young baseline missed six-sigma steps
 
 **Found by.** The author of the per-source model.
 
@@ -15,15 +15,15 @@ enters the variance.
 | One source | 87% | 90% | 93% | 97% |
 | 15 independent sources | 92% | 96% | 96% | 98% |
 
-The rest is open. Student's t test, which is the best one for an unknown variance, finds 91% after ten windows at the
+That left the 95% unmet, so `warming_up` now lasts until a baseline is [mature](../classifier.md#maturity-young-wander-and-coherent-rounding). Student's t test, which is the best one for an unknown variance, finds 91% after ten windows at the
 permitted 0.31% of false alerts, and 94.5% after 20 at the same threshold. So 95% needs a longer default warm-up, which
 is a promise too.
 
 Two attempts failed. Removing the widening for gradual changes too gave 41 instead of 22 alerts in 10,000 young windows
 of an autocorrelated source. Not learning young windows above a score of 3 raised a random walk's from 20 to 113.
 
-**Test.** `tests/operators/test_classifier.py`, `test_steps_are_found_as_soon_as_the_warmup_ends`, and the expected
-failure `test_a_single_source_finds_95_percent_of_the_steps_in_its_first_scored_window`.
+**Test.** `tests/operators/test_classifier.py`, `test_steps_are_found_as_soon_as_the_warmup_ends`, and
+`test_95_percent_of_the_steps_are_found_in_the_first_window_without_warming_up`.
 
 **Cost.** One source's noise alerts in 0.22% of its first ten scored windows. The recorded frequency has 9.3 instead of
 5.8 alerts in 10,000 windows.

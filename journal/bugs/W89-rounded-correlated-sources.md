@@ -1,4 +1,4 @@
-# W89: One quantization step of correlated sources raised alerts (partly open)
+# W89: One quantization step of correlated sources raised alerts
 
 **Found by.** An independent model tester, as a lead from reading the code. It repeated offline.
 
@@ -17,11 +17,11 @@ of its true value.
 | 30 sources, correlation 0.9 | 177 | 7 |
 | 30 sources, correlation 0.5 | 113 | 100 |
 
-The last row is open. A larger limit lowers it to 3, but hides steps in sources at different levels: see
-[W91](W91-rounded-steps-missed.md). The figures are from the tuning seed.
+A larger limit lowers the last row to 3, but hides steps in sources at different levels: see
+[W91](W91-rounded-steps-missed.md). It now applies only to sources [whose levels have the same phase](../classifier.md#maturity-young-wander-and-coherent-rounding). The figures are from the tuning seed.
 
 **Test.** `tests/operators/test_classifier.py`: `test_rounded_copies_of_one_signal_rarely_alert_and_their_steps_are_found`, and
-the expected failure `test_rounded_and_partly_correlated_sources_at_one_level_rarely_alert`.
+`test_rounded_and_partly_correlated_sources_at_one_level_rarely_alert`.
 
 **Cost.** Four rounded sources with a correlation of 0.9 find 93.1% instead of 94.6% of six-sigma steps after 80 windows. Six
 other cases changed by at most 0.2 points.

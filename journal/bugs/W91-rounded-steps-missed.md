@@ -9,6 +9,6 @@ Sources at different levels never round together, so six deviations of their tot
 measured only on sources at one level, with steps of three units.
 
 **Fix.** The allowance is only a lower limit, and the gain on the correlation is 1.1 instead of 5. Offline, that input finds
-97.2% of the steps, as before W89's fix. Part of [W89](W89-rounded-correlated-sources.md) is open again.
+97.2% of the steps, as before W89's fix. Part of [W89](W89-rounded-correlated-sources.md) was open again, until the limit could tell the two cases apart.
 
 **Test.** `tests/operators/test_classifier.py::test_six_sigma_steps_are_found_in_rounded_correlated_sources_at_different_levels`.

@@ -82,5 +82,7 @@ async def test_a_moved_classifier_finds_steps_and_ignores_changes_in_coverage(tm
     start_time = outcome.report.start_time + 7
     results = [item for item in outcome.history.results if item.output == "classifier-0" and item.time > start_time]
     assert len({result.cluster for result in results}) > 1
-    assert not any(result.warming_up for result in results)
+    assert len({result.state.start_ms for result in results}) == 1, "the baseline has restarted"
+    # An input that looks correlated by chance needs up to 56 windows to mature.
+    assert not any(result.warming_up for result in results if result.time > start_time + 7)
     assert outcome.report.classifiers.found_count >= 6

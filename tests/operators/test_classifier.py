@@ -11,6 +11,7 @@ from benchmarks.operators.classifier import (
     generate_signal,
     measure_detection,
     measure_false_alerts,
+    score_windows,
 )
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.anomaly.scoring import RELEARN_WINDOWS
@@ -202,7 +203,7 @@ def test_an_angle_that_wraps_and_a_metric_that_some_sources_lack_are_scored():
 def test_a_restored_classifier_scores_at_once_and_a_new_one_warms_up_also_after_an_update():
     grid = Grid(3, 5)
     assert grid.run_window().warming_up
-    grid.count_alerts(20)
+    grid.count_alerts(30)
     state, context = grid.classifier.encode_state(), grid.context
     grid.sources += 1
     grid.classifier = AnomalyClassifier(
@@ -258,9 +259,26 @@ def test_noise_just_after_the_warmup_alerts_no_more_often_than_students_t():
     assert has_alert[10:].mean() <= 0.0031
 
 
-@pytest.mark.xfail(reason="R20: ten windows do not determine a variance", raises=AssertionError, strict=True)
-def test_a_single_source_finds_95_percent_of_the_steps_in_its_first_scored_window():
-    assert measure_first_window_detection(10, 1) >= 0.95
+@pytest.mark.parametrize(
+    ("source_count", "shared_noise", "max_age"), [(1, 0, 58), (2, 0, 32), (4, 0, 26), (15, 0, 26), (15, 1, 58)]
+)
+def test_95_percent_of_the_steps_are_found_in_the_first_window_without_warming_up(source_count, shared_noise, max_age):
+    generator, shape = np.random.default_rng(18), (max_age + 1, 4000)
+    values = generator.normal(100, 1, (*shape, source_count)) + generator.normal(0, shared_noise, (*shape, 1))
+    is_warming_up = score_windows(values)[1]
+    assert is_warming_up[-1].mean() <= 0.02
+    first_windows = np.where(is_warming_up[-1], max_age, is_warming_up.argmin(axis=0))
+    values[first_windows, np.arange(shape[1])] += 6 * math.sqrt(1 / source_count + shared_noise**2)
+    assert find_alerts(values)[0][first_windows, np.arange(shape[1])].mean() >= 0.95
+
+
+@pytest.mark.parametrize(("parameters", "noise", "expected_count"), [({"warmup_windows": 12}, 1, 12), ({}, 0, 10)])
+def test_a_declared_warmup_and_that_of_a_constant_input_await_no_maturity(parameters, noise, expected_count):
+    grid = Grid(26, 1)
+    grid.classifier, grid.noise = AnomalyClassifier(replace(grid.context, parameters=parameters)), noise * grid.noise
+    assert [grid.run_window().warming_up for _ in range(20)] == [True] * expected_count + [False] * (
+        20 - expected_count
+    )
 
 
 @pytest.mark.parametrize(("outage", "source_count"), [(slice(300, 600), 20), (slice(60), 1)])
@@ -272,22 +290,10 @@ def test_steps_are_found_after_coverage_has_risen(outage, source_count):
     assert find_alerts(values, is_covered)[0][630::10].mean() >= 0.95
 
 
-class AlertRateError(AssertionError):
-    pass
-
-
-SLOW_WANDER = pytest.mark.xfail(
-    reason="R26: slow wander alerts like a lasting shift", raises=AlertRateError, strict=True
-)
-
-
-@pytest.mark.parametrize(
-    "kind", ["white", "ar-0.9", "steep-trend", pytest.param("cross-correlated", marks=SLOW_WANDER)]
-)
+@pytest.mark.parametrize("kind", ["white", "ar-0.9", "steep-trend", "cross-correlated"])
 def test_ordinary_signals_alert_in_at_most_3_of_10000_windows(kind):
     values = generate_signal(kind, 11, 2000, 40, 4)
-    if (alert_rate := measure_false_alerts(values, generate_outages(11, values.shape))) > 3:
-        raise AlertRateError(f"{alert_rate} of 10,000 windows alert")
+    assert measure_false_alerts(values, generate_outages(11, values.shape)) <= 3
 
 
 def test_one_unscored_source_sets_warming_up_and_the_others_are_still_scored():
@@ -327,9 +333,7 @@ def test_six_sigma_steps_are_found_in_rounded_correlated_sources_at_different_le
     assert find_alerts(np.round(values))[0][-1].mean() >= 0.95
 
 
-@pytest.mark.xfail(reason="W89: rounding gives the sum heavy tails", raises=AlertRateError, strict=True)
 def test_rounded_and_partly_correlated_sources_at_one_level_rarely_alert():
     generator = np.random.default_rng(25)
     shared, own = generator.normal(0, 0.21, (600, 40, 1)), generator.normal(0, 0.21, (600, 40, 30))
-    if (alert_rate := measure_false_alerts(np.round(500 + generator.random((40, 1)) + shared + own))) > 10:
-        raise AlertRateError(f"{alert_rate} of 10,000 windows alert")
+    assert measure_false_alerts(np.round(500 + generator.random((40, 1)) + shared + own)) <= 10

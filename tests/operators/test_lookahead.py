@@ -8,6 +8,7 @@ from ridethrough.operators.anomaly import baseline
 from ridethrough.operators.anomaly.baseline import Baseline
 from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from ridethrough.operators.anomaly.scoring import ScoredWindow
+from ridethrough.operators.anomaly.variation import MATURE_WINDOW_COUNT
 from ridethrough.operators.interface import InputResult, OperatorContext, OperatorWindow, SourceMeans
 
 SOURCE_COUNT, WINDOW_COUNT = 8, 150
@@ -55,7 +56,7 @@ def test_windows_are_scored_before_and_after_their_delayed_sources_arrive(delay)
             classifier.commit_window(make_window(index - 60))
     assert late == classify_windows(0)[: len(late)]
     assert [index for index, output in enumerate(early) if output.anomalies] == STEP_WINDOWS
-    assert sum(output.warming_up for output in early) == 10
+    assert sum(output.warming_up for output in early) == MATURE_WINDOW_COUNT
 
 
 def test_a_window_that_is_never_committed_is_unlearned():

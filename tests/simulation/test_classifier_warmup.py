@@ -1,6 +1,7 @@
 import pytest
 
-from ridethrough.operators.anomaly.classifier import DEFAULT_WARMUP_WINDOWS, AnomalyClassifier
+from ridethrough.operators.anomaly.baseline import DEFAULT_WARMUP_WINDOWS
+from ridethrough.operators.anomaly.classifier import AnomalyClassifier
 from tests.simulation.faults import FaultInjector
 from tests.simulation.schedule import Fault, Schedule
 from tests.simulation.test_operator_state import collect_results, find_primary_cluster

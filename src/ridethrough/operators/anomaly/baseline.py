@@ -10,6 +10,7 @@ from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.operators.anomaly.scoring import InputHistory, ScoredWindow
 from ridethrough.operators.anomaly.series import FIT_WINDOWS, RETENTION_WINDOWS, SOURCE_BITS, SeriesTable
 
+DEFAULT_WARMUP_WINDOWS = 10
 MIN_WARMUP_WINDOWS = 4  # a trend and a variance need this many
 # Omitting this share of the sources lowers a six-sigma step to 5.94. In a large input, some source is always returning.
 MAX_UNSCORED_SHARE = 0.02
@@ -36,7 +37,8 @@ class WindowMeans(NamedTuple):
 
 class WindowScores(NamedTuple):
     scores: FloatArray  # signed, by input and metric: 0 without sources, NaN while most are warming up
-    is_warming_up: bool  # over `MAX_UNSCORED_SHARE` of an input's covered sources
+    # By input and metric: over `MAX_UNSCORED_SHARE` of its covered sources are unscored, or its baseline is not mature.
+    is_warming_up: BoolArray
 
 
 class Baseline:
@@ -45,9 +47,11 @@ class Baseline:
     The mean of a metric that a source does not have is NaN.
     """
 
-    def __init__(self, input_count: int, is_angle: BoolArray, threshold: float, warmup_windows: int) -> None:
+    def __init__(self, input_count: int, is_angle: BoolArray, threshold: float, warmup_windows: int | None) -> None:
+        """With a `warmup_windows` of None, scores begin at DEFAULT_WARMUP_WINDOWS and the warm-up ends at maturity."""
         self._is_angle, self._threshold = is_angle, threshold
-        self._warmup_windows = max(warmup_windows, MIN_WARMUP_WINDOWS)
+        self._warmup_windows = max(warmup_windows or DEFAULT_WARMUP_WINDOWS, MIN_WARMUP_WINDOWS)
+        self._awaits_maturity = warmup_windows is None
         self._table = SeriesTable(len(is_angle))
         self.last_window = 0
         self._inputs = np.zeros((len(InputHistory._fields), len(is_angle), input_count))
@@ -81,18 +85,19 @@ class Baseline:
         groups, (scores, counts, warm_counts) = self._table.groups, np.zeros((3, *self._inputs.shape[1:]))
         if len(unknown):
             np.add.at(counts.T, inputs[unknown], 1.0 - np.isnan(means[unknown]))
-        blocks, self._last_scored = [], None
+        blocks, self._last_scored, is_immature = [], None, np.zeros(scores.shape, np.bool_)
         for metrics, scored in self._score_blocks(window, values):
             is_warm = scored.has_value & (scored.window_counts >= self._warmup_windows)
             counts[metrics, groups.indices] += groups.sum_rows(scored.has_value)
             warm_counts[metrics, groups.indices] = groups.sum_rows(is_warm)
             scores[metrics, groups.indices] = scored.scores
+            is_immature[metrics, groups.indices] = ~scored.is_mature & self._awaits_maturity
             if values.size <= MAX_RETAINED_SERIES_COUNT:
                 blocks.append((metrics, scored))
         if blocks:
             self._last_scored = WindowMeans(window, inputs, sources, means), blocks
-        is_warming_up = bool((counts - warm_counts > MAX_UNSCORED_SHARE * counts).any())
-        return WindowScores(np.where(2 * warm_counts < counts, np.nan, scores).T, is_warming_up)
+        is_warming_up = (counts - warm_counts > MAX_UNSCORED_SHARE * counts) | (is_immature & (counts > 0))
+        return WindowScores(np.where(2 * warm_counts < counts, np.nan, scores).T, is_warming_up.T)
 
     def learn_window(self, window: int, inputs: IntArray, sources: IntArray, means: FloatArray) -> None:
         """Add a window to the baseline, except where it deviates. Windows must increase."""

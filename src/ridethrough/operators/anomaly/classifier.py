@@ -13,7 +13,6 @@ from ridethrough.operators.anomaly.lookahead import Lookahead
 from ridethrough.operators.interface import Classification, OperatorContext, OperatorWindow
 
 DEFAULT_THRESHOLD = 4.0  # the highest round value that finds 95% of six-sigma steps in their first window
-DEFAULT_WARMUP_WINDOWS = 10
 
 
 class _StateHeader(msgspec.Struct):
@@ -37,7 +36,7 @@ class AnomalyClassifier:
         self._input_names = context.input_names or (context.name,)
         self._threshold: float = context.parameters.get("threshold", DEFAULT_THRESHOLD)
         is_angle = np.array([metric in context.angle_metrics for metric in context.metrics])
-        warmup_windows = context.parameters.get("warmup_windows", DEFAULT_WARMUP_WINDOWS)
+        warmup_windows = context.parameters.get("warmup_windows")
         self._lookahead = Lookahead(Baseline(len(self._input_names), is_angle, self._threshold, warmup_windows))
 
     def evaluate_window(self, window: OperatorWindow) -> Classification:
@@ -47,7 +46,7 @@ class AnomalyClassifier:
         for index, metric in np.argwhere(np.abs(scores) > self._threshold).tolist():
             names, score = (self._input_names[index], self._context.metrics[metric]), scores.item(index, metric)
             anomalies.append(Anomaly(*names, abs(score), "above" if score > 0 else "below"))
-        return Classification(anomalies, warming_up=is_warming_up)
+        return Classification(anomalies, warming_up=bool(is_warming_up.any()))
 
     def commit_window(self, window: OperatorWindow) -> None:
         self._lookahead.commit_window(self._read_window(window))

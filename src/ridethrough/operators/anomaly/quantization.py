@@ -3,7 +3,7 @@
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray
-from ridethrough.operators.anomaly.series import STEP, Array, Selection, Series
+from ridethrough.operators.anomaly.series import LEVEL, STEP, Array, Selection, Series
 
 # A series' smallest change is its resolution. Until it has changed this often, a large one may be an event instead.
 CONFIRMING_CHANGE_COUNT = 2
@@ -12,8 +12,9 @@ MAX_REPEATED_RESOLUTION = 0.1  # the same, for a second change of the first one'
 RESOLUTION_GROWTH = 2.0  # per larger change, because a value with fixed significant digits changes its resolution
 MAX_RESOLUTION_DROP = 10.0  # a change that is this much smaller shows that the earlier ones were events
 COARSE_VARIANCE_RATIO = 8.0  # of the squared resolution to the variance of a change
-QUANTIZATION_STEP_SCORE, CORRELATED_STEP_SCORE = 3.0, 2.6
-ROUNDED_CORRELATION_GAIN = 1.1  # on the excess of a correlation factor over 1
+QUANTIZATION_STEP_SCORE, CORRELATED_STEP_SCORE, COHERENT_STEP_SCORE = 3.0, 2.6, 3.5
+# On the excess of a correlation factor over 1. The second is for series whose levels have the same phase.
+ROUNDED_CORRELATION_GAIN, COHERENT_CORRELATION_GAIN = 1.1, 12.0
 # The least deviations, relative to the value and to the trend, which has single precision.
 MIN_VALUE_DEVIATION, MIN_TREND_DEVIATION = 1e-9, 1e-5
 _ROUNDING_ERROR = 1e-12  # relative, of a mean
@@ -52,6 +53,17 @@ def compute_min_deviations(
     squared_steps = sum_series(steps**2)
     quantization = np.maximum(np.sqrt(squared_steps), sum_series(steps * is_coarse)) / QUANTIZATION_STEP_SCORE
     precision = sum_series((MIN_VALUE_DEVIATION * values + MIN_TREND_DEVIATION * trends)[None])
-    factors = 1 + ROUNDED_CORRELATION_GAIN * np.maximum(correlation_factors - 1, 0)  # rounding hides a part of it
-    correlated = np.minimum(np.sqrt(factors * squared_steps), sum_series(steps)) / CORRELATED_STEP_SCORE
+    # A level's *phase* is its position between two rounded values. Series with equal phases cross a boundary together.
+    is_rounded = resolutions > 0
+    phases = 2 * np.pi * residuals[LEVEL][rows] / np.where(is_rounded, resolutions, np.inf)
+    counts, cosines, sines = sum_series(is_rounded * np.stack([np.ones_like(phases), np.cos(phases), np.sin(phases)]))
+    coherences = np.maximum(cosines**2 + sines**2 - counts, 0) / np.maximum(counts * (counts - 1), 1)
+    excess_factors, step_sums = np.maximum(correlation_factors - 1, 0), sum_series(steps)  # rounding hides a part
+    correlated, coherent = (
+        np.sqrt((1 + gains * excess_factors) * squared_steps) / CORRELATED_STEP_SCORE
+        for gains in (ROUNDED_CORRELATION_GAIN, COHERENT_CORRELATION_GAIN * coherences**2)
+    )
+    correlated = np.maximum(
+        np.minimum(correlated, step_sums / CORRELATED_STEP_SCORE), np.minimum(coherent, step_sums / COHERENT_STEP_SCORE)
+    )
     return np.maximum(quantization, precision), correlated

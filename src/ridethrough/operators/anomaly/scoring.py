@@ -27,6 +27,8 @@ from ridethrough.operators.anomaly.variation import estimate_variation
 from ridethrough.operators.anomaly.warmup import learn_warmup
 
 RELEARN_WINDOWS = 30  # a series that was absent or deviating for this long warms up again
+# Before a baseline is mature, a lasting shift below this multiple of the threshold is more often wander than an event.
+DOUBTFUL_SCORE_RATIO, DOUBTFUL_RELEARN_WINDOWS = 3.0, 4
 VARIANCE_WINDOWS = 1024  # the weight of a sample falls about linearly to 0 over this many
 TREND_WINDOWS = 256
 RAMP_RETENTION, DISCARD_RETENTION = 0.82, 0.97  # per window
@@ -90,7 +92,7 @@ class ScoredWindow:
         rounding = self._compute_rounding()
         self._deviations = _add_rounding(self._variation.deviations, *rounding)
         self._jump_deviations = _add_rounding(self._variation.jump_deviations, *rounding)[LEVEL]
-        self.scores = self._compute_scores()
+        self.scores, self.is_mature = self._compute_scores(), self._variation.is_mature
 
     def _compute_residuals(self, is_angle: BoolArray) -> None:
         series, variation = self._series, self._variation
@@ -147,7 +149,8 @@ class ScoredWindow:
         is_deviating = np.abs(self.scores) > threshold
         self._learn_series(is_deviating)
         counts = np.maximum(self._history.deviation_counts + 2 * is_deviating - 1, 0)
-        if (is_reset := counts >= RELEARN_WINDOWS).any():
+        is_doubtful = ~self.is_mature & (np.abs(self.scores) < DOUBTFUL_SCORE_RATIO * threshold)
+        if (is_reset := counts >= np.where(is_doubtful, DOUBTFUL_RELEARN_WINDOWS, RELEARN_WINDOWS)).any():
             self._series.window_count[self._groups.expand_inputs(is_reset)] = counts[is_reset] = 0
         discarded = DISCARD_RETENTION * self._history.discarded_changes + ~is_deviating * self._discarded_changes
         return InputHistory(counts, discarded)

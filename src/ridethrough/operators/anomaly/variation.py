@@ -21,6 +21,11 @@ MAX_CORRELATION_TIME = 10.0  # of the ramp residual, however smooth the signal i
 CANCELLATION_UNCERTAINTY = 8.0  # of the logarithm of a correlation factor from one sample
 # A trend that was fitted to few windows may be a step that ends. So this share of its effect counts as a deviation.
 YOUNG_TREND_SHARE, YOUNG_TREND_WINDOWS = 0.93, 40
+# A baseline is *mature* with this many windows and independent samples. It then finds 95% of the six-sigma steps.
+MATURE_WINDOW_COUNT, MATURE_FREEDOM = 25, 54
+# Wander can look like white noise for a long time. Below so many samples, that which a correlated
+# input shares would alert, so its ramp and level deviations are widened.
+GRADUAL_SAMPLE_COUNT, GRADUAL_WIDENING = 250, 0.6
 
 
 class Variation(NamedTuple):
@@ -31,6 +36,7 @@ class Variation(NamedTuple):
     correlation_factors: FloatArray  # of the step residual, significant or not
     jump_deviations: FloatArray  # of the level residual, without the widening for few samples
     is_white: BoolArray  # no sign of wander, so a reported step does not fade
+    is_mature: BoolArray
     trend_weights: FloatArray  # about 0 without a significant trend, and otherwise about 1
     level_offsets: FloatArray  # remove an insignificant trend from the level residual
     # A change over n windows has at most `gap_ratios + gap_growths * n**2` times the variance of one window's change.
@@ -48,11 +54,13 @@ def estimate_variation(series: Series, groups: InputGroups, mask: Array, fit_cou
     counts = np.maximum(groups.sum_rows(mask), 1)
     sample_counts = np.maximum(groups.sum_rows(mask * series.sample_count) / counts, 1)
     variances = groups.sum_rows(mask * series.variances) + MIN_VALUE_DEVIATION**2
+    is_constant = variances[STEP] == MIN_VALUE_DEVIATION**2  # so it has no uncertain variance
     # The *correlation factor* is 1 for independent series, and their number for identical ones. The covariances include
     # the absent series, so for positive correlations this is an upper bound.
     factors = (groups.sum_rows(mask * series.covariances) / variances).clip(1e-4, counts)
     step_factors = factors[STEP]
-    correlation = _weigh_evidence(factors - 1, (1 + groups.row_counts / counts) / sample_counts).max(axis=0)
+    correlations = _weigh_evidence(factors - 1, (1 + groups.row_counts / counts) / sample_counts)
+    correlation = correlations.max(axis=0)
     # Series that cancel each other may no longer do so once one is absent.
     cancelled = np.minimum(factors * np.exp(CANCELLATION_UNCERTAINTY / np.sqrt(sample_counts)), 1)
     factors = np.where(factors > 1, 1 + correlation * (factors - 1), np.where(counts < groups.row_counts, 1, cancelled))
@@ -73,6 +81,8 @@ def estimate_variation(series: Series, groups: InputGroups, mask: Array, fit_cou
     widening += (INITIAL_SAMPLE_COUNT / freedom) ** 3
     widening[LEVEL] += (UNSEEN_WANDER_WINDOWS / sample_counts) ** 5
     widening[LEVEL] += WANDER_FACTOR * np.maximum(times[LEVEL] - WHITE_CORRELATION_TIME, 0) / sample_counts
+    # A ramp in progress makes the other residuals look correlated.
+    widening[RAMP:] *= 1 + GRADUAL_WIDENING * correlations[STEP] * (1 - sample_counts / GRADUAL_SAMPLE_COUNT).clip(0)
     youth = np.maximum(1 - 1 / (fit_errors * YOUNG_TREND_WINDOWS), 0)
     min_deviations = YOUNG_TREND_SHARE * youth * trend_weights * np.abs(rises)
     white_times = np.maximum(WHITE_CORRELATION_TIME, 1 + CORRELATION_TIME_ERROR / freedom[LEVEL])
@@ -81,6 +91,7 @@ def estimate_variation(series: Series, groups: InputGroups, mask: Array, fit_cou
         deviations=np.maximum(np.sqrt(predicted) * widening, min_deviations),
         jump_deviations=np.maximum(np.sqrt(predicted[LEVEL]) * jump_widening, min_deviations),
         is_white=jump_widening == 1,
+        is_mature=is_constant | ((fit_errors <= 1 / MATURE_WINDOW_COUNT) & (freedom[STEP] >= MATURE_FREEDOM)),
         fit_factors=fit_factors,
         correlation_factors=step_factors,
         trend_weights=trend_weights,
