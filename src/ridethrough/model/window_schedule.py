@@ -97,29 +97,36 @@ class WindowSchedule:
     def get_deadline(self, window: int) -> float:
         return ((window + 1) * self.window_ms + self.deadline_ms) / 1000
 
-    def list_flush_offsets(self, height: float) -> list[float]:
+    def list_flush_offsets(self, height: float, input_hops: float = math.inf) -> list[float]:
         """Return the times after a window's end at which a worker sends a changed partial that still lacks inputs.
 
         `height` is the number of operators that follow it. The times form *waves* from the leaves to the outputs, so a
         flush causes no further one downstream, however the inputs are spread. One wave follows the owners' reports, and
         the last leaves just the time to arrive. A long slack has earlier ones too, for slow operators and subscribers
         that accept a lower coverage. A fraction of `height` leaves time for an evaluation, and adds no link.
+
+        `input_hops` is the most links between workers that its inputs cross. The wave that follows the reports spends
+        no time on levels within one worker, so a result that lacks a failed input arrives well before its release.
         """
-        position, horizon = 1 - height / self.hop_count, min(self.slack, RECENT_SECONDS)
-        latest = self.release_delay - (int(height) + 1) * self.round_trip / 2
-        offsets = [latest - horizon * (first + position * (last - first)) for first, last in FINAL_WAVES]
+        position, horizon, offsets = 1 - height / self.hop_count, min(self.slack, RECENT_SECONDS), []
+        wave_heights = max(height, self.hop_count - 1 - input_hops), height
+        for wave_height, (first, last) in zip(wave_heights, FINAL_WAVES, strict=True):
+            remainder = first + (1 - wave_height / self.hop_count) * (last - first)
+            offsets.append(self.release_delay - (int(wave_height) + 1) * self.round_trip / 2 - horizon * remainder)
         if self.short_wait < MAX_SHORT_WAIT:
             return offsets
         lead = position * MAX_SHORT_WAIT / 2 + (self.hop_count - int(height)) * self.round_trip / 2
         return [*(start + lead for start in EARLY_WAVES if start + lead < offsets[0]), *offsets]
 
-    def find_flush_time(self, window: int, wall_time: float, height: float, flush_count: int) -> float:
+    def find_flush_time(
+        self, window: int, wall_time: float, height: float, flush_count: int, input_hops: float = math.inf
+    ) -> float:
         """Return the time at which to flush a change at `wall_time`, after `flush_count` flushes of that window.
 
         After the last wave, or long before the next, a delay applies that doubles with each flush.
         """
         end_time = self.get_end_time(window)
-        wave_times = (end_time + offset for offset in self.list_flush_offsets(height))
+        wave_times = (end_time + offset for offset in self.list_flush_offsets(height, input_hops))
         wave_time = next((time for time in wave_times if time > wall_time - TIME_TOLERANCE), math.inf)
         if wave_time < max(wall_time, end_time) + RECENT_SECONDS / 2:
             return wave_time

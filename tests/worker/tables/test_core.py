@@ -9,6 +9,7 @@ from pyroaring import BitMap
 from ridethrough.client.subscriber.record_decoding import LatestFrames, RecordDecoder
 from ridethrough.model.epoch.owners import Fence, Shard
 from ridethrough.model.pipeline import Operator, Output
+from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.operators import table_format as wire
 from ridethrough.transport.messages import Stage
 from ridethrough.transport.messages.table_frames import RecordFrame
@@ -347,3 +348,14 @@ def test_a_long_deadline_keeps_complete_windows_whose_largest_states_would_excee
         frame = make_row_frame(version[1], START_TIME + index, range(40_000), np.ones(40_000))
         deliver_frames(plane, [("1", frame), ("2", frame)], index + 1)
     assert len(plane.partials) == 20 and not plane.workers["0"].evicted_window_count
+
+
+def test_levels_within_one_worker_do_not_delay_a_result_that_lacks_a_failed_input():
+    pipeline = make_pipeline(window_ms=100, deadline_ms=250, outputs=(Output("root"),))
+    inputs = {"district": ("leaf-0", "leaf-1"), "area": ("district",), "root": ("area",)}
+    upper = (Operator(name, "aggregate", 1, inputs=children) for name, children in inputs.items())
+    version = compile_version(replace(pipeline, operators=(*pipeline.operators[:2], *upper)))
+    plane = TablePlane(make_views([version], [1, 2, 0, 0, 0], [make_ownership("grid", {(1,): range(4)})]))
+    deliver_frames(plane, [("1", replace(make_row_frame(version[1], START_TIME * 10, [0, 1], [1, 1]), epoch=1))], 0.1)
+    plane.run_until(0.1 + WindowSchedule.from_graph(version[1]).list_flush_offsets(height=2)[0] + 0.001)
+    assert list(plane.get_result().covered) == [0, 1]

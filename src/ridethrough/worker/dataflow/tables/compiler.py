@@ -51,6 +51,9 @@ class Table:
     destinations: list[Destination]
     output_records: dict[OutputDestination, list[int]]  # one for each local instance
     raw_edges: dict[int, IntArray]  # of each leaf that needs raw readings, by `Instances.offset` plus its index
+    flush_classes: list[
+        tuple[int, int]
+    ]  # the distinct `height` and `input_hops` of `WindowSchedule.list_flush_offsets`
     nodes: IntArray  # inputs precede their consumers
     records: IntArray
     edges: IntArray
@@ -71,6 +74,7 @@ class _Group:
     needs_raw: bool
     has_means: bool
     level: int = 0  # the highest among its members
+    input_hops: int = 0  # the most links between workers that its data crosses to reach this one
     edges: IntArray = field(default_factory=lambda: NO_INDICES)
     inputs: set[int] = field(default_factory=set)
     has_host_consumer: bool = False
@@ -134,6 +138,8 @@ class _TableBuilder:
             needs = graph.needs_raw_readings.item(index), graph.needs_source_means.item(index)
             sender = 0 if slot == self._slot else epoch.incarnations.item(slot) or -1
             self._groups[operator] = _Group(graph, index, fused.source_counts.item(index), sender, *needs)
+            if sender:  # each of its levels may be on another worker
+                self._groups[operator].input_hops = graph.levels.item(index) + 1
         return self._groups[operator]
 
     def _add_edges(self, deployment: Deployment, instances: Instances, fused: FusedGraph, is_local: BoolArray) -> None:
@@ -162,7 +168,7 @@ class _TableBuilder:
         for part in self._parts:
             edges[part.first_edge : part.first_edge + len(part.sources), layout.EDGE_SOURCE] = part.sources
 
-        nodes, records = [], []
+        nodes, records, flush_classes = [], [], dict[tuple[int, int], int]()
         links: list[IntArray | list[int]] = []
         link_count = 0
         consumers = {operator: [-1] * group.has_host_consumer for operator, group in groups.items()}
@@ -170,8 +176,13 @@ class _TableBuilder:
             group, offset, start = groups[operator], self._edge_count + node * node_size, link_count
             links += group.edges, [record_indices[child] for child in sorted(group.inputs)]
             link_count += (count := len(group.edges) + len(group.inputs))
-            ranges, height = (start, start + len(group.edges), link_count), group.graph.heights[group.index]
-            nodes.append((record_indices[operator], offset, group.needs_raw, height, *ranges))
+            group.input_hops = max((groups[child].input_hops for child in group.inputs), default=0)
+            timing = group.graph.heights[group.index], group.input_hops
+            flush_class, ranges = (
+                flush_classes.setdefault(timing, len(flush_classes)),
+                (start, start + len(group.edges), link_count),
+            )
+            nodes.append((record_indices[operator], offset, group.needs_raw, flush_class, *ranges))
             initial_state[offset : offset + layout.CHANGE] = count, count, len(group.edges)
             edges[group.edges, layout.EDGE_NODE] = node
             if group.has_means:
@@ -208,6 +219,7 @@ class _TableBuilder:
             list(destinations),
             output_records,
             {key: group.edges for key, group in groups.items() if group.needs_raw},
+            list(flush_classes),
             np.array(nodes, np.int64).reshape(-1, layout.NODE_WIDTH),
             np.array(records, np.int64),
             edges,

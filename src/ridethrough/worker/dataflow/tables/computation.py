@@ -36,7 +36,7 @@ class TableRunner:
     def __init__(self, table: Table, round_trip: float) -> None:
         self.table = table
         self.frame_header = table.record.epoch.placement.number, table.record.placement_digest, table.index
-        self.heights = sorted(set(table.nodes[:, layout.NODE_HEIGHT].tolist()))
+        self.no_flush = np.zeros(len(table.flush_classes), np.bool_)
         self.set_round_trip(round_trip)
         self.last_window = math.inf  # once superseded: the last window that drains in this epoch
         self.computations: dict[int, Computation] = {}  # by window
@@ -51,7 +51,9 @@ class TableRunner:
 
     def set_round_trip(self, round_trip: float) -> None:
         self.schedule = dataclasses.replace(self.table.schedule, round_trip=round_trip)
-        self.first_flush_offset = self.schedule.list_flush_offsets(max(self.heights, default=0))[0]
+        self.first_flush_offset = min(
+            self.schedule.list_flush_offsets(*item)[0] for item in self.table.flush_classes or [(0, 0)]
+        )
 
 
 class RowTarget:
@@ -121,8 +123,8 @@ class Computation:
         return self.flush_time
 
     def _list_flush_times(self) -> list[float]:
-        find_time = self.runner.schedule.find_flush_time
-        return [find_time(self.window, self.change_time, height, self.flush_count) for height in self.runner.heights]
+        find_time, classes = self.runner.schedule.find_flush_time, self.runner.table.flush_classes
+        return [find_time(self.window, self.change_time, height, self.flush_count, hops) for height, hops in classes]
 
     def release_state(self) -> None:
         if len(self.runner.spare_states) < MAX_SPARE_STATES:
@@ -163,16 +165,13 @@ class Computation:
 
     def emit_records(self, now: Instant) -> list[tuple[Destination, bytes]]:
         """Compute the nodes that are ready or whose flush is due, and return the new records of each destination."""
-        flush_height = layout.NO_FLUSH
+        is_flushed = self.runner.no_flush
         if is_flush := now.monotonic >= self.flush_time:
             times = self._list_flush_times()
-            due_time = min(times) + (now.monotonic - self.flush_time)
-            flush_height = next(
-                height for height, time in zip(self.runner.heights, times, strict=True) if time <= due_time
-            )
+            is_flushed = np.array(times) <= min(times) + (now.monotonic - self.flush_time)
         table, output, frames = self.runner.table, self.runner.output, self.runner.frames
         arrays = table.nodes, table.records, table.edges, table.links, table.is_angle, table.routes
-        frame_count, has_waiting_node = kernels.emit_records(*arrays, self.state, flush_height, output, frames)
+        frame_count, has_waiting_node = kernels.emit_records(*arrays, self.state, is_flushed, output, frames)
         self.change = layout.CHANGED if has_waiting_node else layout.UNCHANGED
         self.flush_count += is_flush and frame_count > 0
         emitted, start = [], 0

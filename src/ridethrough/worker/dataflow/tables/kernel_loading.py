@@ -14,7 +14,7 @@ def warm_up() -> None:
     received = np.frombuffer(b"", np.int64)  # a read-only array has its own type
     kernels.merge_rows(table, table, is_angle, words, words, 0, 0, received, received, 0, 0)
     kernels.merge_records(table, table, words, 1, words, 1, received)
-    kernels.emit_records(table, table, table, words, is_angle, table, words, 0, words, table)
+    kernels.emit_records(table, table, table, words, is_angle, table, words, is_angle, words, table)
 
 
 @cache

@@ -406,18 +406,18 @@ def emit_records(
     is_angle: BoolArray,
     routes: IntArray,
     state: IntArray,
-    flush_height: int,
+    is_flushed: BoolArray,
     output: IntArray,
     frames: IntArray,
 ) -> tuple[int, bool]:
-    """Compute the READY nodes, and the CHANGED ones from `flush_height` up. Write the new records to `output`.
+    """Compute the READY nodes, and the CHANGED ones whose class `is_flushed`. Write the new records to `output`.
 
     `frames` receives the destination and the end in `output` of each. Return their number, and whether a node waits.
     """
     has_waiting_node = False
     for node in range(len(nodes)):
         offset = nodes[node, layout.NODE_STATE_OFFSET]
-        min_change = layout.CHANGED if nodes[node, layout.NODE_HEIGHT] >= flush_height else layout.READY
+        min_change = layout.CHANGED if is_flushed[nodes[node, layout.NODE_FLUSH_CLASS]] else layout.READY
         if state[offset + layout.CHANGE] >= min_change:
             state[offset + layout.CHANGE] = layout.UNCHANGED
             _write_record(nodes, records, edges, links, is_angle, state, node)

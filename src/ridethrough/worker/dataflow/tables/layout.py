@@ -9,7 +9,7 @@ lists are ranges of `links`. A window's state is one int64 array, and each `_OFF
     NODE_RECORD,
     NODE_STATE_OFFSET,
     NODE_NEEDS_RAW,
-    NODE_HEIGHT,  # the number of operators that follow it
+    NODE_FLUSH_CLASS,  # an index into `Table.flush_classes`
     NODE_EDGE_START,
     NODE_INPUT_START,  # of records; also the end of its edges
     NODE_INPUT_STOP,
@@ -36,7 +36,6 @@ ROUTE_DESTINATION, ROUTE_RECORD, ROUTE_HAS_MEANS, ROUTE_WIDTH = range(4)  # the 
 # not plainly COVERED. The merged moments of its edges follow.
 UNREPORTED_COUNT, OPEN_COUNT, EXCEPTION_COUNT, CHANGE, NODE_MOMENTS = range(5)
 UNCHANGED, CHANGED, READY = range(3)  # a CHANGED node waits for a flush
-NO_FLUSH = 1 << 62  # above every NODE_HEIGHT
 SEQUENCE, STAGE, IS_UNSENT, RECORD_STATE_WIDTH = range(4)  # a record's state
 
 # The state starts with one word for each edge: a bit for each owner that has sealed it, then these fields.
