@@ -99,8 +99,10 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     @cached_property
     def fusible_consumers(self) -> IndexArray:
         """The only consumer of each operator if both are aggregates and the operator is not an output, or -1."""
-        is_fusible = (np.diff(self.consumer_offsets) == 1) & ~np.isin(self.first_consumers, list(self.specs))
-        is_fusible[[*self.specs, *self.output_names]] = False
+        is_aggregate = np.ones(len(self.levels), np.bool_)
+        is_aggregate[list(self.specs)] = False
+        is_fusible = (np.diff(self.consumer_offsets) == 1) & is_aggregate & is_aggregate[self.first_consumers]
+        is_fusible[list(self.output_names)] = False
         return np.where(is_fusible, self.first_consumers, np.int32(-1))
 
     @cached_property
@@ -143,14 +145,19 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
         lengths: IntArray = np.diff(starts, append=self.source_count).astype(np.int64)
         return lengths.repeat(np.diff(offsets))
 
+    def list_source_edges(self, is_selected: BoolArray) -> tuple[IntArray, IntArray]:
+        """Return the source and the leaf of each edge to a selected leaf."""
+        runs = is_selected[self.run_leaves].nonzero()[0]
+        lengths = self._run_lengths[runs]
+        return expand_ranges(self.run_starts[runs].astype(np.int64), lengths), self.run_leaves[runs].astype(
+            np.int64
+        ).repeat(lengths)
+
     def list_upstream_sources(self, operator: int) -> IntArray:
         """Return the sources that reach `operator`, each once for every leaf through which it does."""
         if self.levels.item(operator):
-            is_selected = self.find_upstream(operator, np.ones(len(self.levels), dtype=np.bool_))[self.run_leaves]
-        else:
-            is_selected = self.run_leaves == operator
-        runs = is_selected.nonzero()[0]
-        return expand_ranges(self.run_starts[runs].astype(np.int64), self._run_lengths[runs])
+            return self.list_source_edges(self.find_upstream(operator, np.ones(len(self.levels), dtype=np.bool_)))[0]
+        return self.list_source_edges(np.arange(len(self.levels)) == operator)[0]
 
     def find_upstream(self, operator: int | IntArray, is_included: BoolArray) -> BoolArray:
         """Mark the operators that have a path to `operator`, or to one of several, through included operators only."""
@@ -166,9 +173,12 @@ def _find_reachable(
 ) -> BoolArray:
     """Mark what a breadth-first search from `frontier` visits in a CSR adjacency list."""
     starts, is_reached = offsets.astype(np.int64), np.zeros(len(is_included), dtype=np.bool_)
+    positions = np.empty(len(is_included), np.int64)
     while len(frontier := frontier[is_included[frontier] & ~is_reached[frontier]]):
         is_reached[frontier] = True
-        frontier = np.unique(neighbors[expand_ranges(starts[frontier], starts[frontier + 1] - starts[frontier])])
+        frontier = neighbors[expand_ranges(starts[frontier], starts[frontier + 1] - starts[frontier])]
+        positions[frontier] = indices = np.arange(len(frontier))  # one repeat of each remains, without a sort
+        frontier = frontier[positions[frontier] == indices]
     return is_reached
 
 

@@ -42,10 +42,10 @@ def list_edges(offsets: IndexArray, neighbors: IndexArray, operators: IntArray) 
     return operators.repeat(lengths), neighbors[expand_ranges(starts, lengths)].astype(np.int64)
 
 
-def _sum_upstream(graph: CompiledGraph, own_values: IndexArray, is_included: BoolArray) -> IntArray:
-    """Add `own_values` over all paths through included operators. The sums saturate at the number of sources."""
-    sums, offsets = (own_values * is_included).tolist(), graph.input_offsets.tolist()
-    inputs, inner = graph.input_operators.tolist(), ((graph.levels > 0) & is_included).nonzero()[0]
+def _count_upstream_sources(graph: CompiledGraph) -> IntArray:
+    """A source counts once for each path. The sums saturate at the number of sources."""
+    sums, offsets = graph.leaf_sizes.tolist(), graph.input_offsets.tolist()
+    inputs, inner = graph.input_operators.tolist(), graph.levels.nonzero()[0]
     for operator in inner[graph.levels[inner].argsort(kind="stable")].tolist():
         total = sums[operator] + sum(map(sums.__getitem__, inputs[offsets[operator] : offsets[operator + 1]]))
         sums[operator] = min(total, graph.source_count)
@@ -60,7 +60,7 @@ def get_topology(graph: CompiledGraph) -> Topology:
         else:
             is_included = np.ones(len(graph.levels), np.bool_)
             is_tabular = ~graph.find_downstream(np.array(list(graph.specs), np.int64), is_included)
-            source_counts = _sum_upstream(graph, graph.leaf_sizes, is_included)
+            source_counts = _count_upstream_sources(graph)
         consumers = np.where(is_tabular[graph.fusible_consumers], graph.fusible_consumers, -1).astype(np.int64)
         topology = _topologies[graph] = Topology(is_tabular, source_counts, consumers)
     return topology
@@ -73,22 +73,61 @@ def _find_roots(parents: IntArray) -> IntArray:
     return parents
 
 
-def fuse_operators(graph: CompiledGraph, slots: IndexArray) -> FusedGraph:
-    """`slots` has the worker of each of the graph's operators."""
-    is_tabular, source_counts, consumers = get_topology(graph)
-    operators, is_running = np.arange(len(slots)), slots != UNASSIGNED
-    if not is_running.all():
-        is_running = _sum_upstream(graph, graph.leaf_sizes, is_running) > 0
+def find_running_operators(graph: CompiledGraph, slots: IndexArray) -> BoolArray:
+    """Mark the operators that are assigned, and that a source reaches through assigned ones."""
+    is_assigned: BoolArray = slots != UNASSIGNED
+    if is_assigned.all():
+        return is_assigned
+    return graph.find_downstream(graph.leaf_sizes.nonzero()[0], is_assigned)
+
+
+def _select_neighborhood(graph: CompiledGraph, consumers: IntArray, operators: IntArray) -> IntArray:
+    """Return all that determines the groups of `operators` and of their inputs, and their direct consumers too."""
+    is_selected = np.zeros(len(consumers) + 1, np.bool_)  # the last element serves the index -1
+    is_selected[operators] = is_selected[-1] = True
+    is_selected[list_edges(graph.input_offsets, graph.input_operators, operators)[1]] = True
+    frontier = list_edges(graph.consumer_offsets, graph.consumer_operators, operators)[1]
+    while len(frontier):
+        is_selected[frontier] = True
+        frontier = consumers[frontier]
+        frontier = frontier[~is_selected[frontier]]
+    return is_selected[:-1].nonzero()[0]
+
+
+def _assign_groups(
+    consumers: IntArray, slots: IndexArray, can_lead: BoolArray, is_running: BoolArray
+) -> tuple[IntArray, IntArray]:
+    """Return each operator's group, and the same for only the heads of the subtrees that are within one worker."""
+    operators = np.arange(len(slots))
     is_joined = (consumers >= 0) & (slots[consumers] == slots)
-    heads = _find_roots(np.where(is_joined, consumers, operators))  # of the subtrees that are within one worker
-    head_groups = np.where((consumers < 0) & is_running & (is_tabular | (graph.leaf_sizes > 0)), operators, NO_GROUP)
+    heads = _find_roots(np.where(is_joined, consumers, operators))
+    head_groups = np.where((consumers < 0) & is_running & can_lead, operators, NO_GROUP)
     pending = ((consumers >= 0) & ~is_joined & is_running).nonzero()[0]
-    stride = int(slots.max()) + 1
+    stride = int(slots.max(initial=0)) + 1
     while (is_resolved := (targets := head_groups[heads[consumers[pending]]]) != NO_GROUP).any():
         resolved, pending = pending[is_resolved], pending[~is_resolved]
         keys = targets[is_resolved] * stride + slots[resolved]
         _, firsts, inverse = np.unique(keys, return_index=True, return_inverse=True)
         head_groups[resolved] = resolved[firsts][inverse]
-    groups, is_head = np.where(is_running, head_groups[heads], NO_GROUP), head_groups != NO_GROUP
-    group_counts = np.bincount(head_groups[is_head], source_counts[is_head], len(slots)).astype(np.int64)
+    return np.where(is_running, head_groups[heads], NO_GROUP), head_groups
+
+
+def fuse_operators(graph: CompiledGraph, slots: IndexArray, slot: int | None = None) -> FusedGraph:
+    """`slots` has the worker of each of the graph's operators.
+
+    With `slot`, the work grows only with that worker's share. The result then holds for its operators and their inputs.
+    For their consumers, it tells only whether they run, and which of them are in one group.
+    """
+    (is_tabular, source_counts, consumers), count = get_topology(graph), len(slots)
+    selected = (
+        np.arange(count) if slot is None else _select_neighborhood(graph, consumers, (slots == slot).nonzero()[0])
+    )
+    is_running, consumers = find_running_operators(graph, slots), consumers[selected]
+    consumers = np.where(consumers < 0, -1, selected.searchsorted(consumers))
+    can_lead = is_tabular[selected] | (graph.leaf_sizes[selected] > 0)
+    selected_groups, head_groups = _assign_groups(consumers, slots[selected], can_lead, is_running[selected])
+    groups, is_head = np.full(count, NO_GROUP), head_groups != NO_GROUP
+    groups[selected] = np.append(selected, NO_GROUP)[selected_groups]
+    group_counts = np.zeros(count, np.int64)
+    np.add.at(group_counts, selected[head_groups[is_head]], source_counts[selected[is_head]])
     return FusedGraph(groups, group_counts, is_running & (~is_tabular | (groups != NO_GROUP)))

@@ -82,7 +82,7 @@ class EpochRecord:
             slots, offset = epoch.operator_slots[operators], deployment.operator_offset
             if epoch.secondary_slots is not None:
                 secondary_slots, offset = epoch.secondary_slots[operators], 2 * offset
-                if (is_copied := find_copied_operators(graph, slots, secondary_slots)).any():
+                if (is_copied := self.is_copied[operators]).any():
                     graph, slots = add_copies(graph, is_copied), np.concatenate([slots, secondary_slots[is_copied]])
             instances = self._instances[deployment.name] = Instances(graph, slots, offset)
         return instances

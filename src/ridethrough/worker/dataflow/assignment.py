@@ -96,7 +96,7 @@ def build_assignment(record: EpochRecord, deployment: Deployment, slot: int, rou
     graph, slots, is_tabular = instances.graph, instances.slots, get_topology(instances.graph).is_tabular
     if not (is_local := (slots == slot) & ~is_tabular).any():
         return None
-    is_running = fuse_operators(graph, slots).is_running
+    is_running = fuse_operators(graph, slots, slot).is_running
     indices = (is_local & is_running).nonzero()[0]
     operators = {
         index: LocalOperator(

@@ -100,7 +100,7 @@ class _TableBuilder:
             return
         graph, slots, offset = instances = self._record.get_instances(deployment)
         is_local = slots == self._slot
-        fused, is_tabular = fuse_operators(graph, slots), get_topology(graph).is_tabular
+        fused, is_tabular = fuse_operators(graph, slots, self._slot), get_topology(graph).is_tabular
         is_local &= fused.is_running
         operators = is_local.nonzero()[0]
         groups, get_group = fused.groups, functools.partial(self._get_group, instances, fused)
@@ -144,9 +144,9 @@ class _TableBuilder:
 
     def _add_edges(self, deployment: Deployment, instances: Instances, fused: FusedGraph, is_local: BoolArray) -> None:
         graph = instances.graph
-        sources = graph.mark_sources(is_local).nonzero()[0]
-        indices, leaves = graph.find_edges(sources)
-        sources, groups = sources[indices[is_local[leaves]]], fused.groups[leaves[is_local[leaves]]]
+        sources, leaves = graph.list_source_edges(is_local)
+        order = sources.argsort(kind="stable")
+        sources, groups = sources[order], fused.groups[leaves[order]]
         if len(sources):
             order = groups.argsort(kind="stable")
             groups, edges = groups[order], order + self._edge_count
