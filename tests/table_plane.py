@@ -45,7 +45,6 @@ def make_views(versions, slots, ownerships, number=1, worker_count=8, addresses=
         number=number,
         previous_digest=b"",
         cause="test",
-        created_ms=0,
         detected_ms=None,
         inventory_digest=b"",
         deployments=tuple(deployments),
@@ -59,7 +58,7 @@ def make_views(versions, slots, ownerships, number=1, worker_count=8, addresses=
         relay_slots=np.zeros(0, np.int32),
         operator_slots=np.array(slots, np.int32),
         ownerships=tuple(ownerships),
-        **fields,
+        **{"created_ms": 0} | fields,
     )
     data = ENCODER.encode(epoch)
     record = EpochRecord(epoch, data, compute_digest(data), {name.encode(): graph for name, graph, _ in versions}, {})

@@ -42,10 +42,10 @@ def list_edges(offsets: IndexArray, neighbors: IndexArray, operators: IntArray) 
     return operators.repeat(lengths), neighbors[expand_ranges(starts, lengths)].astype(np.int64)
 
 
-def _count_upstream_sources(graph: CompiledGraph) -> IntArray:
-    """A source counts once for each path. The sums saturate at the number of sources."""
-    sums, offsets = graph.leaf_sizes.tolist(), graph.input_offsets.tolist()
-    inputs, inner = graph.input_operators.tolist(), graph.levels.nonzero()[0]
+def count_upstream_sources(graph: CompiledGraph, is_included: BoolArray) -> IntArray:
+    """A source counts once for each path through included operators. The sums saturate at the number of sources."""
+    sums, offsets = (graph.leaf_sizes * is_included).tolist(), graph.input_offsets.tolist()
+    inputs, inner = graph.input_operators.tolist(), ((graph.levels > 0) & is_included).nonzero()[0]
     for operator in inner[graph.levels[inner].argsort(kind="stable")].tolist():
         total = sums[operator] + sum(map(sums.__getitem__, inputs[offsets[operator] : offsets[operator + 1]]))
         sums[operator] = min(total, graph.source_count)
@@ -60,7 +60,7 @@ def get_topology(graph: CompiledGraph) -> Topology:
         else:
             is_included = np.ones(len(graph.levels), np.bool_)
             is_tabular = ~graph.find_downstream(np.array(list(graph.specs), np.int64), is_included)
-            source_counts = _count_upstream_sources(graph)
+            source_counts = count_upstream_sources(graph, is_included)
         consumers = np.where(is_tabular[graph.fusible_consumers], graph.fusible_consumers, -1).astype(np.int64)
         topology = _topologies[graph] = Topology(is_tabular, source_counts, consumers)
     return topology

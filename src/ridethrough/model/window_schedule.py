@@ -20,6 +20,8 @@ RECENT_SECONDS = 1.0  # a window that ended within this time is recomputed at on
 EARLY_WAVES = (0.05, 0.15, 0.3)  # their starts, in seconds after a window's end
 # The part of the slack, or of RECENT_SECONDS, that remains at the leaves and at the outputs.
 FINAL_WAVES = ((0.5, 0.2), (0.2, 0.05))
+# From a commit to its first result. The store, the feed, new links and the path take half, and CPU time the rest.
+STARTUP_ROUND_TRIPS = 15
 REPLAY_INTERVAL = 0.003  # between older windows
 MAX_ACKNOWLEDGEMENT_INTERVAL = 0.2  # a longer one would notice a cut later without saving measurable work
 MONITORED_INTERVAL = 1.0  # between the requests on a link whose cut is noticed without them
@@ -140,6 +142,11 @@ class WindowSchedule:
         """
         index = (wall_time - self.get_end_time(window) - RECENT_SECONDS) * 1000 // self.window_ms
         return max(min(index * REPLAY_INTERVAL, (self.get_release_time(window) - wall_time) / 2), 0.0)
+
+    def find_first_timely_window(self, commit_time: float) -> int:
+        """Return the first window that starts after `commit_time`, or that such a commit can still deliver on time."""
+        end_time = commit_time + STARTUP_ROUND_TRIPS * self.round_trip - self.release_delay
+        return int(min(end_time * 1000, commit_time * 1000 + self.window_ms) // self.window_ms)
 
     def find_first_open_window(self, wall_time: float) -> int:
         """Return the first window whose deadline is after `wall_time`."""

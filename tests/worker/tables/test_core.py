@@ -359,3 +359,41 @@ def test_levels_within_one_worker_do_not_delay_a_result_that_lacks_a_failed_inpu
     deliver_frames(plane, [("1", replace(make_row_frame(version[1], START_TIME * 10, [0, 1], [1, 1]), epoch=1))], 0.1)
     plane.run_until(0.1 + WindowSchedule.from_graph(version[1]).list_flush_offsets(height=2)[0] + 0.001)
     assert list(plane.get_result().covered) == [0, 1]
+
+
+def test_a_draining_epoch_stops_waiting_for_a_removed_worker():
+    plane = start_plane(views := make_epoch())
+    del plane.workers["2"]
+    deliver_frames(plane, create_all_frames(views))
+    assert plane.get_result() is None
+    plane.activate_epoch(make_epoch((1, 4, 0, 3), number=2, incarnations=[1, 2, 0, 4, 5, 6, 7, 8]))
+    plane.run_until(1.0)
+    deliver_frames(plane, create_all_frames(views, window_index=1))  # that window had started
+    assert [list(plane.get_result(window_index=index).covered) for index in (0, 1)] == [[0, 1]] * 2
+
+
+@pytest.mark.parametrize(
+    ("surviving_pipelines", "round_trip", "commit_times", "is_replayed"),
+    [
+        (("grid",), 0.02, [1.7], False),
+        (("grid",), 0.02, [1.6, 1.7], False),
+        (("grid",), 0.02, [1.5, 1.6, 1.7], True),  # the first epoch no longer drains
+        (("grid",), 0.02, [1.5], True),
+        (("grid",), 0.001, [1.7], True),
+        ((), 0.02, [1.7], True),
+    ],
+)
+def test_a_commit_leaves_a_window_near_its_release_to_a_surviving_epoch(
+    surviving_pipelines, round_trip, commit_times, is_replayed
+):
+    plane = start_plane(views := make_epoch())
+    for worker in plane.workers.values():
+        worker.set_round_trip(round_trip)
+    deliver_frames(plane, create_all_frames(views))
+    for number, seconds in enumerate(commit_times, 2):
+        plane.set_time(seconds)
+        fields = {"surviving_pipelines": surviving_pipelines, "created_ms": round(1000 * plane.now.wall)}
+        plane.activate_epoch(views := make_epoch(number=number, **fields))
+    deliver_frames(plane, create_all_frames(views, window_index=1), 1.8)
+    results = [plane.get_result(epoch=number, window_index=index) for index in (0, 1)]
+    assert [result is not None for result in results] == [is_replayed, True]

@@ -121,6 +121,8 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     inherited_digest: bytes = b""  # of the epoch that `inherited_placement` names
     # The standby epoch's `operator_slots`. A pipeline without a standby epoch has the same slots in both.
     secondary_slots: IndexArray | None = None
+    # Those for which an epoch of the previous placement still covers most sources. They skip urgent replays.
+    surviving_pipelines: tuple[str, ...] = ()
 
     @property
     def first_number(self) -> int:

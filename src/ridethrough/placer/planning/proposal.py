@@ -19,6 +19,7 @@ from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.ownership.transition import build_ownership_fields
 from ridethrough.placer.planning.allocation import Allocator
+from ridethrough.placer.planning.draining import list_surviving_pipelines
 from ridethrough.placer.planning.fleet import Allocation, build_fleet, find_target_slots
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.history import describe_cause, finish_state
@@ -230,6 +231,7 @@ class Proposal:
             next_slots=self.next_slots,
             **build_ownership_fields(base, specification, self._change, number, wall_time, {}),
         )
+        epoch = replace(epoch, surviving_pipelines=list_surviving_pipelines(base.record if base else None, epoch))
         draft = EpochRecord(epoch, b"", b"", self._allocator.graphs, specification.blobs)
         draft_state = State(draft, specification)
         if (fallback_slots := self._plan_fallback(draft_state)) is not None:

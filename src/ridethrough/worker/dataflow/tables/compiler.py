@@ -47,6 +47,7 @@ class Table:
     record: EpochRecord
     index: int  # as in `RecordFrame.table`
     schedule: WindowSchedule
+    pipelines: list[str]  # that have a local operator
     parts: list[PipelinePart]
     destinations: list[Destination]
     output_records: dict[OutputDestination, list[int]]  # one for each local instance
@@ -92,12 +93,14 @@ class _TableBuilder:
         self._is_angle = graphs[0].is_angle
         self._groups: dict[int, _Group] = {}  # by `Instances.offset` plus their index
         self._parts: list[PipelinePart] = []
+        self._pipelines: list[str] = []
         self._edge_count = 0
 
     def add_deployment(self, deployment: Deployment) -> None:
         epoch = self._record.epoch
         if not any(self._slot in epoch.get_operator_slots(item)[deployment.operators] for item in (False, True)):
             return
+        self._pipelines.append(deployment.name)
         graph, slots, offset = instances = self._record.get_instances(deployment)
         is_local = slots == self._slot
         fused, is_tabular = fuse_operators(graph, slots, self._slot), get_topology(graph).is_tabular
@@ -215,6 +218,7 @@ class _TableBuilder:
             self._record,
             self._index,
             self._schedule,
+            self._pipelines,
             self._parts,
             list(destinations),
             output_records,

@@ -13,7 +13,7 @@ from ridethrough.model.epoch.owners import Ownership
 from ridethrough.model.window_schedule import TIME_TOLERANCE
 from ridethrough.operators import table_format as wire
 from ridethrough.operators.inputs import SourceWindows
-from ridethrough.transport.messages import RecordFrame, RowFrame
+from ridethrough.transport.messages import RecordFrame, RowFrame, Stage
 from ridethrough.transport.node import Instant, ProtocolError
 from ridethrough.worker.dataflow.tables import kernels, layout
 from ridethrough.worker.dataflow.tables.compiler import Destination, PipelinePart, Table
@@ -38,6 +38,7 @@ class TableRunner:
         self.frame_header = table.record.epoch.placement.number, table.record.placement_digest, table.index
         self.no_flush = np.zeros(len(table.flush_classes), np.bool_)
         self.set_round_trip(round_trip)
+        self.first_window = -math.inf  # the previous commit alone computes the earlier ones
         self.last_window = math.inf  # once superseded: the last window that drains in this epoch
         self.computations: dict[int, Computation] = {}  # by window
         self.targets: list[RowTarget] = []
@@ -54,6 +55,31 @@ class TableRunner:
         self.first_flush_offset = min(
             self.schedule.list_flush_offsets(*item)[0] for item in self.table.flush_classes or [(0, 0)]
         )
+
+    def settle_removed_inputs(self, incarnations: IntArray) -> list["Computation"]:
+        """Stop waiting for the senders that are not among `incarnations`. Return the computations that become READY."""
+        table, senders = self.table, self.table.records[:, layout.SENDER].tolist()
+        removed = [index for index, sender in enumerate(senders) if sender and sender not in incarnations]
+        _settle_records(table, table.initial_state, removed, layout.UNCHANGED)
+        return [
+            item for item in self.computations.values() if _settle_records(table, item.state, removed, layout.READY)
+        ]
+
+
+def _settle_records(table: Table, state: IntArray, records: list[int], change: int) -> bool:
+    """Count the absent `records` as reported. Return whether a node then awaits no input, and so gets `change`."""
+    is_settled = False
+    for record in table.records[records].tolist():
+        if state[stage_offset := record[layout.STATE_OFFSET] + layout.STAGE] < Stage.SETTLED:
+            state[stage_offset], nodes = (
+                Stage.SETTLED,
+                table.links[record[layout.CONSUMER_START] : record[layout.CONSUMER_STOP]],
+            )
+            for offset in table.nodes[nodes[nodes >= 0], layout.NODE_STATE_OFFSET].tolist():
+                state[offset + layout.UNREPORTED_COUNT] -= 1
+                if not state[offset + layout.UNREPORTED_COUNT]:
+                    state[offset + layout.CHANGE], is_settled = change, True
+    return is_settled
 
 
 class RowTarget:

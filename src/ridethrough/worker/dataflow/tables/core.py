@@ -2,7 +2,8 @@
 
 - The first complete row of a source-window from one of its owners counts. Rows belong to no epoch: they are retained
   until their deadline, and each new epoch merges them again, old windows at a limited rate.
-- A superseded epoch finishes the windows that had started.
+- A superseded epoch finishes the windows that had started, and no longer waits for removed workers. While it covers
+  most sources, its successor skips the windows that it could hardly deliver on time.
 - A node emits at once when all of its inputs have reported, and when they are final. Other changes wait for a flush,
   at a time that `WindowSchedule` derives from its distance to the outputs.
 - Under overload, a frame whose window is due costs no kernel call, and current epochs and early deadlines emit first.
@@ -14,6 +15,7 @@ import heapq
 import itertools
 import logging
 import math
+from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -87,6 +89,7 @@ class TableDataflow:
         self._placement_digest = b""
         self.round_trip = 0.0
         self._commits: list[list[TableRunner]] = []  # the last one is current
+        self._commit_times = deque([-math.inf], MAX_DRAINING_COMMITS)  # of the latest placements, in Unix seconds
         self._runners: dict[tuple[bytes, int], TableRunner] = {}  # by placement digest and table index
         self._schemas: dict[bytes, _Schema] = {}
         self._current_schemas: set[bytes] = set()
@@ -218,10 +221,20 @@ class TableDataflow:
     def _replace_tables(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         for runner in self._runners.values():
             runner.last_window = min(runner.last_window, now.wall * 1000 // runner.schedule.window_ms)
+            for computation in runner.settle_removed_inputs(record.epoch.incarnations):
+                self._record_change(computation, layout.READY, 0, now)
         self._replays = [item for item in self._replays if item[0] <= now.monotonic]  # the new epoch has the others
         heapq.heapify(self._replays)
         tables = [] if slot is None else compile_tables(record, slot)
         runners = [TableRunner(table, self.round_trip) for table in tables]
+        commit_time, surviving = record.epoch.placement.created_ms / 1000, set(record.epoch.surviving_pipelines)
+        for runner in runners:  # the commit that is dropped below must have drained
+            if (
+                surviving.issuperset(runner.table.pipelines)
+                and commit_time > self._commit_times[0] + runner.schedule.drain_period
+            ):
+                runner.first_window = runner.schedule.find_first_timely_window(commit_time)
+        self._commit_times.append(commit_time)
         for dropped in self._commits[:-MAX_DRAINING_COMMITS]:
             for runner in dropped:
                 runner.last_window = -math.inf
@@ -295,7 +308,9 @@ class TableDataflow:
                 self._record_change(computation, change, len(frame.rows) // 2 + len(frame.entries), now)
 
     def _open_computation(self, runner: TableRunner, window: int, now: Instant) -> Computation | None:
-        if window > runner.last_window or not runner.schedule.is_window_open(window, now.wall):
+        if not runner.first_window <= window <= runner.last_window or not runner.schedule.is_window_open(
+            window, now.wall
+        ):
             return None
         computation = runner.computations[window] = Computation(runner, window)
         self._state_bytes += computation.byte_count
