@@ -232,6 +232,5 @@ All are in ms. The replicas' keepalive, takeover, forwarding delay and failure n
 
 ## Later features
 
-Two epochs of one commit already run from the same rows, and a shared leaf gets them once. Each still
-computes and sends its own records; sharing needs a record that names both placements. A held source needs a row flag and an
+The two epochs of a commit are in [standby-data-plane.md](standby-data-plane.md). A held source needs a row flag and an
 entry kind, and both have free values. A mergeable analytic needs a further section of a record, beside the source means.
