@@ -45,6 +45,7 @@ def test_the_standby_keeps_the_state_current_while_the_placers_are_down_too():
     standby_results = [result for result in results if result.epoch != result.commit_epoch]
     assert len(standby_results) >= 15
     assert all(result.state.lag_windows <= 2 and not result.state.missing_windows for result in standby_results[:15])
+    assert results[-1].state.missing_windows == 0
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -7,11 +7,12 @@ from ridethrough.model.data.operator_state import InputRecord, SnapshotRecord
 from ridethrough.model.pipeline import Operator, Output
 from ridethrough.operators import execution
 from ridethrough.transport.messages import Partials, RecordFrame, StateAcknowledgements, StateRecords
+from ridethrough.worker.replication.own_inputs import MAX_LISTED_INPUTS
 from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
 LEAF_SLOTS, PRIMARY, SECONDARY_LEAF_SLOTS, STANDBY = [0, 1], 2, [0, 3], 4
-WHOLE_SUM, FIRST_LEAF_SUM = 15, 3
+WHOLE_SUM = 15
 STEPS_PER_WINDOW = 20
 
 
@@ -91,6 +92,9 @@ class StatePlane(DataPlane):
 
         worker.handle_message = filter_message
         return release_messages
+
+    def get_log(self, slot):
+        return self.workers[f"localhost:{slot}"].operators.replicas["grid", "root"].log
 
     def count_records(self, record_type):
         records = (record for message in self.list_delivered(StateRecords) for record in message.records)
@@ -175,13 +179,40 @@ def test_the_standby_continues_the_state_while_its_primary_is_down_and_keeps_it_
     assert not plane.results[-1].provisional and set(list_state_sums(plane.results[-1])) == {WHOLE_SUM}
 
 
-def test_a_better_result_of_the_standby_is_delivered_on_the_primary_s_state(plane):
+def test_a_better_input_of_the_standby_is_delivered_and_becomes_the_primary_s_state(plane):
     plane.disconnect_worker(LEAF_SLOTS[1])
     plane.run_windows(15)
     check_states(list(plane.results))
     result = plane.results[-1]
     assert (is_secondary(result), result.coverage, result.payload["sum"]) == (True, 1, WHOLE_SUM)
-    assert list_state_sums(result)[-5:] == [FIRST_LEAF_SUM] * 5
+    assert set(list_state_sums(result)) == {WHOLE_SUM}
+    assert plane.get_log(PRIMARY).head == plane.get_log(STANDBY).head
+
+
+@pytest.mark.parametrize("message_types", [RecordFrame, (RecordFrame, StateAcknowledgements)])
+def test_a_primary_that_has_missed_windows_commits_the_standby_s(plane, message_types):
+    release_messages = plane.withhold_messages(PRIMARY, lambda message: isinstance(message, message_types))
+    plane.run_windows(12.4)
+    release_messages()
+    plane.run_windows(5)
+    check_states(list(plane.results))
+    assert not plane.results[-1].provisional and set(list_state_sums(plane.results[-1])) == {WHOLE_SUM}
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_late_or_dead_primary_is_sent_no_input_and_few_acknowledgements(plane, is_dead):
+    """Inputs on a slow link would delay the acknowledgements, and so the primary's next commits."""
+    release_messages = plane.withhold_messages(STANDBY, lambda message: isinstance(message, StateRecords))
+    if is_dead:
+        plane.disconnect_worker(PRIMARY)
+    plane.delivered.clear()
+    plane.run_windows(60)
+    assert len(plane.list_delivered(StateAcknowledgements)) <= MAX_LISTED_INPUTS
+    release_messages()
+    plane.run_windows(3)
+    messages = plane.list_delivered(StateAcknowledgements)
+    assert messages and not any(item.better_input for message in messages for item in message.acknowledgements)
+    check_states(list(plane.results))
 
 
 @pytest.mark.parametrize("failed_slots", [[], [LEAF_SLOTS[1]], [SECONDARY_LEAF_SLOTS[1]]])
@@ -194,8 +225,8 @@ def test_the_primary_s_late_commits_replace_the_provisional_ones_without_a_snaps
     assert plane.results[-1].provisional
     release_messages()
     plane.run_windows(5)
-    replicas = [plane.workers[f"localhost:{slot}"].operators.replicas["grid", "root"] for slot in (PRIMARY, STANDBY)]
-    assert replicas[0].log.head == replicas[1].log.head and plane.count_records(SnapshotRecord) == snapshot_count
+    assert plane.get_log(PRIMARY).head == plane.get_log(STANDBY).head
+    assert plane.count_records(SnapshotRecord) == snapshot_count
     plane.disconnect_worker(PRIMARY)
     plane.run_windows(5)
     check_states(list(plane.results))

@@ -89,8 +89,22 @@ class EvaluationRecord(Record, frozen=True, tag=6):
     output: OperatorOutput | None = None
 
 
+class CandidateRecord(Record, frozen=True, tag=7):
+    """The primary's best input of `window` is incomplete or absent. A standby that has a better one returns it."""
+
+    window: int
+    source_count: int
+
+
 StateRecord = (
-    StartRecord | FragmentRecord | InputRecord | CommitRecord | SnapshotRecord | SynchronizedRecord | EvaluationRecord
+    StartRecord
+    | FragmentRecord
+    | InputRecord
+    | CommitRecord
+    | SnapshotRecord
+    | SynchronizedRecord
+    | EvaluationRecord
+    | CandidateRecord
 )
 
 
@@ -104,3 +118,4 @@ class StateAcknowledgement(msgspec.Struct, frozen=True, array_like=True, gc=Fals
     # For each open window that the standby has evaluated for the standby epoch: how many windows of this log it used.
     evaluated_counts: tuple[tuple[int, int], ...] = ()
     input_keys: tuple[tuple[int, bytes], ...] = ()  # the window and key of its own inputs, which a commit may name
+    better_input: InputRecord | None = None  # one of its own, which covers more than the primary's

@@ -136,6 +136,8 @@ class OperatorHost:
             if replica is not None and receiver is not None and replica.has_receiver(receiver):
                 self._is_report_stale |= not receiver.is_synchronized
                 replica.apply_record(receiver, record, now)
+                if receiver is replica.receiver:
+                    replica.standby_epoch.reply_link = link
                 if replica.displaced_log is not None:
                     self._retain_log(replica, replica.displaced_log)
                     replica.displaced_log, has_new_offers = None, True
@@ -145,7 +147,8 @@ class OperatorHost:
             self._address_offers()
             self._update_routes(now.monotonic)
         if needs_answer(message):
-            acknowledgements += (replica.create_acknowledgement(item) for item, replica in unacknowledged.items())
+            for receiver, replica in unacknowledged.items():
+                acknowledgements.append(replica.standby_epoch.create_acknowledgement(receiver))
             link.send(StateAcknowledgements(acknowledgements))
 
     def accept_acknowledgements(self, link: Link, message: StateAcknowledgements, now: Instant) -> None:
@@ -155,7 +158,10 @@ class OperatorHost:
             is_current = sender is not None and sender.stream == acknowledgement.stream
             if replica and sender and is_current and origin in (sender.follower.address, sender.follower.incarnation):
                 sender.record_acknowledgement(acknowledgement, now.monotonic)
-                if self._unsent or not sender.is_idle or replica.has_provisional_output:
+                has_work = isinstance(replica, OperatorReplica) and replica.standby_epoch.adopt_inputs(
+                    sender, acknowledgement, now
+                )
+                if has_work or self._unsent or not sender.is_idle or replica.has_provisional_output:
                     self._due[replica] = None
                 if sender.is_offer and acknowledgement.is_declined:
                     self._remove_holder(self.retained_states.pop(replica.name))

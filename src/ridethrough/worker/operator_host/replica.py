@@ -11,8 +11,8 @@
 6. A primary without a log first receives that of a standby from an earlier term, which by then is in its term. If that
    times out, the standby offers the log that the primary's provisional state displaces.
 7. A learner's log counts only if it was synchronized in the term that ends with its promotion.
-8. A standby evaluates the inputs of a standby epoch. If its log lacks a window that such an input needs, it commits
-   that to its `ProvisionalTail`. Its results are provisional, and so is an earlier one whose state they do not extend.
+
+`standby_epoch` has the further rules for a standby that also runs in a standby epoch.
 """
 
 import logging
@@ -25,7 +25,6 @@ from ridethrough.model.data.operator_state import (
     Position,
     SnapshotRecord,
     StartRecord,
-    StateAcknowledgement,
     StateRecord,
     SynchronizedRecord,
 )
@@ -37,9 +36,9 @@ from ridethrough.worker.operator_host.config import ReplicaConfig
 from ridethrough.worker.operator_host.instance import ProcessLauncher
 from ridethrough.worker.operator_host.runner import Runner
 from ridethrough.worker.operator_host.schedule import EvaluationSchedule, WindowProgress
+from ridethrough.worker.operator_host.standby_epoch import StandbyEpochInputs
 from ridethrough.worker.operator_host.windows import Evaluation, OpenWindow, Submission
 from ridethrough.worker.replication.log import StateLog, WindowInput
-from ridethrough.worker.replication.provisional_tail import ProvisionalTail
 from ridethrough.worker.replication.resumption import Resumption
 from ridethrough.worker.replication.stream import Follower, StreamReceiver, StreamScheduler, StreamSender
 
@@ -71,8 +70,9 @@ class OperatorReplica:
         self.displaced_log: StateLog | None = None  # by a provisional state; `OperatorHost` takes and offers it
         self.runner = Runner(pipeline, config.definition, launcher, self, lambda: wake(self))
         self.resumption = Resumption(self.runner)
-        self._streams, self._tail = streams, ProvisionalTail()
-        self._windows: dict[int, OpenWindow] = {}
+        self.standby_epoch = StandbyEpochInputs(self)
+        self._streams = streams
+        self.windows: dict[int, OpenWindow] = {}
         self.schedule = EvaluationSchedule(ARRIVAL_TOLERANCE_SHARE * config.schedule.short_wait)
         self._now = Instant(-math.inf, -math.inf)
         self._replay_end_time = self._keepalive_time = -math.inf
@@ -88,11 +88,11 @@ class OperatorReplica:
 
     @property
     def is_draining(self) -> bool:
-        return any(window.submissions for window in self._windows.values())
+        return any(window.submissions for window in self.windows.values())
 
     @property
     def has_provisional_output(self) -> bool:
-        return any(item.is_provisional for window in self._windows.values() for item in window.submissions.values())
+        return any(item.is_provisional for window in self.windows.values() for item in window.submissions.values())
 
     @property
     def is_replicated(self) -> bool:
@@ -116,7 +116,7 @@ class OperatorReplica:
             self._drain_end_times[previous.definition.digest] = now.monotonic + previous.schedule.drain_period
         if config.start != previous.start:
             self.runner.log = None
-            self._windows.clear()
+            self.windows.clear()
         elif (
             previous.role == OperatorRole.LEARNER != config.role and config.role and not self._is_log_current(previous)
         ):
@@ -127,7 +127,7 @@ class OperatorReplica:
             instance.record_epoch(config.role != previous.role)
         self.runner.is_primary = config.role == OperatorRole.PRIMARY
         if config.role != OperatorRole.STANDBY or self.runner.log is None:
-            self._tail.clear_entries()
+            self.standby_epoch.tail.clear_entries()
         self.runner.set_definitions(config.definition, config.staged_definition, config.is_warm or self.is_draining)
         self.resumption.configure(config, now.monotonic)
         if not (self.runner.is_primary and config.sender_incarnation and self.runner.log is None):
@@ -149,14 +149,22 @@ class OperatorReplica:
             sender.known_digests = {config.definition.digest, (config.staged_definition or config.definition).digest}
         self._replay_end_time = now.monotonic + ACTIVATION_PERIOD
 
+    def open_window(self, number: int) -> OpenWindow:
+        if number not in self.windows:
+            self.windows = dict(sorted([*self.windows.items(), (number, OpenWindow())]))
+        return self.windows[number]
+
     def submit_input(self, submission: Submission, now: Instant) -> None:
         number, covered = submission.item.window, submission.summary.covered
-        window = self._open_window(number)
+        window = self.open_window(number)
         self.resumption.record_input(now.monotonic)
         if previous := window.submissions.get(submission.epoch):
             submission.last_output = previous.last_output
             submission.item = previous.item if previous.item.key == submission.item.key else submission.item
         window.submissions[submission.epoch] = submission
+        if submission.stage != Stage.COMPLETE and self.runner.is_primary and self.runner.log is not None:
+            for sender in self.senders.values():
+                sender.request_better_input(number, (window.find_best_input() or submission.item).source_count)
         offset = now.wall - self._get_end_time(number)
         if window.progress is None:
             window.progress = WindowProgress(covered, offset)
@@ -168,8 +176,8 @@ class OperatorReplica:
             window.progress.covered, window.progress.growth_time = covered, offset
 
     def withdraw_input(self, epoch: int, number: int) -> None:
-        if number in self._windows:
-            self._windows[number].submissions.pop(epoch, None)
+        if number in self.windows:
+            self.windows[number].submissions.pop(epoch, None)
 
     def open_stream(self, record: StartRecord, incarnation: int) -> StreamReceiver | None:
         config = self.config
@@ -179,18 +187,11 @@ class OperatorReplica:
         if self.runner.is_primary and self.runner.log is not None:  # its own stream ends the standby's
             return None
         if self.receiver is None or self.receiver.stream < record.stream:
-            log = None if self.runner.is_primary else self._tail.get_replicated_log(self.runner.log)
+            log = None if self.runner.is_primary else self.standby_epoch.tail.get_replicated_log(self.runner.log)
             self.receiver = StreamReceiver(record.stream, log)
         if not self.runner.is_primary:
             self.senders = {}
         return self.receiver if self.receiver.stream == record.stream else None
-
-    def create_acknowledgement(self, receiver: StreamReceiver) -> StateAcknowledgement:
-        windows = {number: window for number, window in self._windows.items() if window.evaluated_count is not None}
-        return receiver.create_acknowledgement(
-            tuple((number, window.evaluated_count or 0) for number, window in windows.items()),
-            (submission.item for window in windows.values() for submission in window.submissions.values()),
-        )
 
     def has_receiver(self, receiver: StreamReceiver) -> bool:
         return receiver in (self.receiver, self.resumption.receiver)
@@ -203,10 +204,10 @@ class OperatorReplica:
             return
         if item := receiver.apply_record(record):
             if receiver.is_synchronized:
-                window = self._open_window(item.window)
+                window = self.open_window(item.window)
                 window.inherited, window.forwarded = item, None
-        elif isinstance(record, EvaluationRecord) and record.window in self._windows:
-            window = self._windows[record.window]
+        elif isinstance(record, EvaluationRecord) and record.window in self.windows:
+            window = self.windows[record.window]
             if record.output is not None and self._find_evaluation(window, record.key) is None:
                 window.evaluations[record.key] = Evaluation(record.position, record.output, None)
             is_watching = record.output is None and self.config.role == OperatorRole.STANDBY
@@ -219,7 +220,7 @@ class OperatorReplica:
             if held and received and received.resumable_term and held.head.start_window < received.head.start_window:
                 self.displaced_log = held
             if isinstance(record, CommitRecord | SnapshotRecord | SynchronizedRecord):
-                self.runner.log = self._tail.rebase_entries(held, received)
+                self.runner.log = self.standby_epoch.tail.rebase_entries(held, received)
         if self.runner.is_primary:
             if receiver.is_synchronized and receiver.log is None:
                 self.resumption.adopt_fence(record.resumable_term, record.resumable_replicas)
@@ -240,13 +241,14 @@ class OperatorReplica:
         for item in list(self._evaluation_terms) if self.schedule.is_slow else ():
             if self._is_obsolete(item) and runner.cancel_evaluation(item):
                 del self._evaluation_terms[item]
-                if (window := self._windows.get(item.window)) and window.progress:
+                if (window := self.windows.get(item.window)) and window.progress:
                     window.progress.evaluation_time, window.progress.is_expected_evaluated = -math.inf, False
         next_time = min(next_time, self._start_evaluations(), runner.maintain_state(now.monotonic))
+        self.standby_epoch.send_inputs()
         return min(next_time, self._feed_followers(), self._publish_outputs())
 
     def handle_evaluation(self, item: WindowInput, position: Position | None, reply: Reply) -> None:
-        term, window = self._evaluation_terms.pop(item, None), self._windows.get(item.window)
+        term, window = self._evaluation_terms.pop(item, None), self.windows.get(item.window)
         if reply.output is not None:
             self.schedule.record_duration(reply.evaluation_seconds, reply.queue_seconds)
             instance, deadline_ms = self.runner.instances[item.definition_digest], self.config.schedule.deadline_ms
@@ -263,7 +265,7 @@ class OperatorReplica:
 
     def handle_new_log(self) -> None:
         self._evaluation_terms.clear()
-        for window in self._windows.values():
+        for window in self.windows.values():
             window.evaluations.clear()
         for sender in self.senders.values():
             sender.acknowledged = None
@@ -281,11 +283,6 @@ class OperatorReplica:
     def _set_recovery_timeout(self, timeout: float) -> None:
         self._recovery_timeout, self.runner.expects_log = timeout, timeout < math.inf
 
-    def _open_window(self, number: int) -> OpenWindow:
-        if number not in self._windows:
-            self._windows = dict(sorted([*self._windows.items(), (number, OpenWindow())]))
-        return self._windows[number]
-
     def _get_end_time(self, number: int) -> float:
         return (number + 1) * self.config.schedule.window_ms / 1000
 
@@ -295,7 +292,7 @@ class OperatorReplica:
     def _list_input_digests(self) -> Iterator[bytes]:
         self._drain_end_times = {key: time for key, time in self._drain_end_times.items() if time > self._now.monotonic}
         yield from self._drain_end_times
-        for window in self._windows.values():
+        for window in self.windows.values():
             yield from (submission.item.definition_digest for submission in window.submissions.values())
             if window.inherited is not None:
                 yield window.inherited.definition_digest
@@ -308,17 +305,19 @@ class OperatorReplica:
         lead = self._get_end_time(log.head.last_window) - self._now.wall
         if lead > MAX_STATE_LEAD and any(
             window.submissions and self._get_end_time(number) <= self._now.wall
-            for number, window in self._windows.items()
+            for number, window in self.windows.items()
         ):
             self.runner.restart_state(f"its last window ends {lead:.0f} s after fleet time, which has stepped back")
 
     def _release_windows(self) -> float:
         """Commit the windows whose release time has come, and forget those that no epoch needs any more."""
         timing, log, is_primary = self.config.schedule, self.runner.log, self.runner.is_primary
-        for number, window in list(self._windows.items()):
+        for number, window in list(self.windows.items()):
             if self._now.wall < timing.get_release_time(number):
                 return self._convert_wall_time(timing.get_release_time(number)) if is_primary and log else math.inf
             entry = window.find_best_input()
+            if entry is None and self._now.monotonic < window.request_timeout:
+                return window.request_timeout
             if entry is not None and (self.runner.expects_log if log is None else number > log.head.last_window):
                 if log is None or not is_primary:  # a recovery or a promotion commits it
                     if not timing.is_window_open(number, self._now.wall):
@@ -335,13 +334,15 @@ class OperatorReplica:
                 for sender in self.senders.values():
                     sender.forget_window(number)
             if not timing.is_window_open(number, self._now.wall):
-                del self._windows[number]
+                del self.windows[number]
         return math.inf
 
     def _log_missed_window(self, window: OpenWindow, progress: WindowProgress) -> None:
         """Log only the first of consecutive windows whose best input has no output at the release time."""
         best, was_missed = window.find_best_input(), self._has_missed_window
-        self._has_missed_window = best is not None and best.key not in window.evaluations
+        self._has_missed_window = (
+            best is not None and best is not window.inherited and best.key not in window.evaluations
+        )
         if self._has_missed_window and not was_missed and self.runner.is_primary and not self.runner.error:
             times = {
                 "input": progress.growth_time,
@@ -368,7 +369,7 @@ class OperatorReplica:
             for sender in self.senders.values():
                 sender.forward_evaluation(item, evaluation.position, evaluation.output, self._now.monotonic)
         # With a long deadline, later windows may have used an older state. Their results must extend this one's.
-        for number, later in self._windows.items():
+        for number, later in self.windows.items():
             if number > item.window:
                 items = later.evaluations.items()
                 later.evaluations = {key: value for key, value in items if value.position == evaluation.position}
@@ -376,7 +377,7 @@ class OperatorReplica:
     def _start_evaluations(self) -> float:
         timing, log, now, next_time = self.config.schedule, self.runner.log, self._now, math.inf
         uncommitted_time = math.inf  # the release time of the first window that has an input but is not in the log
-        for number, window in self._windows.items():
+        for number, window in self.windows.items():
             if log is not None and number <= log.head.last_window:
                 continue
             if log is not None:
@@ -386,36 +387,15 @@ class OperatorReplica:
                 if now.wall < state_time:
                     return min(next_time, self._convert_wall_time(state_time))
                 if uncommitted_time <= end_time:
-                    if not self._serves_standby_epoch(window):
+                    if not self.standby_epoch.has_input(window):
                         break
-                    uncommitted_time = self._commit_provisionally(log, end_time)
+                    uncommitted_time = self.standby_epoch.commit_provisionally(log, end_time)
                     log = self.runner.log
-                if window.submissions or window.inherited:
+                if window.submissions or window.inherited or now.monotonic < window.request_timeout:
                     uncommitted_time = min(uncommitted_time, timing.get_release_time(number))
             if now.wall < timing.get_release_time(number) or (log is None and window.submissions):
                 next_time = min(next_time, self._start_window(number, window))
         return next_time
-
-    def _serves_standby_epoch(self, window: OpenWindow) -> bool:
-        """A former primary also has inputs, but those of an earlier term."""
-        is_standby, term = self.config.role == OperatorRole.STANDBY, self.config.term
-        return is_standby and any(item.commit_epoch >= term for item in window.submissions.values())
-
-    def _commit_provisionally(self, log: StateLog, end_time: float) -> float:
-        """Commit the inputs whose release precedes `end_time`. Return the release time of the next one."""
-        for number, window in self._windows.items():
-            if number > log.head.last_window and (entry := window.find_best_input()) is not None:
-                if (release_time := self.config.schedule.get_release_time(number)) > end_time:
-                    return release_time
-                log = self.runner.log = self._tail.append_entry(log, entry)
-        return math.inf
-
-    def _record_evaluated_count(self, window: OpenWindow, position: Position) -> None:
-        """Until it has this term's log, a standby cannot tell which of its windows the primary has too."""
-        if self._serves_standby_epoch(window):
-            log = self.receiver.log if self.receiver is not None and self.receiver.is_synchronized else None
-            count = min(position.window_count, log.head.window_count if log else 0)
-            window.evaluated_count = count if window.evaluated_count is None else min(count, window.evaluated_count)
 
     def _start_window(self, number: int, window: OpenWindow) -> float:
         now, schedule, end_time, next_time = self._now, self.schedule, self._get_end_time(number), math.inf
@@ -447,7 +427,7 @@ class OperatorReplica:
 
     def _is_obsolete(self, item: WindowInput) -> bool:
         """Whether the window of `item` is released, another input has replaced it, or the primary has answered."""
-        window = self._windows.get(item.window)
+        window = self.windows.get(item.window)
         if window is None or (window.is_released and self.runner.log) or not self._needs_evaluation(window, item):
             return True
         is_speculative = item is window.inherited and self._now.monotonic >= window.speculation_time
@@ -460,10 +440,10 @@ class OperatorReplica:
         if not self.runner.start_evaluation(item):
             return False
         self._keepalive_time = -math.inf
-        is_requested = self.runner.is_primary or self._serves_standby_epoch(window)
+        is_requested = self.runner.is_primary or self.standby_epoch.has_input(window)
         self._evaluation_terms[item] = self.config.term if is_requested else None
         if self.runner.log is not None:
-            self._record_evaluated_count(window, self.runner.log.head)
+            self.standby_epoch.record_evaluation(window, self.runner.log.head)
         return True
 
     def _feed_followers(self) -> float:
@@ -473,7 +453,7 @@ class OperatorReplica:
             return next_time
         for sender in self.senders.values():
             next_time = min(next_time, sender.advance(log, now))
-        for number, window in self._windows.items():
+        for number, window in self.windows.items():
             if now >= window.forwarding_time or (window.inherited and window.forwarded is None):
                 window.forwarded, window.forwarding_time = window.find_best_input(), math.inf
             next_time = min(next_time, window.forwarding_time)
@@ -503,7 +483,7 @@ class OperatorReplica:
     def _publish_outputs(self) -> float:
         timing, next_time = self.config.schedule, math.inf
         notice_seconds = self.config.transit_seconds + FAILURE_NOTICE_SHARE * self.config.schedule.slack
-        for number, window in self._windows.items():
+        for number, window in self.windows.items():
             if (output_time := min(self.resumption.get_output_time(), window.max_output_time)) > self._now.monotonic:
                 next_time = min(next_time, output_time)
                 continue
@@ -535,6 +515,6 @@ class OperatorReplica:
             is_provisional = self._is_provisional(submission, evaluation.position)
             if evaluation is not submission.evaluation or not is_provisional:
                 if evaluation.position is not None:
-                    self._record_evaluated_count(window, evaluation.position)
+                    self.standby_epoch.record_evaluation(window, evaluation.position)
                 submission.publish_evaluation(evaluation, is_provisional)
         return True

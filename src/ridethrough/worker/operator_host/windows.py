@@ -78,13 +78,14 @@ class OpenWindow:
     running: dict[WindowInput, Submission] = field(default_factory=dict)  # whose evaluation has started
     evaluations: dict[bytes, Evaluation] = field(default_factory=dict)  # by input key
     failure_counts: dict[bytes, int] = field(default_factory=dict)  # by input key
-    inherited: WindowInput | None = None  # forwarded to this worker while it was a follower
+    inherited: WindowInput | None = None  # from another replica
     speculation_time: float = math.inf  # monotonic; when to evaluate `inherited` unless the primary is heard again
     progress: WindowProgress | None = None
     max_output_time: float = -math.inf  # monotonic; ends a provisional state's wait for an offer
     forwarding_time: float = math.inf  # monotonic; when the followers get the best input, if they lack it
     forwarded: WindowInput | None = None  # that every open stream carries
     evaluated_count: int | None = None  # see `StateAcknowledgement.evaluated_counts`
+    request_timeout: float = -math.inf  # monotonic; until then, later commits wait for the standby's input
     is_released: bool = False
 
     def list_input_keys(self) -> set[bytes]:

@@ -7,7 +7,7 @@ answer, its records go through the data plane, which reroutes them through a thi
 import math
 from collections.abc import Callable, Collection, Iterator
 
-from ridethrough.model.data.operator_state import InputRecord, StateRecord
+from ridethrough.model.data.operator_state import CandidateRecord, InputRecord, StateRecord
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.messages import Ping, StateRecords
 from ridethrough.transport.node import Link, Network
@@ -77,9 +77,11 @@ class StreamRoutes:
 
 
 def needs_answer(message: StateRecords) -> bool:
-    """Small inputs alone are not acknowledged, which saves waking their sender."""
-    sizes = [len(record.data) for record in message.records if isinstance(record, InputRecord)]
-    return len(sizes) < len(message.records) or max(sizes, default=0) >= MIN_ANSWERED_BYTES
+    """Candidates and small inputs alone are not acknowledged, which saves waking their sender."""
+    return any(
+        len(record.data) >= MIN_ANSWERED_BYTES if type(record) is InputRecord else type(record) is not CandidateRecord
+        for record in message.records
+    )
 
 
 def _group_records(records: list[StateRecord]) -> Iterator[tuple[list[StateRecord], int]]:

@@ -2,7 +2,7 @@
 
 A stream belongs to one term and one connection. It first makes the follower's log equal to the primary's, with a
 snapshot only if their logs differ. From then on it carries each window's input, so its traffic does not depend on the
-state's size. A standby that gets equal inputs from a standby epoch says so, and is sent only their keys.
+state's size. With a standby epoch it usually carries only their keys; see `own_inputs`.
 """
 
 import itertools
@@ -21,6 +21,7 @@ from ridethrough.operators.execution import Definition
 from ridethrough.transport.framing import MAX_FRAME_BYTES
 from ridethrough.transport.node import ProtocolError
 from ridethrough.worker.replication.log import StateLog, WindowInput
+from ridethrough.worker.replication.own_inputs import OwnInputs
 
 FRAGMENT_BYTES = 256 << 10
 # Bytes per second, of all the logs that one worker copies to new followers. With TLS, the higher takes 0.15 cores.
@@ -69,6 +70,16 @@ class StreamScheduler:
 def _count_bulk_bytes(record: StateRecord, is_synchronized: bool) -> int:
     """Return the bytes that flow control counts: those of the initial log, and of fragments."""
     return len(getattr(record, "data", b"")) if not is_synchronized or type(record) is records.FragmentRecord else 0
+
+
+def _encode_input(stream: int, item: WindowInput) -> records.InputRecord:
+    return records.InputRecord(
+        stream, item.window, item.definition_digest, item.key, item.source_count, item.get_data()
+    )
+
+
+def decode_input(record: records.InputRecord, data: memoryview) -> WindowInput:
+    return WindowInput(record.window, record.definition_digest, record.key, record.source_count, data)
 
 
 class StreamSender:
@@ -137,6 +148,10 @@ class StreamSender:
         """A follower with inputs of its own gets one only at its commit, and only if it has no equal one."""
         if self._is_open and not self._follower_keys:
             self._queue_input(item)
+
+    def request_better_input(self, window: int, source_count: int) -> None:
+        if self._is_open and self._follower_keys:
+            self._queue.append(records.CandidateRecord(self.stream, window, source_count))
 
     def forward_commit(self, entry: WindowInput, now: float) -> None:
         if self._is_open:
@@ -249,8 +264,7 @@ class StreamSender:
     def _queue_input(self, item: WindowInput) -> None:
         if self._forwarded_keys.get(item.window) != item.key:
             self._forwarded_keys[item.window] = item.key
-            fields = (item.window, item.definition_digest, item.key, item.source_count, item.get_data())
-            self._queue_fragments(records.InputRecord(self.stream, *fields))
+            self._queue_fragments(_encode_input(self.stream, item))
 
     def _queue_fragments(self, record: records.InputRecord | records.SnapshotRecord) -> None:
         data = record.data
@@ -267,23 +281,26 @@ class StreamReceiver:
         self.stream = stream
         self.log = log
         self.is_synchronized = False
+        self.own_inputs = OwnInputs()
         self._fragments: mmap.mmap | None = None  # grows without the copy that would stall the event loop
         self._bulk_bytes = self._sequence = 0
         self._has_gap = False
         self._inputs: dict[int, WindowInput] = {}
-        self._own_inputs: dict[tuple[int, bytes], WindowInput] = {}  # that have been acknowledged, by window and key
         self._definitions: dict[bytes, Definition] = {}
 
     def create_acknowledgement(
-        self, evaluated_counts: tuple[tuple[int, int], ...] = (), own_inputs: Iterable[WindowInput] = ()
+        self, evaluated_counts: tuple[tuple[int, int], ...] = (), better_input: WindowInput | None = None
     ) -> StateAcknowledgement:
-        """Each of `own_inputs` is kept until the log has passed its window."""
         position = None if self.log is None else self.log.head
-        if position is not None and self.is_synchronized:
-            items = (*self._own_inputs.values(), *own_inputs)
-            self._own_inputs = {(item.window, item.key): item for item in items if item.window > position.last_window}
         fields = self.stream, self._bulk_bytes, self.is_synchronized, position, self._has_gap
-        return StateAcknowledgement(*fields, evaluated_counts=evaluated_counts, input_keys=tuple(self._own_inputs))
+        record = None if better_input is None else _encode_input(self.stream, better_input)
+        return StateAcknowledgement(*fields, False, evaluated_counts, self.own_inputs.list_keys(), record)
+
+    def add_own_inputs(self, items: Iterable[WindowInput]) -> bool:
+        """Return whether the next acknowledgement has further keys."""
+        if self.log is None or not self.is_synchronized:
+            return False
+        return self.own_inputs.add_inputs(items, self.log.head.last_window)
 
     def accept_sequence(self, sequence: int) -> bool:
         """Return whether `sequence` is that of the next record."""
@@ -301,19 +318,22 @@ class StreamReceiver:
             case records.FragmentRecord():
                 self._append_fragment(record.data)
             case records.InputRecord():
-                data = self._join_fragments(record.data)
-                item = WindowInput(record.window, record.definition_digest, record.key, record.source_count, data)
+                item = decode_input(record, self._join_fragments(record.data))
                 if self.log is not None:
+                    self.own_inputs.primary_counts[record.window] = record.source_count
                     self._inputs[record.window] = item
                     if record.definition_digest in self._definitions:  # the runner drops those that nothing needs
                         self.log.definitions = self.log.definitions | self._definitions
                 return item
             case records.CommitRecord():
                 entry = self._inputs.pop(record.window, None)
-                entry = self._own_inputs.get((record.window, record.key)) if record.key else entry
+                entry = self.own_inputs.get_input(record.window, record.key) if record.key else entry
                 if entry is None or self.log is None or record.window <= self.log.head.last_window:
                     raise ProtocolError(f"stream {self.stream} commits window {record.window} out of order")
                 self.log.append_entry(entry)
+                self.own_inputs.remove_windows(record.window)
+            case records.CandidateRecord():
+                self.own_inputs.primary_counts[record.window] = record.source_count
             case records.SnapshotRecord() if self.is_synchronized and self.log is not None:
                 self.log.compact_entries(record.position, self._join_fragments(record.data))
             case records.SnapshotRecord():
