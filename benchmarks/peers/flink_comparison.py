@@ -3,6 +3,7 @@
 Run it as `python -m benchmarks.peers.flink_comparison --workers 10`. Both lose the fifth of their workers that holds
 the root. Flink's heartbeat timeouts are searched first unless given. Load generators and Flink's JIT compiler are
 excluded from CPU time. ridethrough always has five placers with etcd; Flink has ZooKeeper and a standby JobManager.
+With `--fast`, Flink also runs as two active copies on half of the workers each, and a fault hits only one of them.
 """
 
 import argparse
@@ -17,14 +18,18 @@ from pathlib import Path
 import psutil
 
 from benchmarks.main_job import trials
+from benchmarks.main_job.workloads import make_fast, make_reference
 from benchmarks.peers.flink import run_flink_trial
+from benchmarks.peers.flink.job import open_job, prepare_installation
+from benchmarks.peers.flink.scoring import compute_coverage, list_due_windows
 from benchmarks.peers.flink.settings import get_tuned_settings
 from benchmarks.peers.flink.timeout_search import probe_timeouts
+from benchmarks.peers.flink.verification import find_violations
+from ridethrough import load_pipeline
 from ridethrough.model.documents.writing import write_document
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions
-from ridethrough.testbed.workload import make_grid_workload
 
 FAULTS = {
     "crash": ("crash", False),
@@ -35,11 +40,13 @@ FAULTS = {
 SEARCHED_TIMEOUTS_MS = (500, 300, 200, 150, 100, 60, 40)
 STEADY_SECONDS = 8
 OBSERVED_SECONDS = 5
+SYSTEMS = ("ridethrough", "Flink", "Flink, two copies")
+RECOVERY_LEAD_MS = 50
 
 
-def select_timeline(points, injection_ms):
+def select_timeline(points, injection_ms, deadline_ms):
     """Convert (window end, on-time coverage) to (seconds from the fault to the window's deadline, coverage)."""
-    shifted = ((round((end_ms + 1000 - injection_ms) / 1000, 2), coverage) for end_ms, coverage in points)
+    shifted = ((round((end_ms + deadline_ms - injection_ms) / 1000, 2), coverage) for end_ms, coverage in points)
     return [point for point in shifted if -2 <= point[0] <= OBSERVED_SECONDS]
 
 
@@ -59,22 +66,25 @@ async def measure_ridethrough(workload, seed):
     options = ScenarioOptions(
         cluster=ClusterOptions(placer_count=5, workers_per_cluster=1), load=LoadProfile(seed=seed)
     )
-    faults = [trials.Fault(action, ("root:power", *trials.LEADERS * leader)) for action, leader in FAULTS.values()]
-    report, outcomes = await trials.run_faults(workload, options, faults, 3.0, 3.0, measure_usage)
+    phase = 1 - RECOVERY_LEAD_MS / workload[0].window_ms
+    faults = [trials.Fault(name, ("root:power", *trials.LEADERS * leader), phase) for name, leader in FAULTS.values()]
+    report, outcomes = await trials.run_faults(workload, options, faults, 3.0, 8.0, measure_usage)
     points = [(point.window_end_ms, point.coverage) for point in report.series]
     row |= {"latency_ms": report.latency_ms["p50"], "violations": [item.message for item in report.violations]}
     for name, outcome in zip(FAULTS, outcomes, strict=True):
         row[name] = (
             outcome.recovery_seconds,
             outcome.lost_coverage_seconds,
-            select_timeline(points, outcome.time * 1000),
+            select_timeline(points, outcome.time * 1000, workload[0].deadline_ms),
         )
     return row
 
 
 def measure_flink(pipeline_path, seed, worker_count, timeout_ms, fail_leader):
     """Run the faults with or without the leader. Only the trial without it reports CPU, memory and latency."""
-    faults = {name: fault for name, fault in FAULTS.items() if fault[1] == fail_leader}
+    pipeline = load_pipeline(pipeline_path)
+    offset_ms = pipeline.window_ms - RECOVERY_LEAD_MS
+    faults = {name: (*fault, offset_ms) for name, fault in FAULTS.items() if fault[1] == fail_leader}
     report = run_flink_trial(
         pipeline_path,
         worker_count,
@@ -89,16 +99,48 @@ def measure_flink(pipeline_path, seed, worker_count, timeout_ms, fail_leader):
     if not fail_leader:
         row |= summarize_flink_usage(report.steady)
     ends = [end_ms for end_ms, _, _ in report.timeline]
-    on_time = dict.fromkeys(range(min(ends), max(ends) + 1, 1000), 0.0)
+    on_time = dict.fromkeys(range(min(ends), max(ends) + 1, pipeline.window_ms), 0.0)
     for end_ms, arrival_ms, coverage in report.timeline:
-        on_time[end_ms] = max(on_time[end_ms], coverage * (arrival_ms <= end_ms + 1000))
+        on_time[end_ms] = max(on_time[end_ms], coverage * (arrival_ms <= end_ms + pipeline.deadline_ms))
     for name, fault in zip(faults, report.faults, strict=True):
         if fault.valid:
-            timeline = select_timeline(on_time.items(), fault.injection_ms)
+            timeline = select_timeline(on_time.items(), fault.injection_ms, pipeline.deadline_ms)
             observed = [point for point in timeline if point[0] <= (fault.recovery_seconds or OBSERVED_SECONDS) + 3]
             row[name] = (fault.recovery_seconds, fault.lost_coverage_seconds, observed)
         else:
             print(f"Flink, seed {seed}, {name}: excluded, because the job restarted before the fault", flush=True)
+    return row
+
+
+def measure_flink_copies(pipeline_path, seed, worker_count, timeout_ms):
+    """A consumer takes each window from the better copy."""
+    copy_size, pipeline = worker_count // 2, load_pipeline(pipeline_path)
+    settings, faults = get_flink_settings(copy_size, timeout_ms), ("crash", "pause")
+    with open_job(prepare_installation(pipeline_path), pipeline_path, copy_size, settings, False) as copy:
+        copy.start(warmup_restart_count=0, warmup_s=trials.WARM_UP_SECONDS)
+        usage = copy.cluster.jvms.measure_usage(STEADY_SECONDS)
+        offset_ms = pipeline.window_ms - RECOVERY_LEAD_MS
+        report = run_flink_trial(
+            pipeline_path, copy_size, [(name, False, offset_ms) for name in faults], settings=settings, restored_s=3
+        )
+    results = copy.consumer.results
+    violations = [violation for result in results for violation in find_violations(copy.workload, result)]
+    row = {"system": SYSTEMS[2], "seed": seed, "violations": report.violations + violations}
+    row["cores"] = sum(item.cpu_cores - item.source_cpu_cores - item.jit_cpu_cores for item in (usage, report.steady))
+    row["memory_gb"] = (usage.pss_bytes + report.steady.pss_bytes) / 1e9
+    timeline = [(item.window_end_ms, item.arrival_ms, compute_coverage(copy.workload, item)) for item in results]
+    for name, fault in zip(faults, report.faults, strict=True):
+        coverages = dict.fromkeys(list_due_windows(copy.workload, fault.injection_ms, fault.injection_ms + 3000), 0.0)
+        for end_ms, arrival_ms, coverage in (*timeline, *report.timeline):
+            if end_ms in coverages and arrival_ms <= end_ms + pipeline.deadline_ms:
+                coverages[end_ms] = max(coverages[end_ms], coverage)
+        full = (
+            arrival
+            for end, arrival, coverage in (*timeline, *report.timeline)
+            if end > fault.injection_ms and coverage == 1
+        )
+        lost_seconds = sum(1 - coverage for coverage in coverages.values()) * pipeline.window_ms / 1000
+        row[name] = ((min(full) - fault.injection_ms) / 1000, lost_seconds, [])
     return row
 
 
@@ -136,8 +178,8 @@ def get_flink_settings(worker_count, timeout_ms):
 
 
 def print_table(rows):
-    systems = [[row for row in rows if row["system"] == system] for system in ("ridethrough", "Flink")]
-    print(f"{'median (worst)':42}{'ridethrough':22}Flink")
+    systems = [[row for row in rows if row["system"] == system] for system in SYSTEMS]
+    print(f"{'median (worst)':42}" + "".join(f"{system:22}" for system in SYSTEMS))
     usage_keys = ("cores", "memory_gb", "latency_ms")
     measures = [(key, [[row[key] for row in own if key in row] for own in systems]) for key in usage_keys]
     for name in FAULTS:
@@ -170,6 +212,7 @@ def plot_coverage(rows, worker_count, path):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=10)
+    parser.add_argument("--fast", action="store_true", help="100 ms windows with a 250 ms deadline")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--flink-timeouts-ms", type=int, nargs=2, metavar=("WITHOUT_LEADER", "WITH_LEADER"))
     parser.add_argument("--output", type=Path, help="write every run as JSON")
@@ -180,7 +223,8 @@ def main():
         pipeline_path = Path(directory) / "pipeline.json"
         for seed in arguments.seeds:
             # Half of Flink's slots are spare, so half of this inventory is too.
-            workload = make_grid_workload(seed, cluster_count=arguments.workers, utilization=0.5)
+            make_workload = make_fast if arguments.fast else make_reference
+            workload = make_workload(seed, cluster_count=arguments.workers, utilization=0.5)
             write_document(workload[0], pipeline_path)
             timeouts_ms = timeouts_ms or search_flink_timeouts(pipeline_path, arguments.workers)
             rows.append(asyncio.run(measure_ridethrough(workload, seed)))
@@ -191,6 +235,8 @@ def main():
                     print(f"Flink did not complete {seed=}, {timeout_ms=}, {fail_leader=}: {error}", flush=True)
                 if arguments.output:
                     arguments.output.write_text(json.dumps(rows))
+            if arguments.fast:
+                rows.append(measure_flink_copies(pipeline_path, seed, arguments.workers, timeouts_ms[0]))
     print_table(rows)
     if arguments.plot:
         plot_coverage(rows, arguments.workers, arguments.plot)
