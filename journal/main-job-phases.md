@@ -168,3 +168,24 @@ Recovery did not improve, and a pause's is slower. The older commit's load gener
 
 **Question.** Does the standby epoch keep 90% through the loss of the root's power domain, from producers and through gateways, and what does it cost without a fault?
 With delayed links, 32 cores carry the gateways at 480 workers. But a fault's reconnections and a domain's restart saturate them, so the losses there are the host's.
+
+70 VMs as in run 2, four producers, 44 core-hours. Faults were 12 s apart.
+
+| Phase, first working standby epoch | With it: half, 90%, last | Without | Limit |
+|---|---|---|---|
+| Producers have sent their rows | 13, 19, 21 | 15, 31, 36 | 1 |
+| Workers with only leaves have sent | 29, 36, 43 | 31, 58, 75 | 12 |
+| The other workers have sent, classifiers too | 42, 51, 87 | 47, 74, 106 | 33 |
+| The subscriber has the result; slowest 1% | 84; 151 | 110; 208 | 44 |
+| Frames per window | 4,434 | 2,407 | |
+| Workers' cores; waiting for a core | 18.9; 6.4 | 13.3; 4.9 | |
+| LCS of a crash; a pause; a partition | 0.18; 0.16; 0.30 | 0.29; 0.30 | |
+| Lowest window | 14%; 29%; 14% | 0; 0 | |
+
+In the run without it, two load VMs lost a quarter of their CPU time, which explains its latency and cost it another 0.68 LCS. They cost the other run 0.12.
+
+**The repair destroyed what the standby epoch had saved.** The worst windows were those that were open when the repair arrived. The new commit recomputed them, with 6,700 further frames and the
+handshakes of 956 to 1,664 moves, which saturated the surviving root's VM, and the previous commit's last flushes missed their waves. Also, 8 s after a domain's return the protection was not back, so the second and third faults began at 64%.
+
+Both gateway inputs collapsed, for the reasons in [gateways at real round trips](gateway-fan-out.md). With C37.118, two of the five gateways shared their VM with a root, were evicted in turn, and so overloaded the other three.
+The checker also reported two alerts on deviations below one sigma in that run.

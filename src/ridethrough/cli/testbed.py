@@ -57,12 +57,16 @@ MinCoverageOption = Annotated[float, typer.Option(min=0, max=1, help="Coverage a
 @app.command("demo", rich_help_panel=TESTBED_PANEL)
 def run_demo(
     duration: Annotated[float, typer.Option(min=2, max=86_400, help="Seconds of load.")] = 20,
+    is_fast: Annotated[
+        bool, typer.Option("--fast", help="100 ms windows with a 250 ms deadline, from devices.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Start a small cluster, drop the power domain that holds the root and a gateway, and verify every result."""
     from ridethrough.testbed.demo import make_demo_options, make_demo_scenario, make_demo_workload
 
-    _run_and_report(*make_demo_workload(), make_demo_scenario(duration), make_demo_options(), as_json, is_live=True)
+    scenario, options = make_demo_scenario(duration), make_demo_options(is_fast)
+    _run_and_report(*make_demo_workload(is_fast), scenario, options, as_json, is_live=True)
 
 
 @app.command("up", rich_help_panel=TESTBED_PANEL)

@@ -1,0 +1,45 @@
+# Gateways at real round trips
+
+With 100 ms windows at full size, C37.118 gateways covered 37% and HTTP gateways nothing. Both had worked on loopback.
+
+## Delayed links
+
+The kernel of the development machines has no netem. So `--round-trip-ms` holds each process's output in one queue, which costs a wake-up for each burst of sends.
+A delay at the receiver would cost one for each frame. Even so it about doubles the workers' CPU time, and 32 cores carry 480 workers with it, not 1,200.
+
+## HTTP: the sender
+
+The guess had been that a cancelled request closes its connection. The first run with delayed links showed something simpler. An answer takes three round trips and about 25 ms
+of work, 75 to 100 ms in all. The testbed's sender waited for a window's answers before it sent the watermark and the next window. Once 190 ms behind, it stayed there.
+
+It now sends a 100 ms window as one request with `watermark_ns`, and waits for the previous answer only while a retry could still be on time. With 120 workers and 20 ms on an idle machine,
+six runs lost nothing before their fault, at a median of 115 to 126 ms.
+
+On 70 VMs it still failed. Until its first answer the sender's retry timeout was 50 ms, so it posted each request to all five gateways: 7.6 Gbit/s. They shed load, no answer came in time,
+and the timeout never grew. Now a request that is given up counts as a response time, and each open attempt doubles the timeout. A real sender needs both.
+
+## C37.118: frames for each gateway
+
+A gateway sends a frame to each worker that has a leaf of its sources, at about 45 µs each. Shards were dealt in turn, so each gateway had sources in every leaf.
+
+| Option | Outcome |
+|---|---|
+| More gateways | Each still reaches most leaves, and the workers get more frames. By calculation; not run. |
+| Partition by the leaves of the claimed sources | Known only after the claims, and each move is an epoch. Not built. |
+| Fixed arcs of a ring | A gateway's loss shifts every arc. Not built. |
+| **Runs of consecutive shards** | A connector file is usually ordered by region. The planner prefers the owner of an adjacent shard while it is below its share. |
+
+That change alone, alternating three times on an idle machine, with 480 workers, 5 gateways, TLS and 20 ms. The testbed's concentrators each have one region of about 2,500 sources in both columns.
+
+| | Dealt in turn | Runs |
+|---|---|---|
+| Frames per window | 4,852 to 5,007 | 1,896 to 2,252 |
+| Median latency, ms | 174 to 228 | 95 to 102 |
+| Gateways' cores; workers' cores | 3.8 to 4.2; 18.8 to 19.8 | 2.4 to 2.5; 10.0 to 10.6 |
+| Runs without a loss before the fault | 0 of 3 | 3 of 3 |
+
+Of 16 regions, a gateway has a part in 7 at the start, and in 8.6 after seven failures and returns; dealt in turn, 16 and 11.6.
+
+**A late gateway doubled its frames.** On 70 VMs a gateway that was on time sent 547 frames per window, and a late one 1,000 to 1,800. At half of the slack an owner reports the sources that have not
+sealed, so that silence delays no result, and a late owner reported all of them. It now omits the sources that have advanced since its previous report, if they are over a quarter of its own. In a
+test with 96 workers that takes 192 frames to 96. The price is that the first window of a large outage waits for the next flush.
