@@ -189,3 +189,7 @@ handshakes of 956 to 1,664 moves, which saturated the surviving root's VM, and t
 
 Both gateway inputs collapsed, for the reasons in [gateways at real round trips](gateway-fan-out.md). With C37.118, two of the five gateways shared their VM with a root, were evicted in turn, and so overloaded the other three.
 The checker also reported two alerts on deviations below one sigma in that run.
+
+## Run 6: after those fixes
+
+**Question.** Do the surviving epoch's windows now pass the repair, and do ten gateways hold? Both failures had come from one saturated VM, which a single machine cannot show.
