@@ -1,17 +1,21 @@
 """The command `rebalance` on a running cluster."""
 
+import itertools
 import json
 
 import pytest
 from msgspec.structs import replace
 
+from ridethrough.placer.api.rebalance import simulate_rebalances
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.planning.measurements import NO_MEASUREMENTS
+from ridethrough.placer.planning.proposal import Proposal
 from tests.client.test_running_cluster import run_command
+from tests.epochs import make_state
 from tests.monitoring.cluster import INVENTORY, start_cluster
 
-pytestmark = pytest.mark.cluster
 
-
+@pytest.mark.cluster
 async def test_a_requested_rebalance_empties_an_unreliable_cluster_without_the_delay():
     async with start_cluster(settings=PlacerSettings(rebalance_delay_s=3600, solve_time_limit_s=0.3)) as cluster:
         unreliable = (await cluster.admin.get_status()).pipelines["grid"].assignments["leaf-7"]
@@ -34,3 +38,14 @@ async def test_a_requested_rebalance_empties_an_unreliable_cluster_without_the_d
 
         await cluster.admin.undeploy("grid")
         assert not (await cluster.admin.rebalance()).committed
+
+
+@pytest.mark.parametrize(("is_requested", "expected_count"), [(False, 1), (True, 2)])
+def test_only_a_request_continues_after_a_rebalance_that_ends_the_leader_s(monkeypatch, is_requested, expected_count):
+    def take_step(proposal, stop):
+        return proposal.previous_clusters if next(counter) < 2 else None
+
+    state, counter = make_state(), itertools.count()
+    monkeypatch.setattr(Proposal, "rebalance_placement", take_step)
+    result = simulate_rebalances(state, PlacerSettings(), NO_MEASUREMENTS, is_requested)
+    assert result.epoch.number - state.epoch.number == expected_count

@@ -85,3 +85,13 @@ def test_the_owners_are_those_of_the_source_s_group_or_shard(groups, expected):
     assert expected in format_explanation(
         explain_minor_source(state.replace_record(replace_fields(state.record, epoch=epoch)))
     )
+
+
+def test_a_path_names_the_workers_of_the_standby_epoch():
+    state = make_state(create_pipeline(1), INVENTORY)
+    slots = state.epoch.operator_slots.copy()
+    slots[0] = 1 - slots[0]
+    epoch = replace(state.epoch, secondary_slots=slots)
+    explanation = explain_minor_source(state.replace_record(replace_fields(state.record, epoch=epoch)))
+    assert [step.standby_epoch_worker for step in explanation.paths[0]] == [epoch.format_worker_name(slots[0]), None]
+    assert ", in the standby epoch on " in format_explanation(explanation)

@@ -9,7 +9,8 @@ MAX_LISTED_PATHS = 10
 def _format_step(step: PathStep) -> str:
     if step.worker is None:
         return f"{step.operator} is shed. {step.shed_reason or ''}".rstrip()
-    return f"{step.operator} on {step.worker}" + (f", standby on {step.standby}" if step.standby else "")
+    workers = {"": step.worker, ", standby": step.standby, ", in the standby epoch": step.standby_epoch_worker}
+    return step.operator + "".join(f"{role} on {worker}" for role, worker in workers.items() if worker)
 
 
 def _format_input(explanation: Explanation) -> str:

@@ -24,6 +24,7 @@ class PathStep(msgspec.Struct, frozen=True):
     worker: str | None  # CLUSTER/INDEX
     standby: str | None  # the worker of its standby
     shed_reason: str | None = None
+    standby_epoch_worker: str | None = None  # if it differs from `worker`
 
 
 class SourceOwner(msgspec.Struct, frozen=True):

@@ -18,18 +18,20 @@ from ridethrough.placer.planning.measurements import Measurements
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.placer.runtime import Runtime
 
-MAX_REBALANCE_COUNT = 3  # a large problem is rebalanced in several epochs; the leader continues after these
+MAX_REBALANCE_COUNT = 4  # each has a move limit; the leader continues with a problem that needs more
 
 
-def simulate_rebalances(state: State, settings: PlacerSettings, measurements: Measurements) -> State:
-    """Return the state after the rebalances that would follow `state`. Nothing is committed."""
+def simulate_rebalances(
+    state: State, settings: PlacerSettings, measurements: Measurements, is_requested: bool = False
+) -> State:
+    """Return the state after the rebalances that would follow `state`. A request continues while any is worthwhile."""
     for _ in range(MAX_REBALANCE_COUNT):
         change = MembershipChange(cause=CauseKind.REBALANCE)
         proposal = Proposal(state, state.specification, change, settings, measurements)
         if (solution := proposal.rebalance_placement(np.zeros(1, dtype=np.uint8))) is None:
             break
         state = proposal.build_state(solution, state.epoch.number + 1, 0)[0]
-        if state.is_rebalanced:
+        if state.is_rebalanced and not is_requested:
             break
     return state
 
@@ -44,7 +46,9 @@ async def _load_base(controller: Controller) -> tuple[State, bool]:
 
 async def preview_rebalance(controller: Controller, runtime: Runtime) -> ChangeReport:
     base, has_operators = await _load_base(controller)
-    simulate = partial(simulate_rebalances, base, controller.settings, controller.reports.get_measurements())
+    simulate = partial(
+        simulate_rebalances, base, controller.settings, controller.reports.get_measurements(), is_requested=True
+    )
     state = await runtime.compute(simulate) if has_operators else base
     return replace(await runtime.compute(partial(build_report, base, state, False)), epoch=base.epoch.number)
 
@@ -61,8 +65,6 @@ async def apply_rebalance(controller: Controller, runtime: Runtime, transaction:
         if state.has_placement_of(previous):
             break
         is_committed |= state.epoch.placement.cause_kind is CauseKind.REBALANCE
-        if state.is_rebalanced:
-            break
     else:
         if has_operators and not is_committed:
             raise RidethroughError(f"other epochs superseded the rebalance {MAX_REBALANCE_COUNT} times; try again")

@@ -51,11 +51,13 @@ def _generate_paths(graph: CompiledGraph, source: int, output: int, is_included:
 def _describe_step(view: PipelineView, operator: int) -> PathStep:
     epoch, index = view.record.epoch, view.deployment.operator_offset + operator
     slot = epoch.operator_slots.item(index)
-    worker, standby = (
-        None if item == UNASSIGNED else epoch.format_worker_name(item) for item in (slot, epoch.get_standby_slot(index))
+    copy_slot = epoch.get_operator_slots(is_secondary=True).item(index)
+    worker, standby, copy = (
+        None if item == UNASSIGNED else epoch.format_worker_name(item)
+        for item in (slot, epoch.get_standby_slot(index), UNASSIGNED if copy_slot == slot else copy_slot)
     )
     cluster = None if slot == UNASSIGNED else epoch.cluster_names[epoch.find_cluster(slot)]
-    return PathStep(view.catalog.operator_names[operator], cluster, worker, standby)
+    return PathStep(view.catalog.operator_names[operator], cluster, worker, standby, standby_epoch_worker=copy)
 
 
 def _add_owners(explanation: Explanation, view: PipelineView, source: int) -> Explanation:
