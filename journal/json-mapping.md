@@ -34,4 +34,14 @@ shared machine. Compare within a row.
 
 The bold figures miss the target. The nested record has six keys instead of three. A call has a fixed cost of about 17 µs more, which
 matters only where the gateway is nearly idle. A whole gateway takes about 450 ns per reading in large messages and 7 µs for each small
-one, so decoding is the smaller part; a whole gateway was not timed with a mapping.
+one, so decoding is the smaller part.
+
+A whole gateway, with 40,000 sources named by aliases and posted over HTTP, shared two busy cores with its cluster. Its CPU time above idle, in
+three alternating runs, with every reading accepted:
+
+| Readings in a request | Plain | Nested, ISO 8601 | Ratio |
+|---|---|---|---|
+| 10,000 | 483, 446, 427 ns | 585, 599, 528 ns | 1.21, 1.34, 1.24 |
+| 1 | 0.92, 1.27, 1.30 ms | 1.19, 1.25, 1.62 ms | 1.30, 0.98, 1.24 |
+
+So the gateway meets the target, and the decoder alone does not.

@@ -226,7 +226,7 @@ groups:
       - alert: RidethroughInputUnusable
         expr: ridethrough_gateway_input_unusable == 1
         for: 30s
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses most of {{ $labels.input }} for {{ $labels.pipeline }}: {{ $labels.reason }}"
       - alert: RidethroughGatewayCutOff

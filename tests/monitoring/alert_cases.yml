@@ -304,7 +304,7 @@ tests:
       - eval_time: 7m
         alertname: RidethroughInputUnusable
         exp_alerts:
-          - exp_labels: {severity: critical, instance: a, pipeline: grid, input: HTTP, reason: unknown}
+          - exp_labels: {severity: warning, instance: a, pipeline: grid, input: HTTP, reason: unknown}
             exp_annotations: {summary: "a refuses most of HTTP for grid: unknown"}
 
   - name: gateway inputs and sinks
