@@ -98,12 +98,13 @@ def find_source_without_owner(cluster, host):
 def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_renew_its_former_owners_leases(
     monkeypatch, are_gateways_connected
 ):
-    answering_hosts, record_response = set(), senders.Sender.record_response
+    answering_hosts, accepted_rows, record_response = set(), set(), senders.Sender.record_response
 
     def isolate_placers(cluster):
         def record_answer(sender, process, rows, response):
-            if response.is_answered and any(row.source == source for row in rows):
+            if response.is_answered and (own_rows := {row for row in rows if row.source == source}):
                 answering_hosts.add(process.host.name)
+                accepted_rows.update(own_rows - response.refused)
             record_response(sender, process, rows, response)
 
         cluster.scheduler.run_for(WARMUP_SECONDS)
@@ -119,7 +120,7 @@ def test_only_one_side_of_a_partition_acknowledges_a_source_although_the_relays_
         cluster.network.unblock_routes(routes)
 
     check_schedule(Schedule(0, cluster_sizes=(1,) * 5, producer_mode="three_gateways"), isolate_placers)
-    assert answering_hosts == {"gateway-0"}
+    assert answering_hosts == {"gateway-0"} and accepted_rows
 
 
 def test_members_that_reach_each_other_lose_no_coverage_without_placers():

@@ -214,3 +214,45 @@ def test_a_restore_takes_the_owners_from_the_running_epoch_if_it_has_the_same_ca
     assert adopt_running_workers(backup, running, None).epoch.ownerships == running.epoch.ownerships
     for record in (updated, None):
         assert not adopt_running_workers(backup, record, None).epoch.ownerships
+
+
+@pytest.mark.parametrize("reconnects", [True, False])
+def test_a_first_grant_is_fenced_by_a_member_gateway_whose_connection_has_closed(reconnects):
+    """That gateway still accepts the readings of unowned sources."""
+    leader, gateway = Leader(), make_member(0).incarnation
+    leader.state = Fleet(make_member(0)).state
+    leader.send_claim(gateway, [])
+    leader.coordinator.handle_close(leader.links.pop(gateway), leader.now)
+    leader.send_claim(1, [0])
+    leader.run_for(0.5)
+    assert not leader.list_groups()
+    if reconnects:
+        leader.send_claim(gateway, [])
+        [request] = leader.list_messages(gateway, FenceRequest)
+        leader.send_message(gateway, FenceReply(request.sequence, BitMap(), (Fence(BitMap([0]), 0, 103 * SECOND),)))
+    leader.run_for(0.5)
+    [fence] = leader.ownership.fences
+    assert leader.list_groups() == {(1,): [0]} and list(fence.sources) == [0]
+    assert fence.start_ns == 103 * SECOND if reconnects else 100.8 * SECOND <= fence.start_ns <= 101 * SECOND
+
+
+@pytest.mark.parametrize(
+    ("event", "delay", "is_fenced"),
+    [("reset", 0.5, True), ("reset", 2.5, False), ("restart", 0.5, True), ("release", 0.5, False)],
+)
+def test_a_first_grant_is_fenced_by_a_recorded_owner_that_may_be_about_to_reconnect(event, delay, is_fenced):
+    leader = Leader()
+    leader.send_claim(1, [0])
+    leader.run_for(0.5)
+    if event == "restart":
+        state, leader = leader.state, Leader()
+        leader.state, leader.now = state, Instant(0.0, 101.0)
+    elif event == "release":
+        leader.send_message(1, Release(1, "grid", leader.state.epoch.deployments[0].catalog_digest, (), True))
+    else:
+        leader.coordinator.handle_close(leader.links[1], leader.now)
+    leader.run_for(delay)
+    leader.send_claim(2, [1])
+    leader.run_for(1.0)
+    assert leader.list_groups() == {(1,): [0], (2,): [1]}
+    assert [list(fence.sources) for fence in leader.ownership.fences] == [[1]] * is_fenced

@@ -55,7 +55,7 @@ class ClaimCoordinator:
             return
         registration = self._registry.register_owner(link, message.owner, message.pipeline)
         if isinstance(message, Release):
-            self._registry.remove_link(link, now.monotonic)
+            self._registry.remove_link(link, now.monotonic, is_release=True)
         if not self.is_leader or (state := self._controller.state) is None:
             return
         if isinstance(message, Release):
@@ -129,7 +129,8 @@ class ClaimCoordinator:
         claims = self._take_claims(claimants)
         if (deployment := state.epoch.find_deployment(pipeline)) is None:
             return
-        fence_round = FenceRound(state.epoch.find_ownership(pipeline), deployment.catalog_digest, self._sequences)
+        ownership, members = state.epoch.find_ownership(pipeline), {item.incarnation for item in state.epoch.gateways}
+        fence_round = FenceRound(ownership, deployment.catalog_digest, self._sequences, members - {0})
         source_count = state.record.graphs[deployment.graph_digest].source_count
         for claimant, claim in claims:
             if claim.catalog_digest != deployment.catalog_digest:

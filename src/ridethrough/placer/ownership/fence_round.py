@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from ridethrough.model.epoch import Epoch
-from ridethrough.model.epoch.owners import InputKey, Ownership, may_supersede
+from ridethrough.model.epoch.owners import SHARDED_HTTP, InputKey, Ownership, may_supersede
 from ridethrough.placer.ownership.grants import OwnershipDraft, is_compatible, list_group_owners
 from ridethrough.placer.ownership.registry import OwnerRegistry, Registration
 from ridethrough.transport.messages import Claim, ClaimRefusal, FenceReply, FenceRequest
@@ -33,12 +33,17 @@ class _Entry(NamedTuple):
 
 
 class FenceRound:
-    def __init__(self, ownership: Ownership, catalog_digest: bytes, sequences: Iterator[int]) -> None:
+    def __init__(
+        self, ownership: Ownership, catalog_digest: bytes, sequences: Iterator[int], members: set[int]
+    ) -> None:
+        """`members` are the gateways that are up."""
         self.pipeline = ownership.pipeline
         self.version = catalog_digest, ownership.generation
         self.entries: list[_Entry] = []
         self._ownership = ownership
         self._sequences = sequences
+        self._members = members
+        self._disconnected: set[int] = set()  # as of the latest `is_complete`
         self._unanswered: dict[int, tuple[Registration, FenceRequest]] = {}
         self._replies: list[tuple[FenceRequest, FenceReply]] = []
         self._asked: set[Registration] = set()
@@ -99,6 +104,8 @@ class FenceRound:
         for receiver, _ in self._unanswered.values():
             if receiver.link in registry.registrations:
                 silence_times[receiver.owner] = min(receiver.silence_time, start_time)
+        self._disconnected = self._list_disconnected(registry, start_time)
+        silence_times = dict.fromkeys(self._disconnected, start_time) | silence_times
         has_successor = any(entry.contested or entry.unowned.intersect(self._orphaned) for entry in self.entries)
         timeout = FENCE_TIMEOUT if has_successor else FIRST_GRANT_TIMEOUT
         return all(now >= time + self._timeouts.get(key, timeout) for key, time in silence_times.items())
@@ -123,11 +130,23 @@ class FenceRound:
         for receiver, request in self._unanswered.values():
             if receiver.link in registry.registrations:  # it may have accepted them without a grant
                 draft.fence_begun_windows(request.sources & new)
+        if self._disconnected:
+            draft.fence_begun_windows(new)
         return bool(granted)
 
     def refuse_claims(self, reason: str) -> None:
         for claimant, claim, *_ in self.entries:
             self._refuse_sources(claimant, claim, claim.sources, reason)
+
+    def _list_disconnected(self, registry: OwnerRegistry, start_time: float) -> set[int]:
+        """Return the owners that cannot be asked, although they probably run and accept an entry's unowned sources."""
+        if not (inputs := {entry.claim.input for entry in self.entries if entry.unowned - self._orphaned}):
+            return set()
+        members = self._members if inputs != {SHARDED_HTTP} else set()
+        owners = members.union(*(group.owners for group in self._ownership.groups))
+        owners -= {item.owner for item in self._asked - {item for item, _ in self._unanswered.values()}}
+        owners -= {item.owner for item in registry.list_registrations(self.pipeline)}
+        return {key for key in owners if registry.may_reconnect(self.pipeline, key, key in self._members, start_time)}
 
     def _refuse_sources(self, claimant: Registration, claim: Claim, sources: BitMap, reason: str) -> None:
         claimant.link.send(ClaimRefusal(claim.catalog_digest, claim.input, sources, reason))
