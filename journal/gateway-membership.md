@@ -45,6 +45,25 @@ False evictions, with `scenario --ingest http` and 40,000 sources:
 | 6.1 million for 40 s (LCS 0) | 2, using 1.0 cores | 0 |
 | 3 million for 120 s, every process on one core that other work also used. No result arrived at all. | 3 | 5, in 3 epochs |
 
+### At a short deadline
+
+HTTP answers wait for the epoch, so 0.3 s of silence lost two to three windows of 100 ms. A false alarm is expensive only if it leaves a shard without an owner
+that has its open windows, which costs `max_lead_ms`. So the least timeout is 40% of the deadline, but 0.1 s or more, only while the other owners of all of a
+member's shards respond and it has been heard since their last change. The wait for suspected workers shrinks by the same factor.
+
+`python -m benchmarks.ingestion.gateway_failover ACTION TARGET`: 100 ms windows, a 250 ms deadline, 20 ms round trips, 5 placers, 3 gateways, a standby epoch and
+50,000 readings/s. Each cell has nine faults, on six cores of an otherwise idle VM. No result was wrong.
+
+| Fault | Mean LCS and its range, before | After | Median ms until the epoch, before; after |
+|---|---|---|---|
+| A gateway pauses | 0.18 (0.13 to 0.23) | 0.09 (0 to 0.23) | 349; 153 |
+| Its power domain pauses | 0.27 (0.21 to 0.37) | 0.15 (0.02 to 0.32) | 433; 175 |
+| It is cut off | 0.35 (0.30 to 0.46) | 0.17 (0.04 to 0.34) | 443; 202 |
+| It crashes | 0.07 (0 to 0.19) | 0.06 (0 to 0.17) | 154; 151 |
+
+The target of 0.1 for each fault is missed. The first fault of each run cost 0.02 to 0.16. The others meet the rebalance after the previous return, and in a
+traced run a planned step followed the failover by 0.26 s. Steps now wait for a second after a removal; the table precedes that.
+
 ## The lease
 
 A gateway may acknowledge for 1 s from the *sending* of a ping that a majority of the placers have answered. A placer sends

@@ -67,6 +67,15 @@ def test_no_shard_moves_while_the_other_placers_may_still_agree_on_a_failure():
         assert placer.detector.is_undecided == is_undecided
 
 
+def test_no_shard_moves_during_the_second_after_a_failover():
+    placer = Placer(3)
+    placer.detector.handle_close(placer.links[0])
+    placer.run(MAX_TIMEOUT - 0.1, silent=[0])
+    assert placer.causes == ["gateway failed: g0"] and placer.detector.is_undecided
+    placer.run(0.2, silent=[0])
+    assert not placer.detector.is_undecided
+
+
 def test_a_closed_link_is_a_failure_at_once_and_a_restart_joins_under_the_same_name():
     placer = Placer()
     placer.detector.handle_close(placer.links[0])

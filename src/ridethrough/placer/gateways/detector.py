@@ -69,14 +69,15 @@ class GatewayDetector:
         self._failure_counts: dict[str, DecayingValue] = {}  # by name
         self._failed = self._joined = frozenset[int]()
         self._failure_times: dict[int, float] = {}  # of each of `_failed`
-        self._has_recent_failure = False
+        self._has_recent_failure, self._removal_time = False, -math.inf
         self._merged_votes = (Votes(), Votes())  # the workers' votes, and those with the gateways'
 
     @property
     def is_undecided(self) -> bool:
-        """Whether a member has missed heartbeats, and the placers may still agree on its failure.
+        """Whether a member has missed heartbeats, and the placers may still agree on its failure or just have.
 
-        A step that made a dead gateway a shard's first owner would leave no owner with the open windows.
+        A step that made a dead gateway a shard's first owner would leave no owner with the open windows. Just
+        after a failover, its replay would delay rows that are already late.
         """
         return not self.suspects <= self._failed or self._has_recent_failure
 
@@ -99,7 +100,7 @@ class GatewayDetector:
         for incarnation, member in previous.items():
             if incarnation not in self.members and not (self._processes[incarnation].member or member).is_leaving:
                 self._failure_counts.setdefault(member.name, DecayingValue(FAILURE_HALF_LIFE)).add_amount(1, now)
-                self._processes[incarnation].responsive_time = math.inf
+                self._processes[incarnation].responsive_time, self._removal_time = math.inf, now
         self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
         for incarnation in self.members:
             self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
@@ -147,7 +148,7 @@ class GatewayDetector:
         self._failure_times = {
             key: self._failure_times.get(key, self._processes[key].find_failure_time(now)) for key in failed
         }
-        self._has_recent_failure = any(now < time + MAX_TIMEOUT for time in self._failure_times.values())
+        self._has_recent_failure = now < max((self._removal_time, *self._failure_times.values())) + MAX_TIMEOUT
         joined = {key for key, item in self._processes.items() if key not in self.members and self._may_join(item, now)}
         if worker_votes is not self._merged_votes[0] or failed != self._failed or joined != self._joined:
             self._failed, self._joined = frozenset(failed), frozenset(joined)
