@@ -52,13 +52,13 @@ class StatePlane(DataPlane):
         self.commit_replicas(PRIMARY, STANDBY)
         self.run_windows(10)
 
-    def commit_replicas(self, primary, standby):
+    def commit_replicas(self, primary, standby, secondary_leaf_slots=SECONDARY_LEAF_SLOTS):
         def create_row(value):
             return np.array([0, 0, value])
 
         self.assign_operators(
             [*LEAF_SLOTS, primary],
-            secondary_slots=np.array([*SECONDARY_LEAF_SLOTS, standby], np.int32),
+            secondary_slots=np.array([*secondary_leaf_slots, standby], np.int32),
             standby_slots=np.array([-1, -1, standby], np.int32),
             warm_standbys=create_row(True) > 0,
             terms=create_row(self.record.epoch.number + 2),
@@ -177,6 +177,17 @@ def test_the_standby_continues_the_state_while_its_primary_is_down_and_keeps_it_
     plane.run_windows(10)
     check_states(list(plane.results))
     assert not plane.results[-1].provisional and set(list_state_sums(plane.results[-1])) == {WHOLE_SUM}
+
+
+def test_a_standby_finishes_its_epoch_s_windows_while_the_next_primary_is_silent_too(plane):
+    for slot in (PRIMARY, 5):
+        plane.disconnect_worker(slot)
+    plane.run_windows(5.1)
+    previous_commit = plane.record.epoch.number
+    plane.commit_replicas(5, STANDBY, secondary_leaf_slots=[PRIMARY] * 2)
+    plane.run_windows(4)
+    check_states(list(plane.results))
+    assert (get_window(plane.results[-1]), plane.results[-1].commit_epoch) == (15, previous_commit)
 
 
 def test_a_better_input_of_the_standby_is_delivered_and_becomes_the_primary_s_state(plane):

@@ -387,7 +387,7 @@ class OperatorReplica:
                 if now.wall < state_time:
                     return min(next_time, self._convert_wall_time(state_time))
                 if uncommitted_time <= end_time:
-                    if not self.standby_epoch.has_input(window):
+                    if not (window.submissions and self.config.role == OperatorRole.STANDBY):
                         break
                     uncommitted_time = self.standby_epoch.commit_provisionally(log, end_time)
                     log = self.runner.log

@@ -1,6 +1,7 @@
 """What a standby epoch adds to the rules of a replica. Performs no I/O. See journal/standby-epoch-state.md.
 
 1. The standby evaluates that epoch's inputs. If its log lacks a window that one needs, it commits that provisionally.
+   So does a standby that drains an earlier commit, whose windows the current one may skip.
 2. Its results are provisional, and so is a result of the primary whose state the standby's later ones do not extend.
 3. The primary commits the standby's input where that is better, unless its log has passed the window.
 """
