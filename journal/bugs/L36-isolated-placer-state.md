@@ -52,16 +52,20 @@ In 300 simulated sequences of 2 to 8 cuts, crashes and heals of the current repl
 **Cost:** 8 bytes per operator in an epoch before compression, unless all are aggregates. A useless log stays in memory, and is
 offered once a second, for up to 300 windows.
 
+## One holder and both successors are lost
+
+The crashed holder may have sent the state to the successors, and no survivor knew. The epoch now records the in-sync replicas, which replaced
+the lineage above; see [in-sync-replicas.md](../in-sync-replicas.md).
+
+**Tests:** `test_a_state_is_resumed_after_one_holder_and_both_successors_have_crashed`,
+`test_a_resumed_state_has_no_durable_result_until_an_epoch_records_its_replicas`
+
 ## Still open
 
-Both cases need more than the loss of one failure domain, results report `restarted`, and each has an expected failure.
+It needs more than the loss of one failure domain, results report `restarted`, and it has an expected failure.
 
 - **The holders return after 300 windows** (`test_a_state_is_resumed_after_its_substitute_has_become_final`). By then there are two
   states, each with windows that the other lacks. They are opaque, so only a replay of all the substitute's inputs could merge
   them, and those have no bound. So one of the two is lost whatever the limit. With the limit removed, the simulator
   resumed the old state after a cut of 320 s, but without 310 of those windows, and 320 results were provisional. After a real loss
   they would stay so until every worker is back. The limit was kept, since a classifier gains more from the recent windows.
-- **One holder and both successors are lost** (`test_a_state_is_resumed_after_one_holder_and_both_successors_have_crashed`). The
-  crashed holder may have sent the state to the successors, and no survivor knows. Resuming the other holder's log could drop durable
-  windows without reporting a restart. Only an epoch that records each resumption before its results are durable would tell, and
-  that was not built. The same holds if the successors return without ever having run a substitute.
