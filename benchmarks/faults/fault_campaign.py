@@ -25,6 +25,7 @@ import msgspec
 
 from benchmarks.faults.admin_traffic import AdminTraffic
 from benchmarks.faults.placer_changes import PlacerChanges
+from benchmarks.main_job.workloads import make_fast
 from ridethrough.deployment.placer_selection import select_disjoint_clusters
 from ridethrough.model.errors import RidethroughError
 from ridethrough.model.inventory import Inventory
@@ -39,6 +40,7 @@ PLACER_COUNT = 5
 MIN_FAULT_SECONDS, MAX_FAULT_SECONDS = 0.05, 20.0
 RECOVERY_TIMEOUT = 60.0  # twice the longest readmission backoff
 FINAL_WINDOW_COUNT = 3
+FAST_ROUND_TRIP_MS = 20.0
 INGEST_KINDS = ("redundant-http", "http", "c37118")  # by seed, for a run with gateways
 GATEWAY_COUNTS = (0, 0, 2, 0, 1)  # by seed; without a gateway, the load generators have their own producers
 
@@ -192,7 +194,7 @@ async def play_faults(
 def summarize_run(report: ScenarioReport, failures: list[str]) -> dict:
     applied_steps = [step for step in report.steps if step.targets and not step.error]
     actions = Counter(str(step.action) for step in applied_steps if step.action in REVERSALS)
-    names = ["window_count", "result_count", "epoch_count", "lost_coverage_seconds"]
+    names = ["window_count", "result_count", "standby_result_count", "epoch_count", "lost_coverage_seconds"]
     names += ["max_commit_seconds", "max_injection_to_commit_seconds"]
     return {
         "failures": failures,
@@ -205,7 +207,7 @@ def summarize_run(report: ScenarioReport, failures: list[str]) -> dict:
 
 
 def run_seed(arguments: argparse.Namespace, output_directory: Path, seed: int) -> dict:
-    pipeline, inventory = make_grid_workload(
+    pipeline, inventory = (make_fast if arguments.fast else make_grid_workload)(
         seed,
         source_count=4000,
         readings_per_second=200_000,
@@ -218,10 +220,17 @@ def run_seed(arguments: argparse.Namespace, output_directory: Path, seed: int) -
     gateway_count = 0 if arguments.basic_faults else GATEWAY_COUNTS[seed % len(GATEWAY_COUNTS)]
     options = ScenarioOptions(
         cluster=ClusterOptions(
-            placer_count=PLACER_COUNT, gateway_clusters=tuple(select_disjoint_clusters(inventory, gateway_count))
+            placer_count=PLACER_COUNT,
+            gateway_clusters=tuple(select_disjoint_clusters(inventory, gateway_count)),
+            round_trip_ms=FAST_ROUND_TRIP_MS if arguments.fast else 0.0,
         ),
         ingest=INGEST_KINDS[seed % len(INGEST_KINDS)] if gateway_count else "producer",
-        load=LoadProfile(seed=seed, late_share=0.05, silent_share=0.01 if seed % 3 == 0 else 0.0),
+        load=LoadProfile(
+            seed=seed,
+            late_share=0.0 if arguments.fast else 0.05,
+            silent_share=0.01 if seed % 3 == 0 else 0.0,
+            has_frame_rates=arguments.fast,
+        ),
         producer_copies=1 if gateway_count else 1 + seed % 2,
         history_directory=directory / "history",
     )
@@ -254,6 +263,7 @@ def main() -> None:
     parser.add_argument("--mean-interval", type=float, default=2.0, help="seconds between faults")
     parser.add_argument("--timing-faults", type=int, default=1, help="added slowdowns and placer clock shifts")
     parser.add_argument("--basic-faults", action="store_true", help="only the faults that 2e1f414 drew for each seed")
+    parser.add_argument("--fast", action="store_true", help="100/250 ms with a standby epoch, and round trips of 20 ms")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4, help="concurrent runs; each uses about two cores")
     parser.add_argument("--output-directory", type=Path)
