@@ -5,6 +5,8 @@ import math
 from bisect import bisect_left, bisect_right
 from statistics import fmean
 
+import numpy as np
+
 MAX_RANK_ERROR = 0.002
 
 
@@ -82,3 +84,21 @@ class PayloadChecker:
             ]
             expected = self._subtract_values(*means)
         assert list(payload) == ["value"] and self._is_close(payload["value"], expected), (payload, expected)
+
+    def _check_oscillation(self, payload, values, window):
+        """A least-squares fit to the last span must find each entry's sinusoid, and no stronger one that is omitted."""
+        if not payload:  # warming up
+            return
+        windows = np.arange(window - self._analytic.span_ms // self._window_ms, window)
+        seconds, history = (windows - window) * self._window_ms / 1000, list(map(self._get_means, windows.tolist()))
+        names = sorted(values)
+        samples = np.array([[means[name] / self._divisors[name] for name in names] for means in history])
+        amplitudes = [entry["amplitude"] for entry in payload]
+        assert len(payload) == min(self._analytic.k, len(names)) and amplitudes == sorted(amplitudes, reverse=True)
+        is_omitted = ~np.isin(names, [entry["source"] for entry in payload])
+        for entry in payload:
+            angles = math.tau * entry["frequency_hz"] * seconds
+            basis = np.column_stack([np.cos(angles), np.sin(angles), np.ones(len(seconds)), seconds])
+            fitted = np.hypot(*(np.linalg.pinv(basis) @ samples)[:2])
+            assert math.isclose(entry["amplitude"], fitted[names.index(entry["source"])], rel_tol=0.15), entry
+            assert fitted[is_omitted].max(initial=0) <= 1.15 * amplitudes[-1], entry

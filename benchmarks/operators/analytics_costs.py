@@ -7,6 +7,7 @@ three power domains. Each time, a sixth of the sources then falls silent, and fi
 import argparse
 import asyncio
 import contextlib
+import functools
 import time
 
 import numpy as np
@@ -20,7 +21,7 @@ from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from tests.analytics import PayloadChecker
 
 DOMAINS = ("power-0", "power-1", "power-2")
-LEAVES_PER_AREA, SETTLING_SECONDS = 4, 5
+LEAVES_PER_AREA, SETTLING_SECONDS, OSCILLATING_COUNT = 4, 6, 20
 INVENTORY = Inventory(
     failure_domains=tuple(FailureDomain(name=name, kind="power", failure_probability=0.01) for name in DOMAINS),
     clusters=tuple(
@@ -39,6 +40,7 @@ def build_analytics(first_area, second_area, low, high):
         "quantiles": {"quantiles": (0.05, 0.5, 0.95)},
         "rate_of_change": {"span_ms": 1000},
         "difference": {"over": (first_area, second_area)},
+        "oscillation": {"span_ms": 4000, "k": 5},
         "estimate": {},
     }
     return {kind: Analytic(kind, kind, **{"over": "root", "metric": "value"} | item) for kind, item in keys.items()}
@@ -75,7 +77,12 @@ class Run:
     def compute_values(self, window):
         curves = np.sin(window / np.array([170, 290, 410, 530])) * 0.3 + [1, 1, 1, -0.5]
         start = np.random.default_rng(window).integers(len(self._noise) - self.options.sources)
-        return curves @ self._mixes * self._noise[start : start + self.options.sources]
+        values = curves @ self._mixes * self._noise[start : start + self.options.sources]
+        if any(analytic.kind == "oscillation" for analytic in self.pipeline.analytics):
+            rows = np.arange(OSCILLATING_COUNT)  # some of these sources fall silent
+            cycles = window * (0.1 + 0.013 * rows) % 1
+            values[:: -len(values) // OSCILLATING_COUNT] += 3 * 1.25**rows * np.sin(2 * np.pi * cycles)
+        return values
 
     async def send_readings(self, producer):
         window_ms, window = self.options.window_ms, 0
@@ -120,12 +127,16 @@ class Run:
         return text
 
     def check_payloads(self, analytic):
-        """This takes up to 100 ms for each result, so it follows the run."""
+        """This takes up to 400 ms for each result, so it follows the run."""
         names = [source.name for source in self.pipeline.sources]
-        checker = PayloadChecker(
-            self.pipeline, analytic, lambda window: dict(zip(names, self.compute_values(window).tolist(), strict=True))
-        )
+
+        @functools.lru_cache(maxsize=64)
+        def get_means(window):
+            return dict(zip(names, self.compute_values(window).tolist(), strict=True))
+
+        checker = PayloadChecker(self.pipeline, analytic, get_means)
         for window, (result, *_) in self.results.items():
+            assert result.payload != [] or result.warming_up
             checker.check_payload(window, [names[index] for index in result.covered], result.payload)
         print(f"{len(self.results)} payloads equal the independent computation", flush=True)
 

@@ -32,6 +32,7 @@ ANALYTICS = (
     Analytic("separation", "difference", ("leaf-2", "leaf-0"), "angle"),
     Analytic("excess", "difference", ("leaf-0", "root"), "voltage"),
     Analytic("slip", "rate_of_change", "root", "angle", span_ms=SPAN_WINDOWS * WINDOW_MS),
+    Analytic("swing", "oscillation", "leaf-1", "voltage", k=2, span_ms=24 * WINDOW_MS),
 )
 PIPELINE = Pipeline(
     name="grid",
@@ -52,10 +53,12 @@ PIPELINE = Pipeline(
 
 
 def compute_values(window, metric):
-    """The voltages have ties. The angles turn, so they cross ±π."""
+    """The voltages have ties, and three of them oscillate. The angles turn, so they cross ±π."""
     generator = np.random.default_rng(window)
     if metric == "voltage":
-        return generator.integers(200, size=SOURCE_COUNT).astype(float)
+        voltages = generator.integers(200, size=SOURCE_COUNT).astype(float)
+        voltages[800:803] += np.array([4000, 16_000, 8000]) * np.sin(math.tau * (window % 100 * 0.27))
+        return voltages
     angles = window % 1000 * 0.3 + np.arange(SOURCE_COUNT) // 800 + generator.normal(0, 0.1, SOURCE_COUNT)
     return (angles + math.pi) % math.tau - math.pi
 
@@ -95,6 +98,8 @@ def check_replay(path, senders_by_window, results):
             rows += [(NAMES[index], metric, time_ns, values[index]) for index in selected]
     replayed = {(item.output, item.window_start_ms): item for item in run_replay(PIPELINE, write_parquet(path, rows))}
     for output, live in results.items():
+        if output == "swing":  # it also depends on the earlier windows that the crash has cost
+            continue
         pairs = ((item, replayed[output, item.window_start_ms]) for item in live)
         comparable = [pair for pair in pairs if pair[0].covered == pair[1].covered]
         assert len(comparable) >= 12, output  # three for each of the test's phases
@@ -121,6 +126,7 @@ async def test_every_kind_is_exact_through_silent_sources_and_the_loss_of_a_doma
                 if len(rows) < 3
                 or rows[-3].window_start_ms < start_ms
                 or any(set(row.missing) != silent & scopes[name] or row.cluster == failed_cluster for row in rows[-3:])
+                or (failed_cluster and rows[-1].warming_up)
             ]
 
         await wait_until(lambda: not list_pending_outputs(), list_pending_outputs, 30)

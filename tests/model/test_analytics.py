@@ -179,6 +179,7 @@ def test_units_of_unknown_size_give_the_largest_declared_demand():
         ({"kind": "difference", "over": ["root", "zone0"]}, 'over: unknown operator "zone0"; did you mean "zone-0"?'),
         ({"kind": "difference", "over": ["root", "zone-0"], "divide_by": "nominal_kv"}, "divide_by: the kind"),
         ({"kind": "rate_of_change", "span_ms": 2500}, "span_ms: 2500 is not a multiple of window_ms 1000; use 2000 or"),
+        ({"kind": "oscillation", "span_ms": 15_000, "k": 1}, "span_ms: this kind needs 16 windows; use at least 16000"),
         ({"kind": "rate_of_change", "span_ms": 3_601_000}, "span_ms: the limit is 3,600 windows; use at most 3600000"),
     ],
 )

@@ -45,6 +45,8 @@ class AnalyticKind(NamedTuple):
     accepts_angles: bool = True
     compares_operators: bool = False  # `over` names two, and it reads only their statistics
     narrows_coverage: bool = False  # so its scan also tracks the sources without the metric
+    min_span_windows: int = 1
+    span_value_us: float = 0.0  # for each source and window of `span_ms`, once a second or once in each longer window
 
     @property
     def keys(self) -> tuple[str, ...]:
@@ -58,6 +60,7 @@ ANALYTIC_KINDS = {
     "quantiles": AnalyticKind(200, 0.02, 100, ("quantiles",)),
     "rate_of_change": AnalyticKind(600, 0.05, 100, ("span_ms",), narrows_coverage=True),
     "difference": AnalyticKind(0, 0, 0, optional_keys=(), compares_operators=True),
+    "oscillation": AnalyticKind(600, 0.05, 200, ("span_ms", "k"), min_span_windows=16, span_value_us=0.04),
     "estimate": AnalyticKind(2500, 0.1, 600, accepts_angles=False),
 }
 KIND_SPECIFIC_KEYS = tuple(dict.fromkeys(key for kind in ANALYTIC_KINDS.values() for key in kind.keys))
@@ -198,7 +201,9 @@ def _compute_demand(
     kind = ANALYTIC_KINDS[analytic.kind]
     cost_us = HOSTING_US + INPUT_US * input_count + VALUE_US * value_count + kind.fixed_us
     cost_us += kind.source_us * source_count + RANKED_SOURCE_US * (analytic.k or 0)
-    source_bytes = kind.source_bytes + HISTORY_VALUE_BYTES * count_span_windows(tree.pipeline, analytic)
+    span_windows = count_span_windows(tree.pipeline, analytic)
+    cost_us += kind.span_value_us * source_count * span_windows * min(tree.pipeline.window_ms / 1000, 1)
+    source_bytes = kind.source_bytes + HISTORY_VALUE_BYTES * span_windows
     return convert_cost(tree, cost_us, PROCESS_MIB + source_bytes * source_count / 2**20)
 
 

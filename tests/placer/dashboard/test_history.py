@@ -33,4 +33,5 @@ def test_a_past_window_names_its_missing_sources_within_the_memory_limit(monkeyp
 
 def test_only_a_list_of_sources_and_values_is_a_ranking():
     assert read_ranking([{"source": "a", "value": 2}] * 500) == [RankedSource("a", 2)] * history.MAX_RANKED_SOURCES
+    assert read_ranking([{"source": "a", "frequency_hz": 0.3, "amplitude": 2}]) == [RankedSource("a", 2)]
     assert [read_ranking(payload) for payload in (None, [1.5], [{"source": "a"}], {"source": "a"})] == [None] * 4

@@ -27,7 +27,7 @@ def check_analytics(pipeline: Pipeline) -> None:
             for root in analytic.roots:
                 _check_sources(tree, analytic, root)
             if analytic.span_ms is not None:
-                _check_span(pipeline, analytic.span_ms)
+                _check_span(pipeline, analytic.span_ms, ANALYTIC_KINDS[analytic.kind].min_span_windows)
             if analytic.demand is not None:
                 check_amounts("demand", analytic.demand)
             elif not (tree.max_units or tree.resources.intersection(MEASURED_RESOURCES)):
@@ -84,8 +84,13 @@ def _check_roots(tree: OperatorTree, analytic: Analytic) -> None:
         check_choice("over", root, "operator", list(tree.operators))
 
 
-def _check_span(pipeline: Pipeline, span_ms: int) -> None:
+def _check_span(pipeline: Pipeline, span_ms: int, min_window_count: int) -> None:
     window_ms = pipeline.window_ms
+    if min_window_count > 1 and span_ms < min_window_count * window_ms:
+        raise InvalidInputError(
+            f"span_ms: this kind needs {min_window_count} windows; use at least {min_window_count * window_ms}, "
+            "or lower window_ms"
+        )
     # A window enters an operator's state at its release time, so no evaluation can read a more recent one.
     release_ms = round(1000 * WindowSchedule(window_ms, pipeline.deadline_ms).release_delay, 3)
     min_span_ms, max_span_ms = math.ceil(release_ms / window_ms) * window_ms, MAX_SPAN_WINDOWS * window_ms

@@ -2,10 +2,8 @@
 
 import msgspec
 import numpy as np
-from pyroaring import FrozenBitMap
 
 from ridethrough.model.arrays import FloatArray
-from ridethrough.model.data.result import convert_sources
 from ridethrough.operators.analytics.values import SourceValues, wrap_angles
 from ridethrough.operators.interface import NarrowedOutput, OperatorContext, OperatorWindow
 
@@ -28,7 +26,6 @@ class Scan:
         metric, self._span_ms = context.parameters["metric"], context.parameters["span_ms"]
         self._is_angle = metric in context.angle_metrics
         self._unit = metric, self._is_angle, context.window_ms
-        self._encoded_names = msgspec.msgpack.encode(self._values.names)
         # By window start, ascending. They are not divided, so they remain valid if an update changes an attribute.
         self._means: dict[int, FloatArray] = {}
 
@@ -37,8 +34,7 @@ class Scan:
         if earlier is None:
             return NarrowedOutput([], warming_up=True, excluded=window.covered)
         means = self._values.read_means(window, UNCOVERED)
-        is_excluded = (earlier == UNCOVERED) & (means != UNCOVERED)
-        excluded = FrozenBitMap(convert_sources(self._values.sources[is_excluded]))
+        excluded = self._values.select_sources((earlier == UNCOVERED) & (means != UNCOVERED))
         if len(excluded) == len(window.covered):
             return NarrowedOutput([], excluded=excluded)
         with np.errstate(invalid="ignore"):
@@ -55,13 +51,12 @@ class Scan:
 
     def encode_state(self) -> bytes:
         means = {start_ms: row.data for start_ms, row in self._means.items()}
-        return msgspec.msgpack.encode(_State(self._unit, self._encoded_names, means))
+        return msgspec.msgpack.encode(_State(self._unit, self._values.encoded_names, means))
 
     def restore_state(self, state: bytes) -> None:
         """After an update, each source keeps the means of its name."""
         stored = msgspec.msgpack.decode(state, type=_State)
-        indices = {name: index for index, name in enumerate(msgspec.msgpack.decode(stored.encoded_names))}
-        source_map = np.array([indices.get(name, -1) for name in self._values.names], np.int64)
+        source_map = self._values.map_sources(stored.encoded_names)
         rows = stored.means.items() if stored.unit == self._unit else ()
         self._means = {start_ms: np.append(np.frombuffer(row), UNCOVERED)[source_map] for start_ms, row in rows}
 

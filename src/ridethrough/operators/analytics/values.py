@@ -1,9 +1,14 @@
 """Turns a window's source means into the values that an analytic reads."""
 
+from functools import cached_property
+
+import msgspec
 import numpy as np
+from pyroaring import FrozenBitMap
 
 from ridethrough.model.analytics import decode_runs
-from ridethrough.model.arrays import FloatArray
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
+from ridethrough.model.data.result import convert_sources
 from ridethrough.operators.interface import OperatorContext, OperatorWindow
 
 
@@ -18,6 +23,19 @@ class SourceValues:
         # By source index. The last position receives the sources without the metric.
         self._positions = np.full(len(context.source_names), len(self.sources), np.int32)
         self._positions[self.sources] = np.arange(len(self.sources))
+
+    @cached_property
+    def encoded_names(self) -> bytes:
+        """For a state, which must outlive an update of the sources."""
+        return msgspec.msgpack.encode(self.names)
+
+    def map_sources(self, encoded_names: bytes) -> IntArray:
+        """Return the position of each of `sources` in an earlier version's `encoded_names`, or -1."""
+        positions = {name: position for position, name in enumerate(msgspec.msgpack.decode(encoded_names))}
+        return np.array([positions.get(name, -1) for name in self.names], np.int64)
+
+    def select_sources(self, is_selected: BoolArray) -> FrozenBitMap:
+        return FrozenBitMap(convert_sources(self.sources[is_selected]))
 
     def read_window(self, window: OperatorWindow) -> FloatArray:
         """Return the value of each of `sources`, or NaN if the window does not cover it."""

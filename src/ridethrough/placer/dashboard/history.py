@@ -4,6 +4,7 @@ import itertools
 import math
 from array import array
 from collections import deque
+from contextlib import suppress
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -22,6 +23,11 @@ ValueRow = tuple[float, ...]  # the window's end, `CHARTED_STATISTICS`, and any 
 class RankedSource(msgspec.Struct, frozen=True):
     source: Annotated[str, msgspec.Meta(max_length=1000)]
     value: float | None
+
+
+class _Oscillation(msgspec.Struct, frozen=True):
+    source: Annotated[str, msgspec.Meta(max_length=1000)]
+    amplitude: float
 
 
 class _Values(NamedTuple):
@@ -46,11 +52,16 @@ def _read_estimate(payload: object) -> list[float | None]:
 
 
 def read_ranking(payload: object) -> list[RankedSource] | None:
-    """Return the first entries of a payload of the form `[{"source", "value"}]`, or None for any other."""
-    try:
-        return msgspec.convert(payload[:MAX_RANKED_SOURCES], list[RankedSource]) if type(payload) is list else None
-    except msgspec.ValidationError:
-        return None
+    """Return the first entries of a payload of the form `[{"source", "value"}]`, or None for any other.
+
+    An oscillation's `amplitude` stands for its value.
+    """
+    if type(payload) is list:
+        for entry_type in (RankedSource, _Oscillation):
+            with suppress(msgspec.ValidationError):
+                entries = (msgspec.convert(entry, entry_type) for entry in payload[:MAX_RANKED_SOURCES])
+                return [RankedSource(*msgspec.structs.astuple(entry)) for entry in entries]
+    return None
 
 
 class WindowHistory:
