@@ -96,9 +96,12 @@ class PayloadChecker:
         amplitudes = [entry["amplitude"] for entry in payload]
         assert len(payload) == min(self._analytic.k, len(names)) and amplitudes == sorted(amplitudes, reverse=True)
         is_omitted = ~np.isin(names, [entry["source"] for entry in payload])
+        # Two estimates differ by the noise too: this is ten standard errors, with the median source's deviation.
+        noise = 10 * math.sqrt(3 / len(windows)) * np.median(np.diff(samples, axis=0).std(axis=0)) / math.sqrt(2)
         for entry in payload:
             angles = math.tau * entry["frequency_hz"] * seconds
             basis = np.column_stack([np.cos(angles), np.sin(angles), np.ones(len(seconds)), seconds])
             fitted = np.hypot(*(np.linalg.pinv(basis) @ samples)[:2])
-            assert math.isclose(entry["amplitude"], fitted[names.index(entry["source"])], rel_tol=0.15), entry
-            assert fitted[is_omitted].max(initial=0) <= 1.15 * amplitudes[-1], entry
+            expected = fitted[names.index(entry["source"])]
+            assert math.isclose(entry["amplitude"], expected, rel_tol=0.15, abs_tol=noise), (entry, expected)
+            assert fitted[is_omitted].max(initial=0) <= max(1.15 * amplitudes[-1], amplitudes[-1] + noise), entry

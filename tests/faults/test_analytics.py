@@ -152,6 +152,7 @@ async def test_every_kind_is_exact_through_silent_sources_and_the_loss_of_a_doma
     for analytic in ANALYTICS:
         check_results(analytic, results[analytic.name])
     check_replay(tmp_path / "readings.parquet", senders_by_window, results)
+    assert ["s801", "s802"] in [[entry["source"] for entry in result.payload] for result in results["swing"]]
     assert not any(result.state and result.state.restarted for result in results["slip"][first_index:])
     narrowed = []
     for result in results["slip"]:

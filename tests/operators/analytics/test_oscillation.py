@@ -37,6 +37,14 @@ def test_the_amplitude_is_within_15_percent_at_any_frequency_phase_level_and_tre
     assert np.abs(found - frequencies).max() * length <= 0.25
 
 
+def test_a_gap_does_not_turn_noise_into_a_large_amplitude():
+    generator = np.random.default_rng(0)
+    samples = generator.uniform(-1, 1, (20_000, 24))
+    samples[generator.random(samples.shape).argsort(axis=1) < 4] = np.nan
+    amplitudes, frequencies = find_peaks(samples)
+    assert amplitudes.max() < 1.5 and frequencies.max() < 0.5
+
+
 @pytest.mark.parametrize("level", [0.0, 60.0, 1e100])
 def test_a_constant_has_no_amplitude(level):
     amplitudes, frequencies = find_peaks(np.full((1, 50), level))

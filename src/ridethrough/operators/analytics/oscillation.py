@@ -56,10 +56,10 @@ def find_peaks(samples: FloatArray) -> tuple[FloatArray, FloatArray]:
     residuals *= weights
     magnitudes = np.abs(np.fft.rfft(residuals, PADDING_FACTOR * length))
     first_bin = PADDING_FACTOR * MIN_CYCLE_COUNT
-    bins = first_bin + magnitudes[:, first_bin:-1].argmax(axis=1)
+    bins = first_bin + magnitudes[:, first_bin:-PADDING_FACTOR].argmax(axis=1)  # at the last bins, the sine vanishes
     lower, peak, upper = (magnitudes[np.arange(len(bins)), bins + offset] for offset in (-1, 0, 1))
     curvatures = 2 * peak - lower - upper  # of the parabola through the three bins
-    offsets = np.divide(upper - lower, 2 * curvatures, np.zeros(len(bins)), where=(curvatures > 0) & (peak >= lower))
+    offsets = np.divide(upper - lower, 2 * curvatures, np.zeros(len(bins)), where=peak > np.maximum(lower, upper))
     amplitudes = 2 * (peak + (upper - lower) * offsets / 4) / weight_sums
     frequencies = (bins + offsets) / (PADDING_FACTOR * length)
     if len(rows := (is_missing.sum(axis=1) > MAX_UNFITTED_MISSING_SHARE * length).nonzero()[0]):
@@ -74,7 +74,8 @@ def _fit_amplitudes(weighted: FloatArray, weights: FloatArray, times: FloatArray
     basis[:, 0], basis[:, 1], basis[:, 2], basis[:, 3] = 1, times, np.cos(angles), np.sin(angles)
     products = (basis * weights[:, None]) @ basis.transpose(0, 2, 1) + RIDGE * len(times) * np.eye(4)
     coefficients = np.linalg.solve(products, basis @ weighted[..., None])
-    return np.hypot(coefficients[:, 2, 0], coefficients[:, 3, 0])
+    amplitudes: FloatArray = np.hypot(coefficients[:, 2, 0], coefficients[:, 3, 0])
+    return amplitudes
 
 
 class Scan:
