@@ -13,6 +13,7 @@ from ridethrough.model.config import Role
 from ridethrough.transport.delivery.endpoint import Endpoint
 from ridethrough.transport.delivery.envelope import create_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
+from ridethrough.transport.delivery.peer import SAMPLE_COUNT
 from ridethrough.transport.delivery.rerouter import REPAIR_DELAY
 from ridethrough.transport.delivery.sender import MAX_STARVATION
 from ridethrough.transport.messages import (
@@ -310,6 +311,28 @@ def test_the_schedule_follows_the_round_trip_but_not_a_short_overload():
         send_fast_windows(mesh, 6)
         mesh.sender.endpoint.collect_report(mesh.time)
         assert mesh.sender.endpoint.get_schedule(FAST_GRAPH).round_trip == pytest.approx(2 * LATENCY)
+
+
+def test_a_worker_without_a_link_of_its_own_uses_the_round_trip_of_its_senders():
+    for sender, expected in ((0, 2 * LATENCY), (CLIENT, 0)):
+        mesh = Mesh(sender)
+        for window in range(6):
+            mesh.send_window(window, 0.5)
+        mesh.receiver.endpoint.collect_report(mesh.time)
+        assert mesh.receiver.endpoint.round_trip == pytest.approx(expected)
+
+
+def test_a_new_link_raises_the_round_trip_only_once_it_has_enough_samples():
+    mesh, round_trips = Mesh(), []
+    mesh.send_window(1, 0.5)
+    mesh.sender.endpoint.collect_report(mesh.time)
+    mesh.delays = {(0, 2): 3 * LATENCY}
+    for window in range(SAMPLE_COUNT):
+        mesh.sender.endpoint.send("localhost:2", make_partials(1, window), mesh.time, mesh.time + 1)
+        mesh.run_for(0.5)
+        mesh.sender.endpoint.collect_report(mesh.time)
+        round_trips.append(mesh.sender.endpoint.round_trip)
+    assert round_trips == pytest.approx([2 * LATENCY] * (SAMPLE_COUNT - 1) + [4 * LATENCY])
 
 
 def test_a_forwarder_cannot_acknowledge_for_the_receiver():

@@ -29,6 +29,8 @@ LINK_UPDATE_SPREAD = 1.5  # seconds; a thousand workers may connect to the same 
 IDLE_PEER_TIMEOUT = 2.0  # seconds for which a link stays open after a frame, if it is to no declared destination
 MIN_REPORTED_OUTAGE = 0.9  # seconds after which a rerouted link is reported; a lost packet takes less
 ROUND_TRIP_STEP = 0.25  # the relative change at which `Endpoint.round_trip` follows the measurements
+INBOUND_SAMPLE_LIFETIME = 3.0  # seconds; a busy link has a request in each
+MAX_ROUND_TRIP = 1.0  # that a sender may state
 DEFAULT_SCHEDULE = WindowSchedule(window_ms=1000, deadline_ms=1000)
 
 
@@ -57,7 +59,7 @@ class Endpoint:
         on_acknowledged: Callable[[Frame, float], None] | None = None,
         on_open: Callable[[str, Link], None] | None = None,
     ) -> None:
-        self.round_trip = 0.0  # the longest to a worker, without queueing delays
+        self.round_trip = 0.0  # the longest to or from a worker, without queueing delays
         self._signer = network.keychain
         self._deliver = deliver
         self._on_open = on_open
@@ -70,6 +72,7 @@ class Endpoint:
         self._addresses: Collection[str] = ()
         self._spare_addresses: Collection[str] = ()
         self._link_update_time = math.inf
+        self._inbound_round_trip, self._inbound_expiry = 0.0, -math.inf  # the longest that senders have stated
         self._report_time = -math.inf  # of the last one that was due
 
     def set_epoch(self, epoch: Epoch, now: float) -> None:
@@ -165,6 +168,12 @@ class Endpoint:
         match message:
             case messages.AcknowledgementRequest():
                 link.send(messages.Acknowledgement(message.sequence))
+                longest = self._inbound_round_trip if now.monotonic < self._inbound_expiry else 0.0
+                if longest < message.round_trip < MAX_ROUND_TRIP:
+                    self._inbound_round_trip, self._inbound_expiry = (
+                        message.round_trip,
+                        now.monotonic + INBOUND_SAMPLE_LIFETIME,
+                    )
             case messages.Acknowledgement():
                 neighbor = self.get_sender(link.forwarder_link) if type(link) is _ForwardedLink else None
                 self._sender.record_acknowledgement(self.get_sender(link), neighbor, message.sequence, now.monotonic)
@@ -197,12 +206,10 @@ class Endpoint:
             return None
         previous_time, self._report_time = self._report_time, now
         self._rerouter.forget_requests(now)
-        rerouted, delays, round_trip = [], {}, 0.0
+        rerouted, delays = [], {}
         for destination, peer in self._peers.items():
             if type(destination) is not str:
                 continue
-            if len(peer.round_trip.samples) > 1:
-                round_trip = max(round_trip, peer.round_trip.minimum)
             if not peer.frames and peer.used_at < previous_time:
                 peer.waiting_since = math.inf
             delay, peer.longest_delay = max(peer.longest_delay, now - peer.waiting_since), 0.0
@@ -214,13 +221,23 @@ class Endpoint:
                     rerouted.append(peer.incarnation)
                 if is_late and peer.incarnation:
                     delays[peer.incarnation] = delay
-        self._update_round_trip(round_trip)
+        self._update_round_trip(now)
         if not (rerouted or delays):
             return None
         self._rerouter.budget.charge_cost(1.0, now)
         return messages.LinkReport(max(len(self._addresses), len(delays)), tuple(rerouted), delays)
 
-    def _update_round_trip(self, round_trip: float) -> None:
+    def _update_round_trip(self, now: float) -> None:
+        """Flushes reach their consumers in time only if the workers agree on this value.
+
+        So a worker with only local consumers uses its inputs' links, and a new link does not raise an earlier value.
+        """
+        # The inbound value outlasts its expiry by the interval in which another request replaces it.
+        round_trip = self._inbound_round_trip if now < self._inbound_expiry + INBOUND_SAMPLE_LIFETIME else 0.0
+        for destination, peer in self._peers.items():
+            if type(destination) is str and len((measured := peer.round_trip).samples) > 1:
+                limit = math.inf if measured.is_stable else self.round_trip or math.inf
+                round_trip = max(round_trip, min(measured.minimum, limit))
         if round_trip and abs(round_trip - self.round_trip) > ROUND_TRIP_STEP * self.round_trip + TIMER_RESOLUTION:
             self.round_trip = round_trip
             self._schedules.clear()

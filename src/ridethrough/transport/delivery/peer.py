@@ -30,6 +30,11 @@ class RoundTrip:
     minimum: float = math.inf
     samples: tuple[float, ...] = ()  # the first one may include the link's handshakes
 
+    @property
+    def is_stable(self) -> bool:
+        """A link opens when an epoch is activated, so its first samples include the wait for a core."""
+        return len(self.samples) == SAMPLE_COUNT
+
     def record_sample(self, seconds: float) -> None:
         self.minimum = min(seconds, (1 - MINIMUM_GAIN) * self.minimum + MINIMUM_GAIN * seconds)
         samples = self.samples = (seconds, *self.samples[: SAMPLE_COUNT - 1])

@@ -136,7 +136,8 @@ class FrameSender:
         request = peer.request = self._requests.add_request(peer, peer.unrequested, now)
         peer.unrequested, peer.unrequested_bytes, peer.write_time = [], 0, math.inf
         self._waiting_count += 1
-        link.send(AcknowledgementRequest(request.sequence))
+        is_shared = peer.round_trip.is_stable and type(peer.destination) is str and not self._rerouter.is_client
+        link.send(AcknowledgementRequest(request.sequence, peer.round_trip.minimum if is_shared else 0.0))
         return request
 
     def _clear_request(self, peer: Peer) -> None:

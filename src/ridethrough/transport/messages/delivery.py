@@ -19,6 +19,7 @@ class AcknowledgementRequest(DeliveryMessage, frozen=True):
     """Its answer confirms every earlier data message on the same link, or in the same envelope."""
 
     sequence: int
+    round_trip: float = 0.0  # of this link, in seconds, if the sender is a worker and has a stable measurement
 
 
 class Acknowledgement(DeliveryMessage, frozen=True):
