@@ -18,7 +18,7 @@ def make_record(slots, secondary_slots, failed_slots=()):
 
 @pytest.mark.parametrize(
     ("failed_slots", "classifier_slot", "has_survivor"),
-    [([], 7, True), ([0, 4, 5], 7, True), ([0, 1, 5], 7, False), ([5, 7], 3, False), ([5], 3, False)],
+    [([], 7, True), ([0, 1, 4, 5], 7, True), ([0, 1, 2, 5], 7, False), ([5, 7], 3, False), ([5], 3, False)],
 )
 def test_a_pipeline_survives_if_each_output_keeps_most_sources_and_its_stateful_workers(
     failed_slots, classifier_slot, has_survivor

@@ -9,7 +9,7 @@ import numpy as np
 from ridethrough.model.epoch import UNASSIGNED, Deployment, Epoch, EpochRecord
 from ridethrough.model.fused_graph import count_upstream_sources, get_topology
 
-MIN_SURVIVING_SHARE = 0.8  # of each output's sources
+MIN_SURVIVING_SHARE = 0.5  # of each output's sources; copies follow value, so a count understates the coverage
 
 
 def _has_survivor(previous: EpochRecord, deployment: Deployment, epoch: Epoch) -> bool:
