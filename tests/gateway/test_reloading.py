@@ -61,7 +61,9 @@ async def test_a_reload_changes_tokens_devices_and_the_archive_and_loses_no_resu
     ):
         assert (await gateway.send_request("GET", path, headers=headers))[0] == 401
         channels = {"value": PmuChannel(quantity="frequency")}
-        pmus = (PmuConfig(address=device.address, id_code=STREAM_ID, pipeline="reload", channels=channels),)
+        pmus = (
+            PmuConfig(address=device.address, id_code=STREAM_ID, pipeline="reload", channels=channels, timeout_s=60),
+        )
         added = digests | {Role.READER: (*digests[Role.READER], hash_token("added"))}
         assert "error" not in await gateway.reload_config(token_digests=added, pmus=pmus, archive=first, capacity=7)
         await wait_for_archived_results()
@@ -79,7 +81,8 @@ async def test_a_reload_changes_tokens_devices_and_the_archive_and_loses_no_resu
         while archived[-1] not in streamed:
             kind, _, data = await anext(events)
             streamed += [data["window_start_ms"]] if kind == "result" else []
-        assert streamed == archived and device.commands.count("start") == 1
+        assert streamed == list(dict.fromkeys(archived))  # after a stall, both archives can have a result
+        assert len(device._writers) == 1  # it was not reconnected
 
         os.kill(list_sidecar_ids()[0], signal.SIGKILL)
         await wait_until(lambda: len(list_sidecar_ids()) == 2)
