@@ -3,6 +3,7 @@
 import logging
 import traceback
 from collections import defaultdict
+from functools import cached_property
 
 import numpy as np
 from pyroaring import BitMap
@@ -62,6 +63,21 @@ def _describe_ownership(ownership):
 def _is_from_worker(envelope):
     """A worker also passes on the envelopes of producers and gateways."""
     return envelope.proof.public_key.startswith(f"{Role.WORKER} ".encode())
+
+
+class _GroupDecoder(RecordDecoder):
+    """Also decodes a record that siblings share, which the product only ever merges in a table."""
+
+    def _get_scope(self, operator):
+        if operator not in self._group_scopes:
+            self._group_scopes[operator] = self._find_sources(
+                np.append(np.flatnonzero(self._groups == operator), operator)
+            )
+        return self._group_scopes[operator]
+
+    @cached_property
+    def _group_scopes(self):
+        return {}
 
 
 class Monitor(logging.Handler):
@@ -174,7 +190,7 @@ class Monitor(logging.Handler):
             record, words = np.split(words, [size + words[wire.RECORD_MEAN_COUNT] * (1 + metric_count)])
             *_, deployment = (item for item in epoch.deployments if commit.get_instances(item).offset <= record[0])
             if (key := (frame.epoch_digest, deployment.name)) not in self._decoders:
-                self._decoders[key] = RecordDecoder(commit, deployment)
+                self._decoders[key] = _GroupDecoder(commit, deployment)
             yield deployment, *self._decoders[key].decode_records(record.tobytes())
 
     def _observe_partial(self, process, commit, deployment, window, partial):
