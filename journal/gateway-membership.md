@@ -118,3 +118,8 @@ Each set of owners' clusters becomes one entry with its share of each pipeline's
 of its owners are. Afterwards it is lost if every gateway is, or, without a placer majority, if any owner is. A pinned
 input has no replacement. The table still takes a shard's value to be spread evenly over the leaves, the shortfall probability
 ignores the loss of one owner together with the placers, and the solver's expected loss ignores gateways.
+
+## A partition from the placer and most relays
+
+Simulator seeds 200227 and 201053 at 5588667 cut all gateways off from the only placer and two of three clusters. Coverage ended after a lease, although the members
+still reached a worker. Their confirmations of each other could renew the lease too, but only the relays stop them when a new gateway has joined on the other side.

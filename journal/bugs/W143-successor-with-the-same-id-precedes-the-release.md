@@ -13,3 +13,9 @@ The leader commits such a release without waiting for a batch, since `close` wai
 **Cost:** Such a close waits for one epoch. A successor that starts before the close has returned, or after it has timed out, is not protected.
 
 **Test:** `tests/simulation/test_claims.py::test_a_producer_with_the_same_id_covers_no_window_that_its_predecessor_left_open_when_it_closed`
+
+**Why the rest stays open.** The successor must work without placers, so it cannot wait for their word.
+
+- After a close that timed out, no placer has the fences. For the successor that equals a crash, in which it must cover a window that it replays ([W78](W78-lagging-part.md)).
+- While both run, a placer sees two registrations of one owner, so this case *can* be known. It also sees two for up to 30 s after a host's loss of power, when the replay
+  must count. Telling them apart needs a fence request to the predecessor, and every successor would hold its rows until the leader had answered or timed out. That was not built.

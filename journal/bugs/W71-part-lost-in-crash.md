@@ -71,3 +71,7 @@ that every replica has delays its window's result to that time: 450 instead of 1
 What remains cannot be known when the result must leave: the whole copy lags beyond the report time, each copy lacks another reading, the
 source is irregular, a watermark asserts that nothing is missing, or the only replica with the reading has crashed. Waiting until the release
 would narrow the first, but leave no time for a failover or a slow operator.
+
+**Narrowed for watermarks and first windows.** A sender's watermark says nothing about a request that only one replica missed. So the copies of Python producers and
+of `?redundant=true` now wait despite a watermark. Any copy that could wait also does so if it is below its declared rate, which needs no history: the
+replica of [W150](W150-reopened-replica-covers-a-part.md) would have waited. Kafka's and C37.118.2's adapters declare their own gaps, so their watermarks still count.

@@ -152,6 +152,20 @@ def test_a_window_includes_a_reading_that_one_replica_misses_without_declaring_a
     assert actual in (None, accepted)
 
 
+@pytest.mark.parametrize(("lost_tick", "fields"), [(30, {}), (34, {}), (39, {}), (39, RATED)])
+def test_a_watermark_does_not_make_a_replica_s_copy_count_that_lacks_a_reading(lost_tick, fields):
+    actual, accepted = find_window_sum(Schedule(route_lossy(lost_tick, lag=1), fields=fields, watermark_ticks=10), 3)
+    assert actual == accepted == WHOLE_SUM
+
+
+def test_a_replica_s_first_window_waits_for_the_others_if_it_is_below_the_declared_rate():
+    """The new replica has an older reading, so it seems to have observed the window's start."""
+    route, fields = route_restarted(25, 31), RATED | {"min_completeness": 0.5}
+    events = {25: [("crash", 1)], 31: [("queue_reading", 2, 2940)]}
+    schedule = Schedule(lambda tick: route(tick) | {0: 1}, events, fields=fields, watermark_ticks=10)
+    assert find_window_sum(schedule, 3) == (WHOLE_SUM, WHOLE_SUM)
+
+
 def test_a_window_is_covered_at_the_report_time_if_every_replica_misses_the_same_reading():
     senders = Senders(Schedule(lambda tick: {} if tick == 34 else route_both(tick)), is_redundant=True).run_schedule()
     assert senders.get_sums() == dict.fromkeys(range(1, 7), WHOLE_SUM) | {3: WHOLE_SUM - 16}

@@ -140,6 +140,7 @@ def collect_window(
         is_whole = first_time != NEVER and 0 < whole_time <= start_ns and properties[layout.GAP_END] <= start_ns
         checks_jumps = properties[layout.WATERMARK] < end_ns
         has_replicas = checks_jumps and properties[layout.SOURCE_FLAGS] & layout.HAS_REPLICAS != 0
+        may_defer = has_replicas or properties[layout.SOURCE_FLAGS] & layout.HAS_LOSSY_REPLICAS != 0
         total, flags, raw_start = 0, wire.ROW_HAS_RAW, raw_end
         for metric in range(metric_count):
             index, first = source * np.uint64(metric_count) + np.uint64(metric), 1 + metric * moment_width
@@ -163,9 +164,10 @@ def collect_window(
                     is_whole = False
                 if checks_jumps and find_omitted_time(state, index, end_ns, history[index, layout.EVENT_TIME]):
                     is_whole = False
-                flags |= ROW_DEFERRED if has_replicas and lacks_reading(state, index, cell) else 0
+                if may_defer and (flags & wire.ROW_BELOW_RATE or lacks_reading(state, index, cell)):
+                    flags |= ROW_DEFERRED
             if cells[cell, layout.START] == start_ns:
-                _remove_cell(state, index, cell, has_replicas)
+                _remove_cell(state, index, cell, may_defer)
                 is_whole &= not (has_replicas and history[index, layout.OMITTED_TIME] >= start_ns)
         if total and is_whole:
             scalars[layout.INCOMPLETE_COUNT] += flags & ROW_INSUFFICIENT != 0

@@ -418,8 +418,11 @@ class ProducerCore:
         if is_moved:
             self._endpoint.set_epoch(epoch, now.monotonic)
         groups = epoch.find_ownership(view.deployment.name).groups
-        replicated = BitMap().union(*(group.sources for group in groups if len(group.owners) > 1))
-        self.sealer.set_replicated_sources(self.convert_to_own(replicated))
+        shared = [group for group in groups if len(group.owners) > 1]
+        lossy = [group for group in shared if group.input.kind in (InputKind.PRODUCER, InputKind.HTTP)]
+        self.sealer.set_replicated_sources(
+            *(self.convert_to_own(BitMap().union(*(group.sources for group in items))) for items in (shared, lossy))
+        )
         own = BitMap().union(*(group.sources for group in groups if self.owner in group.owners))
         self._is_reported = np.zeros(len(self.source_indices), np.bool_)
         self._is_reported[self.convert_to_own(own)] = True

@@ -156,8 +156,9 @@ def lacks_reading(state: State, index: np.uint64, cell: np.uint64) -> bool:
         arena[cells[later, layout.BLOCK] >> 1] if cells[later, layout.COUNT] else history[index, layout.EVENT_TIME]
     )
     skipped = arena[head] - last if arena[head] - mean >= cells[cell, layout.START] else 0
-    if arena[end - 1] + mean < cells[cell, layout.START] + state[7][layout.WINDOW_NS]:
-        skipped = max(skipped, following - arena[end - 1])
+    end_ns = cells[cell, layout.START] + state[7][layout.WINDOW_NS]
+    if arena[end - 1] + mean < end_ns:
+        skipped = max(skipped, max(following, end_ns) - arena[end - 1])
     for position in range(head + 1, end):
         skipped = max(skipped, arena[position] - arena[position - 1])
     return bool(2 * skipped > 3 * mean)

@@ -51,6 +51,7 @@ NOT_AHEAD, WAS_AHEAD, IS_AHEAD = range(3)  # only with IS_AHEAD does the clock a
     SOURCE_WIDTH,
 ) = range(9)
 NEEDS_RAW, HAS_REPLICAS, IS_LISTED = 1, 2, 4  # the last: among the sources with uncollected sealed windows
+HAS_LOSSY_REPLICAS = 8  # a sender feeds each replica, so a watermark does not prove that none has lost a reading
 (  # of a cell, which fills two cache lines
     START,  # of the window
     LAST,  # the newest timestamp

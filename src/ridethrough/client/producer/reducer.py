@@ -122,9 +122,10 @@ class StreamReducer:
             newest_times = self._find_newest_times(np.arange(len(hold_ns)))
         self.held_values.set_limits(hold_ns, newest_times, len(graph.metrics), is_renumbered)
 
-    def set_replicated_sources(self, sources: IndexArray) -> None:
-        """Exactly `sources` have several owners."""
+    def set_replicated_sources(self, sources: IndexArray, lossy_sources: IndexArray) -> None:
+        """Exactly `sources` have several owners. No adapter declares the gaps of the `lossy_sources` among them."""
         self._set_flag(layout.HAS_REPLICAS, sources)
+        self._set_flag(layout.HAS_LOSSY_REPLICAS, lossy_sources)
 
     def inherit_windows(self, previous: "StreamReducer") -> None:
         """Keep closed what `previous` has sealed, and cover no window of which it had readings."""
