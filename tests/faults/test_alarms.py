@@ -72,7 +72,9 @@ async def test_alarms_change_once_at_the_expected_windows_through_failovers():
 
     async def wait_for_states(**expected):
         def has_states():
-            return {post["alarm"]: post["state"] for post in posts}.items() >= expected.items()
+            # A gateway that restarts posts the earlier changes again, so the latest post need not be the state.
+            changes = sorted(posts, key=lambda post: post["window_end_ms"])
+            return {post["alarm"]: post["state"] for post in changes}.items() >= expected.items()
 
         await wait_until(has_states, lambda: posts, 30)
 
