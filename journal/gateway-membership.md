@@ -64,6 +64,9 @@ member's shards respond and it has been heard since their last change. The wait 
 The target of 0.1 for each fault is missed. The first fault of each run cost 0.02 to 0.16. The others meet the rebalance after the previous return, and in a
 traced run a planned step followed the failover by 0.26 s. Steps now wait for a second after a removal; the table precedes that.
 
+At full size, a healthy member was then removed 0.4 s after a repair, and another without a fault. A silence that begins within 0.5 s after any epoch now keeps the
+longer timeout, because the epoch's own work probably causes it. That was not measured again.
+
 ## The lease
 
 A gateway may acknowledge for 1 s from the *sending* of a ping that a majority of the placers have answered. A placer sends

@@ -111,6 +111,18 @@ def test_a_short_stall_removes_no_gateway_whose_shard_would_have_no_owner_with_i
     assert not placer.causes
 
 
+@pytest.mark.parametrize(("epoch_delay", "causes"), [(-0.3, []), (0.0, []), (0.05, ["gateway failed: g0"])])
+def test_a_stall_that_follows_an_epoch_keeps_the_longer_timeout(epoch_delay, causes):
+    """`epoch_delay` is relative to the start of the stall. A later epoch may be the repair of the gateway's domain."""
+    placer = Placer(3, deadline=0.25)
+    placer.run(max(epoch_delay, 0), silent=[0])
+    placer.detector.record_epoch(placer.fleet.state.epoch, placer.now)
+    placer.run(max(-epoch_delay, 0))
+    placer.run(0.15, silent=[0])
+    placer.run(0.1)
+    assert placer.causes == causes
+
+
 def test_a_gateway_that_has_just_been_promoted_keeps_the_longer_timeout():
     placer = Placer(3, deadline=0.25)
     placer.run(0.1, silent=[0])

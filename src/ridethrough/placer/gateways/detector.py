@@ -24,6 +24,7 @@ SUSPICION_TIMEOUT = 2 * GATEWAY_HEARTBEAT_INTERVAL
 # A heartbeat waits for the gateway's event loop, so the timeout follows the longest recent gap.
 MIN_TIMEOUT, MAX_TIMEOUT = 0.3, 1.0
 DEADLINE_SHARE = 0.4  # the timeout of a redundant member, if that is below MIN_TIMEOUT
+ADOPTION_PERIOD = 0.5  # after an epoch; a silence that begins in it is probably that epoch's work
 GAP_FACTOR, GAP_HALF_LIFE = 2.0, 5.0
 INITIAL_GAP = 0.3  # a new gateway loads its pipelines' catalogs
 MAX_EXPECTED_GAP = 60.0
@@ -65,6 +66,7 @@ class GatewayDetector:
         self._cluster_workers: dict[str, frozenset[int]] = {}  # of the members' clusters
         self._cluster_names: frozenset[str] | None = None
         self._partners: dict[int, set[int]] = {}  # by owner: the other owner of each of its shards, or 0 for none
+        self._epoch_time = -math.inf
         self._shard_epoch, self._shard_time = 0, -math.inf  # of the latest change of a shard's owners
         self._failure_counts: dict[str, DecayingValue] = {}  # by name
         self._failed = self._joined = frozenset[int]()
@@ -105,7 +107,7 @@ class GatewayDetector:
         for incarnation in self.members:
             self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
         self._record_shards([shard for item in epoch.ownerships for shard in item.shards], now)
-        self._cluster_names = frozenset(epoch.cluster_names)
+        self._cluster_names, self._epoch_time = frozenset(epoch.cluster_names), now
         self._cluster_workers = {
             name: frozenset(epoch.incarnations[epoch.get_cluster_slots(epoch.cluster_names.index(name))].tolist()) - {0}
             for name in self._cluster_names.intersection(item.cluster for item in self.members.values())
@@ -167,8 +169,9 @@ class GatewayDetector:
     def _is_redundant(self, incarnation: int) -> bool:
         """One that fell silent at a change of the shards may not have sent its snapshots to their second owners."""
         partners = self._partners.get(incarnation, {0})
-        has_settled = self._processes[incarnation].heard_time >= self._shard_time + SUSPICION_TIMEOUT
-        return has_settled and partners <= self.members.keys() - self.suspects
+        heard_time = self._processes[incarnation].heard_time
+        is_adopting = -GATEWAY_HEARTBEAT_INTERVAL <= heard_time - self._epoch_time < ADOPTION_PERIOD
+        return heard_time > self._shard_time and not is_adopting and partners <= self.members.keys() - self.suspects
 
     def _is_recorded(self, report: GatewayMember) -> bool:
         member = self.members.get(report.incarnation)
