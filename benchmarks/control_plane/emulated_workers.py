@@ -1,4 +1,4 @@
-"""Workers as the placers see them, without operators and heartbeats. Only relays have links to each other.
+"""Workers as the placers see them, without operators. Only relays have links to each other, and send heartbeats.
 
 Each has its own key, clock and TLS links, and reconnects as a real worker does. Those of one process share an epoch
 feed, so they decode each epoch once. A *host* is a few clusters whose workers stall together.
@@ -8,6 +8,7 @@ import asyncio
 import math
 import os
 import random
+import zlib
 from dataclasses import dataclass
 from unittest import mock
 
@@ -17,8 +18,7 @@ from ridethrough.transport import messages, tcp
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker import relay
-from ridethrough.worker.control_plane import PLACER_BACKOFF_PER_WORKER
-from ridethrough.worker.relay_monitor import assign_monitors
+from ridethrough.worker.control_plane import HEARTBEAT_INTERVAL, PLACER_BACKOFF_PER_WORKER
 
 WORKER_HOST = "127.0.0.3"  # not the testbed's, to whose nodes a placer would send its preamble
 CLUSTERS_PER_HOST = 3
@@ -35,7 +35,7 @@ class Disturbances:
 class EmulatedWorker:
     def __init__(self, cluster, index, address, network, fleet):
         self.identity = messages.Register(cluster, index, network.keychain.incarnation, address)
-        self.network, self.stall_end_time = network, -math.inf
+        self.network, self.stall_end_time, self._heartbeat_time = network, -math.inf, -math.inf
         self.links = LinkPool(network, lambda _, link: link.send(self.identity))
         self.relay = relay.Relay(self.identity.incarnation, network, self.links)
         self._fleet, self._unread, self._is_started = fleet, [], False
@@ -46,8 +46,10 @@ class EmulatedWorker:
         elif isinstance(message, messages.Probe):
             link.send(messages.ProbeReply(message.sequence, self._fleet.feed.number))
             self.relay.repeat_report(link)
-        elif isinstance(message, messages.RelayProbe):
-            self.relay.monitor.handle_probe(link, message, now.monotonic)
+        elif isinstance(message, messages.Heartbeat):
+            self.relay.record_heartbeat(link, message, now)
+        elif isinstance(message, messages.HeartbeatRequest):
+            self.relay.monitor.handle_request(link, message)
         elif isinstance(message, messages.ReportAcknowledgement):
             self.relay.record_acknowledgement(link)
         elif isinstance(message, messages.AcknowledgementRequest):  # of a placer's dashboard, which subscribes
@@ -74,7 +76,17 @@ class EmulatedWorker:
         for link, message in unread:
             self.handle_message(link, message, now)
         pools = self.links, self.relay.monitor.links
-        return min(self.relay.advance(now), *(pool.advance(now.monotonic) for pool in pools))
+        return min(self._send_heartbeat(now), self.relay.advance(now), *(pool.advance(now.monotonic) for pool in pools))
+
+    def _send_heartbeat(self, now):
+        if not self.relay.monitor.monitor_links:
+            return math.inf
+        if now.monotonic >= self._heartbeat_time:
+            offset = zlib.crc32(self.identity.cluster.encode()) / 2**32
+            self._heartbeat_time = now.find_next_multiple(HEARTBEAT_INTERVAL, offset)
+            for link in self.relay.monitor.monitor_links:
+                link.send(messages.Heartbeat(self.identity.incarnation, HEARTBEAT_INTERVAL))
+        return self._heartbeat_time
 
 
 class EmulatedFleet:
@@ -102,18 +114,17 @@ class EmulatedFleet:
     def adopt_epoch(self, epoch, now):
         relay_slots = dict(zip(epoch.incarnations[epoch.relay_slots].tolist(), epoch.relay_slots.tolist(), strict=True))
         backoff = min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
-        with mock.patch.object(relay, "assign_monitors", return_value=assign_monitors(epoch)):
-            for cluster in self._clusters:
-                for worker in cluster:
-                    worker.links.min_backoff = (1 - worker.identity.incarnation % 256 / 1024) * backoff
-                    slot = relay_slots.get(worker.identity.incarnation)
-                    if slot is not None and worker.relay.next_check_time == math.inf:
-                        for member in set(cluster) - {worker}:
-                            heartbeat = messages.Heartbeat(member.identity.incarnation, math.inf)
-                            worker.relay.record_heartbeat(member, heartbeat, now)
-                    worker.relay.set_epoch(epoch, slot, now)
-                    if slot is not None:
-                        worker.network.schedule_advance()
+        for cluster in self._clusters:
+            for worker in cluster:
+                worker.links.min_backoff = (1 - worker.identity.incarnation % 256 / 1024) * backoff
+                slot = relay_slots.get(worker.identity.incarnation)
+                if slot is not None and worker.relay.next_check_time == math.inf:
+                    for member in set(cluster) - {worker}:
+                        heartbeat = messages.Heartbeat(member.identity.incarnation, 1e9)
+                        worker.relay.record_heartbeat(member, heartbeat, now)
+                worker.relay.set_epoch(epoch, slot, now)
+                if slot is not None:
+                    worker.network.schedule_advance()
 
     async def inject_disturbances(self, disturbances, generator):
         """Stall hosts and reset links, as a Poisson process, until cancelled."""

@@ -17,7 +17,7 @@ from tests.simulation.scheduler import Process, sleep
 PERIODIC_MESSAGES = frozenset(
     {
         messages.Heartbeat,
-        messages.RelayProbe,
+        messages.HeartbeatRequest,
         messages.RelayReport,
         messages.ReportAcknowledgement,
         messages.Probe,

@@ -164,7 +164,7 @@ class PlacerCore:
                     link.send(messages.ReportAcknowledgement())
                 if message.epoch != self.feed.number:
                     self._reconcile_epoch(link, message.epoch, True, now)
-                elif now.monotonic < self._epoch_time + PREPARATION_DELAY:  # cancels a queued copy
+                else:  # cancels a queued copy, and makes the next update a delta
                     self.feed.send_update(link, message.epoch)
             case messages.ProbeReply():
                 self.detector.record_probe_reply(link, message, now)
@@ -244,9 +244,9 @@ class PlacerCore:
             elif now.monotonic - self._last_tick_time > STALL_THRESHOLD:
                 self._stall_end_time = now.monotonic
             self._heartbeats.links.advance(now.monotonic)
-            self._updates.start_tick()
             self.time_server.update_median(self.detector.members, now.monotonic)
             observed = self._clock.start_tick(now)
+            self._updates.start_tick(observed.monotonic)
             self._run_tick(observed)
             is_deciding = self.election.has_majority and not self._tasks.is_running("commit")
             has_failures = self.detector.suspects or self.detector.get_votes().failed
@@ -428,7 +428,7 @@ class PlacerCore:
         self._startup.claims = {link: item for link, item in self._startup.claims.items() if item[1] > self.feed.number}
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record
-        self._updates.enqueue_epoch(record.epoch, self.election)
+        self._updates.enqueue_epoch(record.epoch, self.election, now.monotonic)
         self.detector.lateness.record_graphs(record, now.monotonic)
         self.reconciler.record_epoch(record.epoch, now)
         self.gateway_detector.record_epoch(record.epoch, now.monotonic)

@@ -85,8 +85,8 @@ class ControlPlane:
             case messages.ReportAcknowledgement():
                 self._relay.record_acknowledgement(link)
                 return
-            case messages.RelayProbe():
-                self._relay.monitor.handle_probe(link, message, now.monotonic)
+            case messages.HeartbeatRequest():
+                self._relay.monitor.handle_request(link, message)
                 return
             case messages.OperatorReports() if message.incarnation == self._relay.get_incarnation(link):
                 self.placer_links.broadcast(message)
@@ -132,9 +132,13 @@ class ControlPlane:
         return min(self.next_heartbeat_time, check_time, self._link_time)
 
     def _send_heartbeat(self, timer_delay: float, now: Instant) -> None:
-        interval = IDLE_HEARTBEAT_INTERVAL if self._is_idle() else self._heartbeat_interval
+        is_idle = self._is_idle() and not self._relay.is_monitored  # whose heartbeat stands for its cluster
+        interval = IDLE_HEARTBEAT_INTERVAL if is_idle else self._heartbeat_interval
         self.next_heartbeat_time = now.find_next_multiple(interval, self._heartbeat_offset)
-        self._relay_links.send(self._heartbeat_address, messages.Heartbeat(self._identity.incarnation, interval))
+        heartbeat = messages.Heartbeat(self._identity.incarnation, interval)
+        self._relay_links.send(self._heartbeat_address, heartbeat)
+        for link in self._relay.monitor.monitor_links:
+            link.send(heartbeat)
         self._timer_delays.append(timer_delay)
 
     def _answer_probe(self, link: Link, probe: messages.Probe, now: Instant) -> None:

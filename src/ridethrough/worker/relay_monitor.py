@@ -1,80 +1,100 @@
-"""In a large fleet, relays probe each other, so that they need to report only changes. Performs no I/O.
+"""In a large fleet, relays receive each other's heartbeats, so that they need to report only changes. Performs no I/O.
 
 Each cluster is monitored from two others, in different domains if there are enough. A silent relay is only an
 accusation: the placers then probe its cluster themselves.
 """
 
 import math
-from collections import Counter, defaultdict
-from dataclasses import dataclass
+from collections import Counter
+from functools import lru_cache
 
+import numpy as np
+
+from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import Epoch
-from ridethrough.transport.messages import MONITOR_COUNT, RelayProbe
+from ridethrough.transport.messages import MONITOR_COUNT, Heartbeat, HeartbeatRequest
 from ridethrough.transport.node import CONNECT_TIMEOUT, Link, Network
-from ridethrough.transport.pool import LinkPool
+from ridethrough.transport.pool import STEEP_BACKOFF_FACTOR, LinkPool
+from ridethrough.worker.heartbeat_timer import HeartbeatTimer
+
+DELAY_TOLERANCE = 0.045  # of a monitored relay's heartbeat or a placer's answer; a miss only makes the placers probe
 
 
-def assign_monitors(epoch: Epoch) -> dict[int, list[int]]:
-    """Return the slots that each relay's slot monitors.
+@lru_cache(maxsize=1)
+def _order_clusters(cluster_domains: tuple[tuple[int, ...], ...]) -> IntArray:
+    """Return the clusters in the order of a ring on which each of the largest domains is contiguous."""
+    sizes = Counter(domain for domains in cluster_domains for domain in domains)
+    keys = [sorted((-sizes[domain], domain) for domain in domains) for domains in cluster_domains]
+    return np.array(sorted(range(len(keys)), key=keys.__getitem__), np.int64)
 
-    The clusters form a ring on which each domain is contiguous. A cluster monitors those a third and two thirds around.
+
+def select_targets(epoch: Epoch, slot: int) -> list[int]:
+    """Return the slots that the relay in `slot` monitors: in the clusters a third and two thirds around the ring.
+
+    A cluster without relays keeps its position, so that its failure changes only the monitors of its own targets. Those
+    get the monitor that they would have on a ring of only the clusters with relays.
     """
-    relays: defaultdict[int, list[int]] = defaultdict(list)
-    for slot, cluster in zip(epoch.relay_slots.tolist(), epoch.find_clusters(epoch.relay_slots).tolist(), strict=True):
-        relays[cluster].append(slot)
-    domains = dict(enumerate(epoch.cluster_domains))
-    sizes = Counter(domain for indices in domains.values() for domain in indices)
-    order = sorted(relays, key=lambda cluster: sorted((-sizes[domain], domain) for domain in domains.get(cluster, ())))
-    targets: defaultdict[int, list[int]] = defaultdict(list)
-    for position, cluster in enumerate(order):
-        for rank in range(MONITOR_COUNT):
-            other = order[(position + (rank + 1) * len(order) // (MONITOR_COUNT + 1)) % len(order)]
-            if other != cluster:
-                targets[relays[cluster][rank % len(relays[cluster])]].append(relays[other][rank % len(relays[other])])
+    order = _order_clusters(epoch.cluster_domains or ((),) * len(epoch.cluster_names))
+    offsets = epoch.relay_slots.searchsorted(epoch.slot_offsets)
+    counts, cluster = np.diff(offsets), epoch.find_cluster(slot)
+    live = counts[order].nonzero()[0]
+    own_index, targets = int((order[live] == cluster).argmax()), []
+    for rank in range(MONITOR_COUNT):
+        if epoch.relay_slots[offsets[cluster] + rank % counts[cluster]] == slot:
+            monitors = (live - (rank + 1) * len(order) // (MONITOR_COUNT + 1)) % len(order)
+            is_orphan = counts[order[monitors]] == 0
+            substitutes = (np.arange(len(live)) - (rank + 1) * len(live) // (MONITOR_COUNT + 1)) % len(live)
+            is_target = np.where(is_orphan, substitutes == own_index, monitors == live[own_index])
+            others = [other for other in order[live[is_target]].tolist() if other != cluster]
+            targets += [epoch.relay_slots.item(offsets[other] + rank % counts[other]) for other in others]
     return targets
-
-
-@dataclass(slots=True)
-class _Target:
-    incarnation: int
-    probe_time: float | None = None  # of the unanswered probe
-    round_trip: float = CONNECT_TIMEOUT  # the shortest; the first one includes the handshake
-    is_silent: bool = False
 
 
 class RelayMonitor:
     def __init__(self, incarnation: int, network: Network) -> None:
-        self.links = LinkPool(network, self._handle_open)
+        self.links = LinkPool(network, self._request_heartbeats)
+        self.links.backoff_factor = STEEP_BACKOFF_FACTOR
+        self.monitor_links: dict[Link, None] = {}  # of the relays that monitor this one
         self._incarnation = incarnation
-        self._targets: dict[str, _Target] = {}  # by address
+        self._timers: dict[str, HeartbeatTimer] = {}  # by address
+        self._accused: set[str] = set()
 
     def set_targets(self, incarnations: dict[str, int], now: float) -> None:
         """The keys of `incarnations` are addresses."""
-        kept = {key: item for key, item in self._targets.items() if incarnations.get(key) == item.incarnation}
+        kept = {key: item for key, item in self._timers.items() if incarnations.get(key) == item.incarnation}
         self.links.retain_addresses(kept)
-        self._targets = {key: kept.get(key) or _Target(incarnation) for key, incarnation in incarnations.items()}
-        self.links.set_addresses(self._targets, now)
+        self._accused &= kept.keys()
+        self._timers = {
+            key: kept.get(key) or HeartbeatTimer(incarnation, now + CONNECT_TIMEOUT)
+            for key, incarnation in incarnations.items()
+        }
+        self.links.set_addresses(self._timers, now)
 
-    def probe_targets(self, max_delay: float, now: float) -> tuple[int, ...]:
-        """Return the incarnations whose link has closed, or whose answer is over `max_delay` late."""
-        for address, target in self._targets.items():
-            if target.probe_time is None:
-                target.probe_time = now if self.links.send(address, RelayProbe(target.incarnation)) else math.inf
-            elif now > target.probe_time + target.round_trip + max_delay:
-                target.is_silent = True
-        return tuple(target.incarnation for target in self._targets.values() if target.is_silent)
+    def collect_accusations(self, repeats: bool, epoch_time: float, now: float) -> tuple[int, ...]:
+        """Return the incarnations that have become silent since the last call, and with `repeats` all silent ones."""
+        silent = [key for key, timer in self._timers.items() if timer.get_deadline(epoch_time) <= now]
+        accusations = tuple(self._timers[key].incarnation for key in silent if repeats or key not in self._accused)
+        self._accused.update(silent)
+        return accusations
 
-    def handle_probe(self, link: Link, probe: RelayProbe, now: float) -> None:
-        if (address := self.links.get_address(link)) is None:
-            if probe.target == self._incarnation:
-                link.send(probe)
-        elif (target := self._targets[address]).probe_time is not None:
-            target.round_trip = min(target.round_trip, now - target.probe_time)
-            target.probe_time, target.is_silent = None, False
+    def find_deadline(self, epoch_time: float) -> float:
+        timers = (timer for key, timer in self._timers.items() if key not in self._accused)
+        return min((timer.get_deadline(epoch_time) for timer in timers), default=math.inf)
 
-    def handle_close(self, link: Link, now: float) -> None:
+    def handle_request(self, link: Link, request: HeartbeatRequest) -> None:
+        if request.target == self._incarnation:
+            self.monitor_links[link] = None
+
+    def record_heartbeat(self, address: str, heartbeat: Heartbeat, now: float) -> None:
+        self._timers[address].record_heartbeat(heartbeat.interval, DELAY_TOLERANCE, 2 * heartbeat.interval, now)
+        self._accused.discard(address)
+
+    def handle_close(self, link: Link, now: float) -> bool:
+        """Return whether `link` was that of a target."""
+        self.monitor_links.pop(link, None)
         if (address := self.links.handle_close(link, now)) is not None:
-            self._targets[address].is_silent = True
+            self._timers[address].deadline = -math.inf
+        return address is not None
 
-    def _handle_open(self, address: str, link: Link) -> None:
-        self._targets[address].probe_time = None
+    def _request_heartbeats(self, address: str, link: Link) -> None:
+        link.send(HeartbeatRequest(self._timers[address].incarnation))

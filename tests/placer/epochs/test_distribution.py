@@ -31,7 +31,7 @@ def test_each_placer_starts_with_another_relay():
             add_peer(election, peer_index)
         feed.publish_record(state.record)
         queue = distribution.UpdateQueue(feed, lambda relay, links=links: links.setdefault(relay, RecordingLink()))
-        queue.enqueue_epoch(state.epoch, election)
+        queue.enqueue_epoch(state.epoch, election, 0.0)
         first_relays += [relay for relay, link in links.items() if link.messages]
     assert first_relays == [1, 3, 5]
 
@@ -42,7 +42,7 @@ def test_a_peer_is_updated_first_and_no_watcher_skips_an_epoch():
     for link in (client, closed, peer):
         feed.handle_watch(link, Watch(0))
     feed.publish_record(state.record)
-    distribution.UpdateQueue(feed, lambda relay: None).enqueue_epoch(state.epoch, election)
+    distribution.UpdateQueue(feed, lambda relay: None).enqueue_epoch(state.epoch, election, 0.0)
     assert (len(peer.messages), len(client.messages)) == (1, 0)
     feed.handle_close(closed)
     feed.publish_record(apply_change(state, MembershipChange(failed=[1])).record)

@@ -37,6 +37,7 @@ SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the 
 MAX_UNDELAYED_VOTES, DELAY_PER_VOTE = 250, 25e-6
 # In a large fleet, only this many of a lost report's workers are probed, unless one of them answers.
 WITNESS_COUNT = 3
+DOMAIN_CHECK_SHARE = 1 / 8  # of a domain's clusters; more than the stall of one host silences
 MISSED_REPORT_FACTOR = 1.6  # of a report's timeout over its interval; an expired report only starts probes
 
 
@@ -73,6 +74,7 @@ class FailureDetector:
         self._probe_count = 0
         self._sample_queue: list[int] = []
         self._next_sample_time = 0.0
+        self._domain_check_times: dict[int, float] = {}  # before which each is not checked again
         self._silent_clusters: dict[str, int] = {}  # nothing has arrived from them since this member went unreported
 
     @property
@@ -191,7 +193,11 @@ class FailureDetector:
         if sender is None or sender.is_accused:
             return
         for incarnation in report.silent_relays[:MONITOR_COUNT] if sender.incarnation in self.members else ():
-            self._check_accusation(incarnation, now)
+            if accused := self._list_neighbors(incarnation):
+                self._check_cluster(accused, now, sender.incarnation)
+                self._check_domains(accused, now)
+        if sender.is_accused:  # with its domain
+            return
         self._report_deadlines.pop(link, None)
         self._report_deadlines[link] = now.monotonic + self._report_timeout + extension
         incarnations = self.get_cluster_members(link).intersection(report.incarnations)
@@ -205,12 +211,15 @@ class FailureDetector:
         if worker is None or worker.probe is None or worker.probe.sequence != reply.sequence:
             return
         sent_time, worker.probe, worker.is_accused = worker.probe.time, None, False
+        accuser, worker.accuser = worker.accuser, 0
         poll_interval = self._compute_poll_interval(worker)
         is_late = self.lateness.record_reply(worker, reply, sent_time, poll_interval, now.monotonic)
         # The vote for its return must not precede the vote that it is late, and a false failure counts at once.
         if worker.has_timed_out or (is_late and not worker.is_alive):
             self._next_lateness_time = now.monotonic
         self._set_cluster_silent(worker, False)
+        if accuser and now.monotonic < sent_time + self.timeouts.network:  # so the accuser may be unable to receive
+            self._check_cluster(self._list_neighbors(accuser), now)
         if not worker.report_count or worker.incarnation in self.lateness.late:
             self._set_alive(worker, True)
             self._schedule_check(worker, now.monotonic + poll_interval)
@@ -254,13 +263,25 @@ class FailureDetector:
         """Return the members of the cluster of which `incarnation` is a member."""
         return self._get_groups().clusters[incarnation] if incarnation in self.members else frozenset()
 
-    def _check_accusation(self, incarnation: int, now: Instant) -> None:
+    def _check_cluster(self, members: frozenset[int], now: Instant, accuser: int = 0) -> None:
         """Every relay of the cluster is checked, because the other one's monitor may have failed too."""
-        for worker in map(self._workers.__getitem__, sorted(self._list_neighbors(incarnation))):
+        for worker in map(self._workers.__getitem__, sorted(members)):
             if worker.link is not None and self._report_deadlines.pop(worker.link, None) is not None:
-                worker.is_accused = True
+                worker.is_accused, worker.accuser, accuser = True, accuser, 0
                 self._replace_report(worker.link, frozenset(), now)
                 self.sample_worker(worker.incarnation, now)
+
+    def _check_domains(self, accused: frozenset[int], now: Instant) -> None:
+        """Check a whole domain once several of its clusters are silent, without awaiting the others' heartbeats."""
+        groups = self._get_groups()
+        for domain, clusters in groups.list_domains(accused):
+            if now.monotonic >= self._domain_check_times.get(domain, 0.0):
+                silent = {groups.clusters[key] for key in self._silent_clusters.values() if key in self.members}
+                if len(silent.intersection(clusters)) >= max(DOMAIN_CHECK_SHARE * len(clusters), 2):
+                    probe_count = len(self._reports) * WITNESS_COUNT  # if every domain is checked
+                    self._domain_check_times[domain] = now.monotonic + probe_count / MAX_POLL_RATE
+                    for members in clusters:
+                        self._check_cluster(members, now)
 
     def _compute_poll_interval(self, worker: WorkerState) -> float:
         polled_count = max(len(self._unreported) - len(self._failed), len(self.lateness.late))

@@ -45,6 +45,10 @@ class FailureGroups:
                 self._domains[index].append(members)
                 self._cluster_domains[members].add(index)
 
+    def list_domains(self, members: frozenset[int]) -> list[tuple[int, list[frozenset[int]]]]:
+        """Return the index and the clusters of each domain of the cluster with `members`."""
+        return [(index, self._domains[index]) for index in sorted(self._cluster_domains[members])]
+
     def share_domain(self, first: Set[int], second: Set[int]) -> bool:
         """Return whether some member in `first` has a cluster or a domain in common with one in `second`."""
         clusters = [{self.clusters[key] for key in keys if key in self.clusters} for keys in (first, second)]

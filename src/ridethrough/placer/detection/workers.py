@@ -31,6 +31,7 @@ class WorkerState:
     liveness: Liveness = Liveness.FAILED
     report_count: int = 0  # of the current reports that name it
     is_accused: bool = False  # so its reports do not count: it may be able to send, but not to receive
+    accuser: int = 0  # the relay whose accusation caused `probe`
     check_time: float = math.inf
 
     probe: OpenProbe | None = None

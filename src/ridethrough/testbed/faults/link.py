@@ -27,7 +27,7 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
     ),
     messages.PathProbe: Traffic.DATA,
     **dict.fromkeys(
-        (messages.ReportAcknowledgement, messages.RelayProbe, messages.GatewayHeartbeat), Traffic.HEARTBEATS
+        (messages.ReportAcknowledgement, messages.HeartbeatRequest, messages.GatewayHeartbeat), Traffic.HEARTBEATS
     ),
     **dict.fromkeys((messages.Forward, messages.ForwardReply, messages.GatewayProbe), Traffic.DATA),
     messages.PartitionReport: Traffic.DATA,

@@ -35,7 +35,7 @@ class Leave(Message, frozen=True):
 
 
 class Heartbeat(Message, frozen=True):
-    """From a worker to one of its relays."""
+    """From a worker to one of its relays, and from a relay to its monitors."""
 
     incarnation: int
     interval: float = 0.1  # until the next one
@@ -50,8 +50,8 @@ class RelayReport(Message, frozen=True):
     needs_acknowledgement: bool = False
 
 
-class RelayProbe(Message, frozen=True):
-    """From a relay to one that it monitors, which sends it back."""
+class HeartbeatRequest(Message, frozen=True):
+    """From a relay to one that it monitors, which then sends its heartbeats on this link too."""
 
     target: int
 

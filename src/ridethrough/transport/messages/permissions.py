@@ -37,6 +37,7 @@ from ridethrough.transport.messages.gateways import (
 )
 from ridethrough.transport.messages.liveness import (
     Heartbeat,
+    HeartbeatRequest,
     Leave,
     OperatorReports,
     PathProbe,
@@ -45,7 +46,6 @@ from ridethrough.transport.messages.liveness import (
     Probe,
     ProbeReply,
     Register,
-    RelayProbe,
     RelayReport,
     ReportAcknowledgement,
 )
@@ -60,7 +60,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.WORKER: (
         *(TimeRequest, CatalogRequest, PathProbe, PathProbeResult, WorkerLinkReport),
         *_ENDPOINT_MESSAGES,
-        *(Register, Leave, Heartbeat, RelayProbe, RelayReport, ProbeReply, OperatorReports),
+        *(Register, Leave, Heartbeat, HeartbeatRequest, RelayReport, ProbeReply, OperatorReports),
         *(Watch, EpochUpdate, RecordFrame, Partials, Compressed, StateRecords, StateAcknowledgements, Ping),
     ),
     Role.PRODUCER: (
@@ -90,7 +90,7 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     TimeReply,
     PathProbeRequest,
     PathProbe,
-    RelayProbe,
+    Heartbeat,
     ReportAcknowledgement,
     StateAcknowledgements,
     RecordFrame,
