@@ -12,13 +12,15 @@ import zlib
 from dataclasses import dataclass
 from unittest import mock
 
+import numpy as np
+
 from ridethrough.process.children import exit_with_parent
 from ridethrough.process.setup import run_process, wait_for_shutdown
 from ridethrough.transport import messages, tcp
 from ridethrough.transport.feed import EpochFeed
-from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
 from ridethrough.worker import relay
-from ridethrough.worker.control_plane import HEARTBEAT_INTERVAL, PLACER_BACKOFF_PER_WORKER
+from ridethrough.worker.control_plane import HEARTBEAT_INTERVAL
+from ridethrough.worker.placer_links import PlacerLinks
 
 WORKER_HOST = "127.0.0.3"  # not the testbed's, to whose nodes a placer would send its preamble
 CLUSTERS_PER_HOST = 3
@@ -36,16 +38,26 @@ class EmulatedWorker:
     def __init__(self, cluster, index, address, network, fleet):
         self.identity = messages.Register(cluster, index, network.keychain.incarnation, address)
         self.network, self.stall_end_time, self._heartbeat_time = network, -math.inf, -math.inf
-        self.links = LinkPool(network, lambda _, link: link.send(self.identity))
+        self.links = PlacerLinks(self.identity.incarnation, network, lambda _, link: link.send(self.identity))
         self.relay = relay.Relay(self.identity.incarnation, network, self.links)
         self._fleet, self._unread, self._is_started = fleet, [], False
 
     def handle_message(self, link, message, now):
         if now.monotonic < self.stall_end_time:
             self._unread.append((link, message))
+        elif isinstance(message, messages.Probe) and message.target != self.identity.incarnation:
+            link.close()
         elif isinstance(message, messages.Probe):
             link.send(messages.ProbeReply(message.sequence, self._fleet.feed.number))
-            self.relay.repeat_report(link)
+            if message.needs_report:
+                self.relay.repeat_report(link)
+        elif isinstance(message, messages.Dismissal):
+            if address := self.links.get_address(link):
+                self.links.handle_dismissal(address, now.monotonic)
+            else:
+                link.close()
+        elif isinstance(message, messages.Recall):
+            self.relay.forward_recall(message)
         elif isinstance(message, messages.Heartbeat):
             self.relay.record_heartbeat(link, message, now)
         elif isinstance(message, messages.HeartbeatRequest):
@@ -61,6 +73,11 @@ class EmulatedWorker:
         elif isinstance(message, messages.EpochUpdate) and (record := self._fleet.feed.receive_update(link, message)):
             self._fleet.adopt_epoch(record.epoch, now)
 
+    def send(self, recall):
+        """This worker stands for its own link to its relay."""
+        self.links.handle_recall(tcp.read_clock().monotonic)
+        self.network.schedule_advance()
+
     def handle_close(self, link, now):
         for component in (self.links, self.relay):
             component.handle_close(link, now.monotonic)
@@ -71,7 +88,7 @@ class EmulatedWorker:
             return self.stall_end_time
         if not self._is_started:
             self._is_started = True
-            self.links.set_addresses([placer.address for placer in self.network.config.placers], now.monotonic)
+            self.links.set_placers(self._fleet.placer_addresses, True, 0, now.monotonic)
         unread, self._unread = self._unread, []
         for link, message in unread:
             self.handle_message(link, message, now)
@@ -93,7 +110,7 @@ class EmulatedFleet:
     """`clusters` maps each cluster's name to the addresses of its workers."""
 
     def __init__(self, config, clusters):
-        self.feed = EpochFeed()
+        self.feed, self.placer_addresses = EpochFeed(), [placer.address for placer in config.placers]
         context = tcp.create_client_context(config)
         with mock.patch.object(tcp, "create_client_context", return_value=context):  # each one takes a megabyte
             self._clusters = [
@@ -112,18 +129,20 @@ class EmulatedFleet:
                 await asyncio.sleep(0.001)
 
     def adopt_epoch(self, epoch, now):
-        relay_slots = dict(zip(epoch.incarnations[epoch.relay_slots].tolist(), epoch.relay_slots.tolist(), strict=True))
-        backoff = min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
+        slots = np.isin(epoch.incarnations, [worker.identity.incarnation for worker in self.workers]).nonzero()[0]
+        member_slots = dict(zip(epoch.incarnations[slots].tolist(), slots.tolist(), strict=True))
+        relay_slots = set(epoch.relay_slots.tolist())
         for cluster in self._clusters:
             for worker in cluster:
-                worker.links.min_backoff = (1 - worker.identity.incarnation % 256 / 1024) * backoff
-                slot = relay_slots.get(worker.identity.incarnation)
-                if slot is not None and worker.relay.next_check_time == math.inf:
-                    for member in set(cluster) - {worker}:
-                        heartbeat = messages.Heartbeat(member.identity.incarnation, 1e9)
-                        worker.relay.record_heartbeat(member, heartbeat, now)
-                worker.relay.set_epoch(epoch, slot, now)
-                if slot is not None:
+                slot = member_slots.get(worker.identity.incarnation)
+                is_relay, was_relay = slot in relay_slots, worker.relay.next_check_time < math.inf
+                is_required = slot is None or is_relay
+                worker.links.set_placers(self.placer_addresses, is_required, len(epoch.incarnations), now.monotonic)
+                if is_relay and not was_relay:  # each worker sends its heartbeats to one of the two
+                    for member in cluster[1 - worker.identity.index % 2 :: 2]:
+                        worker.relay.record_heartbeat(member, messages.Heartbeat(member.identity.incarnation, 1e9), now)
+                if is_relay or was_relay:
+                    worker.relay.set_epoch(epoch, slot, now)
                     worker.network.schedule_advance()
 
     async def inject_disturbances(self, disturbances, generator):

@@ -31,6 +31,7 @@ from benchmarks.control_plane.emulated_workers import WORKER_HOST, Disturbances,
 from benchmarks.main_job import trials
 from ridethrough.deployment.credentials import Authority, ensure_credentials
 from ridethrough.model.epoch import CauseKind
+from ridethrough.placer.config import PlacerSettings
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.hosting.configuration import FleetOptions
 from ridethrough.testbed.hosting.nodes import NodeRunner
@@ -105,6 +106,7 @@ class PhaseMeter:
         if epochs and epochs[0].detected_ms:
             line["detected"] = round(epochs[0].detected_ms / 1000 - start_time, 3)
             line["proposed"] = round(epochs[0].created_ms / 1000 - start_time, 3)
+        line["descriptors"] = max(placer.num_fds() for placer in self._placers)
         line["epochs"] = Counter(epoch.cause_kind.value for epoch in epochs)
         if evictions := [epoch.cause for epoch in epochs if epoch.cause_kind is CauseKind.EVACUATION]:
             line["evictions"] = evictions
@@ -186,7 +188,9 @@ async def run_benchmark(directory, seed, arguments):
         start_time=math.inf,
         placer_host_count=1,
     )
-    cluster = LocalCluster(inventory, ClusterOptions(placer_count=5, tls=True, fleet=fleet), directory / "data")
+    settings = PlacerSettings(max_linked_workers=arguments.max_linked_workers)
+    options = ClusterOptions(placer_count=5, tls=True, fleet=fleet, settings=settings)
+    cluster = LocalCluster(inventory, options, directory / "data")
     disturbances = Disturbances(arguments.stall_rate, arguments.stall_ms / 1000, arguments.reset_rate)
     domains = {domain.name: [] for domain in inventory.failure_domains if domain.kind == "power"}
 
@@ -224,6 +228,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     trials.add_workload_options(parser)
     parser.add_argument("--scale", type=int, default=10)
+    parser.add_argument("--max-linked-workers", type=int, default=PlacerSettings().max_linked_workers)
     parser.add_argument("--stall-rate", type=float, default=0.05, help="stalls per second of each host of 60 workers")
     parser.add_argument("--stall-ms", type=float, default=30, help="their mean duration")
     parser.add_argument("--reset-rate", type=float, default=1e-4, help="resets per second of each link to a placer")

@@ -19,6 +19,8 @@ from dataclasses import replace
 from functools import partial
 
 from ridethrough.model.epoch import placement
+from ridethrough.placer.detection import link_budget
+from ridethrough.worker import placer_links
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import (
     Schedule,
@@ -33,6 +35,9 @@ PROGRESS_INTERVAL = 1000  # schedules
 
 def draw_requested_schedule(seed: int, arguments: argparse.Namespace) -> Schedule:
     schedule: Schedule = arguments.draw(seed, is_long=arguments.long)
+    if arguments.dismissals:  # only a cluster of over three workers has some that are no contacts
+        sizes = tuple(size + 3 * (index < 2) for index, size in enumerate(schedule.cluster_sizes))
+        schedule = replace(schedule, cluster_sizes=sizes, max_linked_workers=0)
     return replace(schedule, standby_epoch=arguments.standby_epoch or schedule.standby_epoch)
 
 
@@ -89,11 +94,14 @@ def main() -> None:
     parser.set_defaults(draw=draw_schedule)
     parser.add_argument("--standby-epoch", choices=("auto", "always", "never"), help="override the drawn value")
     parser.add_argument("--monitors", action="store_true", help="relays monitor each other, as in a large fleet")
+    parser.add_argument("--dismissals", action="store_true", help="also close the links to most workers, at once")
     parser.add_argument("--replay", type=int, metavar="SEED", help="run one schedule and print its trace")
     arguments = parser.parse_args()
     if min(arguments.count, arguments.processes) < 1:
         parser.error("--count and --processes must be positive")
-    if arguments.monitors:
+    if arguments.dismissals:
+        link_budget.LINK_HOLD_SECONDS = placer_links.LINK_HOLD_SECONDS = 0.2
+    if arguments.monitors or arguments.dismissals:
         placement.MAX_UNMONITORED_RELAY_COUNT = 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     draw = partial(draw_requested_schedule, arguments=arguments)

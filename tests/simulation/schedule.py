@@ -93,6 +93,7 @@ class Schedule:
     standby_budget: float = 0.0
     standby_epoch: str = "never"  # of both pipelines
     rebalance_delay: float = 5.0
+    max_linked_workers: int = 2000
     has_external_store: bool = False
     latency: float = 0.001  # the mean, one way
     quantum: float = 0.013  # see `Process`

@@ -15,9 +15,10 @@ from tests.simulation.test_regressions import is_member, run_script
 MONITORED_FLEET = FLEET | {"cluster_sizes": (12, 4, 4, 3, 4, 4), "quantum": 0.005, "rebalance_delay": 600.0}
 
 
-@pytest.fixture(autouse=True)
-def monitor_every_fleet(monkeypatch):
+@pytest.fixture(autouse=True, params=[2000, 0], ids=["linked", "dismissed"])
+def monitor_every_fleet(monkeypatch, request):
     monkeypatch.setattr("ridethrough.model.epoch.placement.MAX_UNMONITORED_RELAY_COUNT", 0)
+    monkeypatch.setitem(MONITORED_FLEET, "max_linked_workers", request.param)
 
 
 def count_messages(monkeypatch):
@@ -40,8 +41,8 @@ def test_a_placer_at_rest_receives_few_reports(monkeypatch):
     def count_reports(cluster):
         observation, counts = Observation(cluster), count_messages(monkeypatch)
         cluster.scheduler.run_for(10.0)
-        # One for each of the 12 relays and 2 s, and one with each answer to the 40 probes per second.
-        assert 60 <= counts[messages.RelayReport, cluster.placers[0]] <= 60 + 400 * 12 / 31 + 12
+        assert 60 <= counts[messages.RelayReport, cluster.placers[0]] <= 60 + 12  # one for each of 12 relays and 2 s
+        assert max(counts[messages.Heartbeat, host] for host in list_workers(cluster, "c3")) <= 3 * 81
         assert not observation.count_epochs()
 
     run_script(count_reports, **MONITORED_FLEET)

@@ -32,12 +32,7 @@ def test_no_window_is_lost_without_a_fault(timing):
     check_schedule(make_schedule(*timing), measure_loss)
 
 
-STALLS_COUNT_AS_FAILURES = pytest.mark.xfail(
-    reason="H140: workers that stall for a second count as failed", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("event_cost", [0.005, pytest.param(0.02, marks=STALLS_COUNT_AS_FAILURES)])
+@pytest.mark.parametrize("event_cost", [0.005, 0.02])
 def test_coverage_is_complete_two_windows_after_an_overload_of_all_workers(event_cost):
     def overload_workers(cluster):
         cluster.scheduler.run_for(WARMUP_SECONDS)

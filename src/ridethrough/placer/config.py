@@ -30,6 +30,8 @@ class PlacerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
     # The probe timeout follows the measured round trip within these bounds. A slow median raises the upper.
     min_probe_timeout_s: PositiveSeconds = 0.05
     max_probe_timeout_s: PositiveSeconds = 0.35
+    # In a larger fleet, a placer keeps links to three workers of each cluster, and connects to the others on demand.
+    max_linked_workers: Annotated[int, msgspec.Meta(ge=0)] = 2000
     gateway_clusters: tuple[tuple[str, ...], ...] = ()  # for the what-if table: the hosts of each gateway shard
 
 

@@ -72,9 +72,9 @@ class PlacerCore:
         self.controller = Controller(
             store, runtime, config.settings, self._handle_state, self.evidence, self.members.configured, cipher
         )
-        self.detector = FailureDetector(config.settings, config.index)
+        self.detector = FailureDetector(config.settings, network.connect, config.index)
         self.gateway_detector = GatewayDetector()
-        self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation)
+        self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation, self.detector.recall_workers)
         self.feed = EpochFeed(defers_updates=True)
         self.is_store_leader = False  # set by the driver, as is `evidence.report`
         self._keychain = network.keychain
@@ -273,10 +273,10 @@ class PlacerCore:
             self._remove_link(replaced, now)
 
     def _remove_link(self, link: Link, now: Instant) -> None:
+        self.time_server.handle_close(link, self.detector.is_dismissed(link))
         self.detector.handle_close(link, now)
         self._claims.handle_close(link, now)
         self.gateway_detector.handle_close(link)
-        self.time_server.handle_close(link)
         self.feed.handle_close(link)
         self._startup.claims.pop(link, None)
 

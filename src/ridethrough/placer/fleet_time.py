@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from ridethrough.transport.clock import CLOCK_TOLERANCE, MAX_CLOCK_ERROR, FleetClock
+from ridethrough.transport.clock import CLOCK_TOLERANCE, MAX_CLOCK_ERROR, MAX_PRECISE_ROUND_TRIP, FleetClock
 from ridethrough.transport.messages import Bounds, TimeReply, TimeRequest
 from ridethrough.transport.node import Link
 
@@ -19,10 +19,15 @@ ABSENCE_TIMEOUT = 60.0  # for which removed workers count as unknown clocks, so 
 class TimeServer:
     """Offsets are relative to this placer's monotonic clock, which `now` reads too."""
 
-    def __init__(self, clock: FleetClock, get_incarnation: Callable[[Link], int | None]) -> None:
+    def __init__(
+        self, clock: FleetClock, get_incarnation: Callable[[Link], int | None], recall_workers: Callable[[], None]
+    ) -> None:
         self.clock_errors: dict[int, float] = {}  # by incarnation, where above MAX_CLOCK_ERROR
         self.clock = clock
         self._get_incarnation = get_incarnation
+        self._recall_workers = recall_workers
+        self._dismissed_offsets: dict[int, Bounds] = {}  # by incarnation
+        self._recalled_offset: Bounds | None = None  # the fleet's, as the dismissed workers know it
         self._host_offsets: dict[Link, Bounds | None] = {}
         self._fleet_offset: Bounds | None = None
         self._members: frozenset[int] | None = None  # of the last update; None after a change of `_host_offsets`
@@ -35,15 +40,17 @@ class TimeServer:
         self._host_offsets[link], self._members = request.host_offset if is_valid else None, None
         link.send(TimeReply(request.request_time, now, self._fleet_offset))
 
-    def handle_close(self, link: Link) -> None:
-        self._host_offsets.pop(link, None)
+    def handle_close(self, link: Link, is_dismissed: bool) -> None:
+        if (offset := self._host_offsets.pop(link, None)) and is_dismissed:
+            self._dismissed_offsets[self._get_incarnation(link) or 0] = offset
 
     def update_median(self, members: frozenset[int], now: float) -> None:
         """Send every process a changed median. With the clocks of at most half of the voters, keep the previous one."""
         if members is self._members or now < self._next_update_time:
             return
         self._members, self._next_update_time = members, now + len(members) * UPDATE_SECONDS_PER_WORKER
-        offsets = {
+        self._dismissed_offsets = {key: item for key, item in self._dismissed_offsets.items() if key in members}
+        offsets = self._dismissed_offsets | {
             incarnation: offset
             for link, offset in self._host_offsets.items()
             if offset is not None and (incarnation := self._get_incarnation(link) or 0) in members
@@ -69,3 +76,7 @@ class TimeServer:
             self.clock.set_fleet_offset(self._fleet_offset)
             for link in self._host_offsets:
                 link.send(TimeReply(None, now, self._fleet_offset))
+            self._recalled_offset = self._recalled_offset or self._fleet_offset
+            if math.dist(self._fleet_offset, self._recalled_offset) > MAX_PRECISE_ROUND_TRIP:
+                self._recalled_offset = self._fleet_offset
+                self._recall_workers()

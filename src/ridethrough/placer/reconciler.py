@@ -209,7 +209,7 @@ class Reconciler:
         failed = _intersect_sets(agreed.failed, detector.members)
         if len(failed) < len(detector.members) or agreed.joined or detector.is_fleet_silent(now):
             return failed
-        return frozenset(incarnation for incarnation in failed if detector.get_link(incarnation) is None)
+        return frozenset(incarnation for incarnation in failed if not detector.is_connected(incarnation))
 
     def _select_repair(self, agreed: Votes, now: Instant) -> MembershipChange | str:
         state, members = self._controller.get_state(), self._detector.members

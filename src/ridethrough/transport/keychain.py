@@ -96,6 +96,8 @@ class Keychain:
         self._refusing_addresses: set[str] = set()  # of the placers whose latest answer refused this node's token
         self._file_digests = config.token_digests if isinstance(config, ServerConfig) else {}
         self._certificate: Certificate | None = None
+        if self._signing_key is not None:  # a single placer gets no `Grant`
+            self._certificate = self._create_certificate(self._public_key, hash_token(config.token))
         self._epoch_signature = (b"", b"")  # the last digest that was signed, and its signature
         self._sign = lru_cache(maxsize=256)(self._private_key.sign)  # each attempt to connect repeats a statement
         self._is_worker = isinstance(config, ServerConfig) and config.find_roles(config.token) == {Role.WORKER}
@@ -170,13 +172,12 @@ class Keychain:
         if self._signing_key is None or hello.proof is None:
             return None
         digest = hash_token(hello.token)
-        signature = self._signing_key.sign(ENCODER.encode(("certificate", hello.proof.public_key, digest)))
         assert isinstance(self._config, ServerConfig)
         roles = self.find_roles(digest)
         is_server = bool(roles & {Role.WORKER, Role.PLACER}) or roles >= {Role.PRODUCER, Role.READER}
         # The file's digests, because a vote on tokens that were themselves adopted could never change again.
         token_digests = self._file_digests if is_server else None
-        return Grant(self._configured_keys, Certificate(digest, signature), token_digests)
+        return Grant(self._configured_keys, self._create_certificate(hello.proof.public_key, digest), token_digests)
 
     def get_config(self) -> ServerConfig:
         """Return the configuration with the `token_digests` that HTTP accepts now.
@@ -252,6 +253,11 @@ class Keychain:
             self._verify_placer_signature(update.signature, ("epoch", update.epoch, update.digest))
         elif address in self._grants and self._grants[address].placer_keys[0] not in self._granted_keys:
             raise ProtocolError(f"most placers have retired the token of placer {address}; install its current files")
+
+    def _create_certificate(self, public_key: bytes, token_digest: str) -> Certificate:
+        assert self._signing_key is not None
+        statement = ENCODER.encode(("certificate", public_key, token_digest))
+        return Certificate(token_digest, self._signing_key.sign(statement))
 
     def _update_accepted_tokens(self) -> None:
         """Follow the configuration file, except for the tokens about which a majority of the placers contradict it."""

@@ -13,9 +13,10 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.transport import messages
 from ridethrough.transport.feed import EpochFeed
 from ridethrough.transport.node import Instant, Link, Network, NodeFailure
-from ridethrough.transport.pool import MAX_BACKOFF, LinkPool
+from ridethrough.transport.pool import LinkPool
 from ridethrough.worker.catalogs import CatalogProxy
 from ridethrough.worker.path_probe import CpuMeter, PathProber, TrafficMeter
+from ridethrough.worker.placer_links import PlacerLinks
 from ridethrough.worker.relay import Relay
 
 logger = logging.getLogger(__name__)
@@ -23,8 +24,6 @@ logger = logging.getLogger(__name__)
 # Waking a process costs far more than the message, so heartbeats are most of a large fleet's CPU time.
 HEARTBEAT_INTERVAL = 0.125
 IDLE_HEARTBEAT_INTERVAL = 0.5  # for a worker without operators
-# A placer often fails with a domain, and then every worker's attempts to reconnect compete with the failover.
-PLACER_BACKOFF_PER_WORKER = 400e-6
 TIMER_SAMPLE_COUNT = 5
 
 
@@ -40,7 +39,7 @@ class ControlPlane:
         is_idle: Callable[[], bool],
     ) -> None:
         self.feed = EpochFeed()
-        self.placer_links = LinkPool(network, self._register_worker)
+        self.placer_links = PlacerLinks(identity.incarnation, network, self._register_worker)
         self.next_heartbeat_time = -math.inf  # other periodic work can share this wake-up
         self.cpu_meter = CpuMeter()
         self._identity = identity
@@ -70,8 +69,9 @@ class ControlPlane:
         now: Instant,
     ) -> None:
         """Call this at least once per LINK_REPORT_INTERVAL. `byte_count` is the total that was sent and received."""
-        if link_report:
+        if link_report and (link_report.rerouted or max(link_report.delays.values()) >= messages.MIN_LINK_DELAY):
             self.placer_links.broadcast(messages.WorkerLinkReport(*astuple(link_report)))
+            self.placer_links.record_link_report(now.monotonic)
         if operator_reports and not self._relay_links.send(self._heartbeat_address, operator_reports):
             self.placer_links.broadcast(operator_reports)
         self._traffic.record_total(byte_count, self._is_idle(), now.monotonic)
@@ -90,9 +90,18 @@ class ControlPlane:
                 return
             case messages.OperatorReports() if message.incarnation == self._relay.get_incarnation(link):
                 self.placer_links.broadcast(message)
+            case messages.Probe() if message.target != self._identity.incarnation:  # dialed for a predecessor
+                self._close_link(link, now)
+            case messages.Dismissal():
+                self._handle_dismissal(link, now)
+            case messages.Recall() if self.placer_links.get_address(link):
+                self._relay.forward_recall(message)
+            case messages.Recall() if self._relay_links.get_address(link):
+                self.placer_links.handle_recall(now.monotonic)
             case messages.Probe():
                 self._answer_probe(link, message, now)
-                self._relay.repeat_report(link)
+                if message.needs_report:
+                    self._relay.repeat_report(link)
                 self._select_relays(message.epoch, message.relay_addresses, now)
             case messages.PathProbeRequest() if self.placer_links.get_address(link):
                 self._prober.start_probe(link, message, now.monotonic)
@@ -116,14 +125,18 @@ class ControlPlane:
         self._link_time = -math.inf
         self.feed.handle_close(link)
         self._catalogs.handle_close(link)
+        if self._relay_links.get_address(link):
+            self.placer_links.hold_links(now.monotonic)
         for component in (self._relay, self._prober, self.placer_links, self._relay_links):
             component.handle_close(link, now.monotonic)
 
     def advance(self, now: Instant) -> float:
         if self.next_heartbeat_time == -math.inf:
             self.next_heartbeat_time = now.monotonic
-            self.placer_links.set_addresses(self._placer_addresses, now.monotonic)
+            self.placer_links.set_placers(self._placer_addresses, True, 0, now.monotonic)
         if now.monotonic >= self.next_heartbeat_time:
+            if self._is_leaving:
+                self.placer_links.hold_links(now.monotonic)
             self._send_heartbeat(now.monotonic - self.next_heartbeat_time, now)
         check_time = self._relay.advance(now)
         if now.monotonic >= self._link_time:
@@ -135,15 +148,25 @@ class ControlPlane:
         is_idle = self._is_idle() and not self._relay.is_monitored  # whose heartbeat stands for its cluster
         interval = IDLE_HEARTBEAT_INTERVAL if is_idle else self._heartbeat_interval
         self.next_heartbeat_time = now.find_next_multiple(interval, self._heartbeat_offset)
-        heartbeat = messages.Heartbeat(self._identity.incarnation, interval)
+        self._timer_delays.append(timer_delay)
+        heartbeat = messages.Heartbeat(self._identity.incarnation, interval, median_low(self._timer_delays))
         self._relay_links.send(self._heartbeat_address, heartbeat)
         for link in self._relay.monitor.monitor_links:
             link.send(heartbeat)
-        self._timer_delays.append(timer_delay)
 
     def _answer_probe(self, link: Link, probe: messages.Probe, now: Instant) -> None:
         load = self._traffic.byte_rate, self.cpu_meter.measure_cores(now.monotonic), self.cpu_meter.count_cores()
         link.send(messages.ProbeReply(probe.sequence, self.feed.number, median_low(self._timer_delays), *load))
+
+    def _handle_dismissal(self, link: Link, now: Instant) -> None:
+        if (address := self.placer_links.get_address(link)) is None:  # the placer has dialed
+            self._close_link(link, now)
+        elif self.placer_links.handle_dismissal(address, now.monotonic):
+            self.handle_close(link, now)
+
+    def _close_link(self, link: Link, now: Instant) -> None:
+        link.close()
+        self.handle_close(link, now)
 
     def _register_worker(self, address: str, link: Link) -> None:
         link.send(self._identity)
@@ -165,15 +188,14 @@ class ControlPlane:
             self._relay.send_final_report(epoch.number)
         placer_addresses = epoch.placers.merge_seeds(self._placer_addresses)
         self._keychain.placer_addresses = set(placer_addresses)
-        self.placer_links.set_addresses(placer_addresses, now.monotonic)
+        is_required = slot is None or slot in epoch.relay_slots
+        self.placer_links.set_placers(placer_addresses, is_required, len(epoch.incarnations), now.monotonic)
         self._catalogs.set_epoch(epoch)
         self._relay.set_epoch(epoch, slot, now)
         self._select_relays(epoch.number, epoch.list_relay_addresses(self._identity.cluster), now)
         # No repair meets a deadline of two heartbeats, so more of them would save little beside their cost.
         is_urgent = any(graph.deadline_ms / 1000 > 2 * HEARTBEAT_INTERVAL for graph in record.graphs.values())
         self._heartbeat_interval = HEARTBEAT_INTERVAL if is_urgent else 2 * HEARTBEAT_INTERVAL
-        jitter = 1 - self._identity.incarnation % 256 / 1024
-        self.placer_links.min_backoff = jitter * min(len(epoch.incarnations) * PLACER_BACKOFF_PER_WORKER, MAX_BACKOFF)
         # Placers that hear no worker may be the ones that are cut off. Like the clients, stay on the previous epoch.
         if epoch.incarnations.any() or self._is_leaving:
             self._activate_epoch(record, slot, now)

@@ -39,7 +39,7 @@ class WorkerCore:
     @property
     def needs_successor(self) -> bool:
         """Whether it holds a state's only copy, and a placer can name another worker for it."""
-        return self.operators.has_only_copy and bool(self.control.placer_links.list_links())
+        return self.operators.has_only_copy and self.control.placer_links.may_reach_placer
 
     def handle_message(self, link: Link, message: messages.Message, now: Instant) -> None:
         if type(message) in _DATA_PLANE_TYPES:

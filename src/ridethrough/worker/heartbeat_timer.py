@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, field
 
 from ridethrough.model.decay import DecayingValue
-from ridethrough.transport.messages import ACTIVATION_PERIOD
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Heartbeat
 
 DELAY_HALF_LIFE = 2.0  # the delays that each window's work causes recur within it
 ACTIVATION_TOLERANCE = ACTIVATION_PERIOD / 2  # the workers of a host activate an epoch one after another
@@ -16,14 +16,17 @@ class HeartbeatTimer:
 
     incarnation: int
     deadline: float = math.inf
+    is_late: bool = False  # its recent heartbeats or timers were, by over the least tolerance
     _due_time: float = math.inf
     _peak_delay: DecayingValue = field(default_factory=lambda: DecayingValue(DELAY_HALF_LIFE))
 
-    def record_heartbeat(self, interval: float, min_tolerance: float, max_tolerance: float, now: float) -> None:
+    def record_heartbeat(self, heartbeat: Heartbeat, min_tolerance: float, is_adaptive: bool, now: float) -> None:
+        max_tolerance = 2 * heartbeat.interval if is_adaptive else 0.0
         if now > self._due_time + min_tolerance / 2:
             self._peak_delay.record_peak(min(now - self._due_time, max_tolerance), now)
-        self._due_time = now + interval
-        self.deadline = self._due_time + max(min_tolerance, min(2 * self._peak_delay.get_value(now), max_tolerance))
+        self._due_time, delay = now + heartbeat.interval, self._peak_delay.get_value(now)
+        self.deadline = self._due_time + max(min_tolerance, min(2 * delay, max_tolerance))
+        self.is_late = is_adaptive and max(delay, heartbeat.timer_delay) > min_tolerance
 
     def get_deadline(self, epoch_time: float) -> float:
         """`epoch_time` is when the receiver last activated a placement."""

@@ -4,7 +4,7 @@ import math
 
 from ridethrough.model.epoch import CauseKind, Epoch
 from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
-from ridethrough.transport.messages import ACTIVATION_PERIOD, Heartbeat, RelayReport
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Heartbeat, Recall, RelayReport
 from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import LinkPool
 from ridethrough.worker.heartbeat_timer import HeartbeatTimer
@@ -62,9 +62,8 @@ class Relay:
         else:
             if (timer := self._members.get(link)) is None:
                 timer = self._members[link] = HeartbeatTimer(heartbeat.incarnation)
-            interval = heartbeat.interval
-            max_tolerance = 2 * interval if self.is_monitored else 0.0  # otherwise an omission costs no report
-            timer.record_heartbeat(interval, MIN_TOLERANCE_SHARE * interval, max_tolerance, now.monotonic)
+            is_adaptive = self.is_monitored  # otherwise an omission costs no report
+            timer.record_heartbeat(heartbeat, MIN_TOLERANCE_SHARE * heartbeat.interval, is_adaptive, now.monotonic)
         if self.is_monitored:  # which moves the timer, so that it does not fire
             self.next_check_time = now.monotonic
 
@@ -85,8 +84,12 @@ class Relay:
 
     def repeat_report(self, link: Link) -> None:
         """For a placer that may have none: it has just connected, or has discarded it after an accusation."""
-        if self.is_monitored:
+        if self.is_monitored and self._placer_links.get_address(link):
             link.send(RelayReport(self._epoch, self._incarnations))
+
+    def forward_recall(self, recall: Recall) -> None:
+        for link in self._members:
+            link.send(recall)
 
     def send_final_report(self, epoch: int) -> None:
         """A removed cluster's relay reports once more, so that the removal can be acknowledged."""
@@ -111,9 +114,10 @@ class Relay:
         if is_due or accusations or now.monotonic >= change_time:
             self._change_time = self._change_time if change_time == math.inf else now.monotonic
             self._incarnations, change_time = incarnations, math.inf
+            late = tuple(timer.incarnation for timer in self._members.values() if timer.is_late)
             for link in self._placer_links.list_links():
                 needs_acknowledgement = is_request_due and self._placer_link in (None, link)
-                link.send(RelayReport(self._epoch, incarnations, accusations, needs_acknowledgement))
+                link.send(RelayReport(self._epoch, incarnations, accusations, needs_acknowledgement, late))
         self.next_check_time = self._next_report_time
         if self.is_monitored:
             times = self._target_time, change_time, self.monitor.find_deadline(self._placement_time)

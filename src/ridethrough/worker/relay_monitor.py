@@ -86,7 +86,7 @@ class RelayMonitor:
             self.monitor_links[link] = None
 
     def record_heartbeat(self, address: str, heartbeat: Heartbeat, now: float) -> None:
-        self._timers[address].record_heartbeat(heartbeat.interval, DELAY_TOLERANCE, 2 * heartbeat.interval, now)
+        self._timers[address].record_heartbeat(heartbeat, DELAY_TOLERANCE, True, now)
         self._accused.discard(address)
 
     def handle_close(self, link: Link, now: float) -> bool:

@@ -8,7 +8,7 @@ from ridethrough.placer.detection.detector import FailureDetector
 from ridethrough.placer.detection.timeouts import SAMPLE_COUNT, Sample, Timeouts, WorkerDelays
 from ridethrough.transport.messages import ProbeReply, RelayReport
 from ridethrough.transport.node import Instant
-from tests.epochs import RecordingLink, list_identities, make_state
+from tests.epochs import RecordingLink, RecordingNetwork, list_identities, make_state
 from tests.pipelines import make_inventory, make_pipeline
 
 INVENTORY = make_inventory(1, 4)
@@ -19,7 +19,7 @@ class ObservedCluster:
     """Four workers, of which incarnations 1 and 2 are relays."""
 
     def __init__(self):
-        self.detector = FailureDetector(PlacerSettings())
+        self.detector = FailureDetector(PlacerSettings(), RecordingNetwork().connect)
         self.now = Instant(0.0, 1000.0)
         self.links = {identity.incarnation: RecordingLink() for identity in list_identities(INVENTORY)}
         self.detector.set_epoch(make_state(inventory=INVENTORY).epoch, self.now)
@@ -97,7 +97,7 @@ def test_busy_placer_expires_no_report_between_ticks():
 
 def make_large_detector():
     inventory = make_inventory(100, 20)
-    detector = FailureDetector(PlacerSettings())
+    detector = FailureDetector(PlacerSettings(), RecordingNetwork().connect)
     detector.set_epoch(make_state(inventory=inventory).epoch, Instant(0, 0))
     return detector, list_identities(inventory)
 
@@ -129,7 +129,7 @@ def test_startup_grace_period_lasts_while_workers_keep_reconnecting():
 
 def make_restarted_detector(epoch_time):
     """Return a detector to which three of four workers connected at 0.5 s."""
-    detector = FailureDetector(PlacerSettings())
+    detector = FailureDetector(PlacerSettings(), RecordingNetwork().connect)
     for identity in list_identities(INVENTORY)[:3]:
         detector.register_worker(RecordingLink(), identity, Instant(0.5, 0))
     detector.set_epoch(make_state(inventory=INVENTORY).epoch, Instant(epoch_time, 0))

@@ -9,12 +9,18 @@ from enum import Enum, auto
 
 from ridethrough.placer.detection.detector import FailureDetector
 from ridethrough.placer.detection.suspicion import Suspicion
-from ridethrough.transport.messages import PATH_PROBE_TIMEOUT, LinkReport, PathProbeRequest, PathProbeResult, Register
+from ridethrough.transport.messages import (
+    MIN_LINK_DELAY,
+    PATH_PROBE_TIMEOUT,
+    LinkReport,
+    PathProbeRequest,
+    PathProbeResult,
+    Register,
+)
 from ridethrough.transport.node import Link
 
 RESULT_LIFETIME = 5.0  # of a path probe, which loads two workers
 PROBER_SAMPLE_SIZE = 16  # almost surely includes a third cluster
-MIN_LINK_DELAY = 0.25  # longer than an alternate route takes
 
 
 class PathState(Enum):

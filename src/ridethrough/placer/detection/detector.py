@@ -3,18 +3,21 @@
 A worker is alive while a relay's recent report names it. Once none does, the placer probes it on its own idle link.
 It has failed if that link is closed, or if the probe times out, alone or with its group. A closed link needs no
 timeout, and dead relays are not a dead cluster. A report counts only for the members of its sender's cluster.
-Another relay's accusation discards a cluster's reports until its relays answer a probe.
+Another relay's accusation discards a cluster's reports until its relays answer a probe. In a large fleet, most workers
+have no link until a probe needs one; see `link_budget.py`.
 """
 
 import heapq
 import math
 import random
+from collections.abc import Callable, Iterable
 
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, FailureGroups, Silence
 from ridethrough.placer.detection.lateness import Lateness
+from ridethrough.placer.detection.link_budget import LinkBudget, read_identities
 from ridethrough.placer.detection.startup import GracePeriod
 from ridethrough.placer.detection.suspicion import SLOW_SCORE
 from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, Timeouts
@@ -22,8 +25,10 @@ from ridethrough.placer.detection.workers import Liveness, OpenProbe, WorkerStat
 from ridethrough.transport.messages import (
     ACTIVATION_PERIOD,
     MONITOR_COUNT,
+    Dismissal,
     Probe,
     ProbeReply,
+    Recall,
     Register,
     RelayReport,
     Votes,
@@ -44,8 +49,12 @@ MISSED_REPORT_FACTOR = 1.6  # of a report's timeout over its interval; an expire
 class FailureDetector:
     """`now.monotonic` must come from an `ObserverClock`, so that a stall of this process expires no timeout."""
 
-    def __init__(self, settings: PlacerSettings, seed: int = 0) -> None:
+    def __init__(self, settings: PlacerSettings, connect: Callable[[str], Link], seed: int = 0) -> None:
         """Placers with different values of `seed` choose different witnesses."""
+        self._connect = connect
+        self._budget = LinkBudget(settings.max_linked_workers)
+        self._unrecalled: set[int] = set()  # the members whose reports are answered with a `Recall`
+        self._followers: set[int] = set()  # of any `WorkerState`
         self._random = random.Random(seed)
         self.members: frozenset[int] = frozenset()
         self.suspects: set[int] = set()  # of the members, as is the next
@@ -73,6 +82,7 @@ class FailureDetector:
         self._relay_addresses: dict[str, tuple[str, ...]] = {}
         self._probe_count = 0
         self._sample_queue: list[int] = []
+        self._late_members: dict[int, None] = {}  # as the relays report; they are sampled in turn
         self._next_sample_time = 0.0
         self._domain_check_times: dict[int, float] = {}  # before which each is not checked again
         self._silent_clusters: dict[str, int] = {}  # nothing has arrived from them since this member went unreported
@@ -121,6 +131,14 @@ class FailureDetector:
     def get_link(self, incarnation: int) -> Link | None:
         return self._workers[incarnation].link if incarnation in self._workers else None
 
+    def is_connected(self, incarnation: int) -> bool:
+        """Whether it has a link, or was dismissed."""
+        worker = self._workers.get(incarnation)
+        return worker is not None and (worker.link is not None or worker.may_dial)
+
+    def is_dismissed(self, link: Link) -> bool:
+        return link in self._workers_by_link and self._workers_by_link[link].may_dial
+
     def get_incarnation(self, link: Link) -> int | None:
         return self._workers_by_link[link].incarnation if link in self._workers_by_link else None
 
@@ -132,14 +150,19 @@ class FailureDetector:
         return self._workers[incarnation].byte_rate if incarnation in self._workers else 0
 
     def list_responsive_workers(self) -> list[Register]:
-        """Return the connected workers that are neither suspect nor late."""
-        workers = (item for item in self._workers_by_link.values() if item.liveness is Liveness.ALIVE)
+        """Return the workers that keep their links, and are neither suspect nor late."""
+        linked = (item for item in self._workers_by_link.values() if not (item.is_dialed or item.may_dial))
+        workers = (item for item in linked if item.liveness is Liveness.ALIVE)
         return [item.identity for item in workers if item.identity and item.incarnation not in self.lateness.late]
 
     def sample_worker(self, incarnation: int, now: Instant) -> None:
         """Probe a reported worker, to learn its present delay and load."""
         if (worker := self._workers.get(incarnation)) and worker.report_count and worker.probe is None:
             self._send_probe(worker, now)
+
+    def recall_workers(self) -> None:
+        """Make the dismissed workers reconnect."""
+        self._unrecalled = set(self.members if self._budget.is_active else ())
 
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
@@ -149,8 +172,11 @@ class FailureDetector:
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
         self._next_vote_time = 0.0
+        was_active, new_contacts = self._budget.is_active, self._budget.set_epoch(epoch, now.monotonic)
         if not previous:
-            self._grace.extend_period(len(self.members), len(self._workers_by_link), now.monotonic)
+            self._grace.extend_period(
+                len(self._budget.contacts or self.members), len(self._workers_by_link), now.monotonic
+            )
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
         for incarnation in previous ^ self.members:
             if incarnation not in self._workers:
@@ -158,6 +184,10 @@ class FailureDetector:
                 self._unreported.add(incarnation)
             worker = self._workers[incarnation]
             self._set_alive(worker, worker.is_alive)
+        if self._budget.is_active:
+            self._adopt_dismissed(epoch, self.members - previous if was_active else self.members)
+            for incarnation in sorted(new_contacts if was_active else self.members):
+                self._budget.hold_link(incarnation, now.monotonic)
         for incarnation in self._unreported & self.members:  # the next probe tells them their new relays
             self._schedule_check(self._workers[incarnation], now.monotonic)
 
@@ -168,9 +198,12 @@ class FailureDetector:
         self._workers_by_link[link] = worker
         may_be_member = self._epoch is None or worker.incarnation in self.members
         if worker.identity is None and may_be_member:
-            self._grace.record_registration(len(self.members), len(self._workers_by_link), now.monotonic)
+            expected = self._budget.contacts or self.members
+            self._grace.record_registration(len(expected), len(self._workers_by_link), now.monotonic)
         worker.identity, worker.link, worker.probe = worker.identity or identity, link, None
-        worker.is_accused = worker.is_deferred = False
+        worker.is_accused = worker.is_deferred = worker.may_dial = worker.is_dialed = worker.is_connecting = False
+        self._unrecalled.discard(worker.incarnation)
+        self._budget.hold_link(worker.incarnation, now.monotonic)
         if not worker.report_count:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
@@ -205,6 +238,10 @@ class FailureDetector:
             self._replace_report(link, incarnations, now)
         if incarnations:
             self._set_cluster_silent(sender, False)
+        self._late_members.update(dict.fromkeys(sorted(incarnations.intersection(report.late_members))))
+        if self._unrecalled and not self._unrecalled.isdisjoint(incarnations):
+            self._unrecalled -= incarnations
+            link.send(Recall())
 
     def record_probe_reply(self, link: Link, reply: ProbeReply, now: Instant) -> None:
         worker = self._workers_by_link.get(link)
@@ -213,11 +250,16 @@ class FailureDetector:
         sent_time, worker.probe, worker.is_accused = worker.probe.time, None, False
         accuser, worker.accuser = worker.accuser, 0
         poll_interval = self._compute_poll_interval(worker)
-        is_late = self.lateness.record_reply(worker, reply, sent_time, poll_interval, now.monotonic)
+        was_connecting, worker.is_connecting = worker.is_connecting, False
+        is_late = not was_connecting and self.lateness.record_reply(
+            worker, reply, sent_time, poll_interval, now.monotonic
+        )
         # The vote for its return must not precede the vote that it is late, and a false failure counts at once.
         if worker.has_timed_out or (is_late and not worker.is_alive):
             self._next_lateness_time = now.monotonic
         self._set_cluster_silent(worker, False)
+        if was_connecting:
+            self.sample_worker(worker.incarnation, now)
         if accuser and now.monotonic < sent_time + self.timeouts.network:  # so the accuser may be unable to receive
             self._check_cluster(self._list_neighbors(accuser), now)
         if not worker.report_count or worker.incarnation in self.lateness.late:
@@ -229,6 +271,8 @@ class FailureDetector:
             self._replace_report(link, frozenset(), now)
         if worker := self._workers_by_link.pop(link, None):
             worker.link, worker.probe, worker.is_deferred = None, None, False
+            if worker.incarnation in self._budget.contacts:  # a witness that it has dialed does not reconnect
+                self._budget.hold_link(worker.incarnation, now.monotonic)
             self.lateness.handle_close(worker)
             self._check_worker(worker, now)
 
@@ -246,13 +290,56 @@ class FailureDetector:
                 self._check_worker(worker, now)
         if self._overdue:
             groups, ceiling = self._get_groups(), self.timeouts.ceiling
-            for incarnation in sorted(groups.select_silent(self._failed, self._overdue, ceiling, now.monotonic)):
-                self._fail_worker(self._workers[incarnation], now.monotonic)
+            silent = groups.select_silent(self._failed, self._overdue, self._followers, ceiling, now.monotonic)
+            for worker in map(self._workers.__getitem__, sorted(silent)):
+                for item in (*self._take_followers(worker), worker):
+                    self._fail_worker(item, now.monotonic)
+        for worker in filter(None, map(self._workers.get, self._budget.take_reviews(now.monotonic))):
+            self._review_link(worker, now)
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
         if now.monotonic >= self._next_lateness_time:
             self._next_lateness_time = now.monotonic + POLL_INTERVAL
             self._update_lateness(now)
+
+    def _adopt_dismissed(self, epoch: Epoch, added: frozenset[int]) -> None:
+        """The `added` members that have not registered may have been dismissed by this placer's predecessor."""
+        unregistered = frozenset(key for key in added if self._workers[key].identity is None)
+        unregistered = unregistered.difference(epoch.incarnations[epoch.relay_slots].tolist())
+        for identity in read_identities(epoch, unregistered) if unregistered else ():
+            worker = self._workers[identity.incarnation]
+            worker.identity, worker.may_dial = identity, True
+        self._unrecalled = (self._unrecalled & self.members) | unregistered
+
+    def _review_link(self, worker: WorkerState, now: Instant) -> None:
+        """Dial a contact that has no link, and dismiss any other worker that needs none."""
+        if worker.incarnation in self._budget.contacts:
+            self.sample_worker(worker.incarnation, now)
+            if worker.link is None and worker.may_dial:
+                self._budget.hold_link(worker.incarnation, now.monotonic)
+        elif worker.link is not None and self._budget.is_active:
+            self._budget.hold_link(worker.incarnation, now.monotonic)  # the worker may refuse
+            is_healthy = worker.liveness is Liveness.ALIVE and worker.incarnation not in self.lateness.late
+            if worker.report_count and is_healthy and worker.incarnation not in self.lateness.examined:
+                worker.may_dial = True
+                worker.link.send(Dismissal())
+
+    def _dial_worker(self, worker: WorkerState, now: float) -> None:
+        if (
+            worker.may_dial
+            and worker.identity
+            and worker.incarnation in self.members
+            and self._budget.reserve_dial(now)
+        ):
+            worker.link = self._connect(worker.identity.address)
+            self._workers_by_link[worker.link] = worker
+            worker.may_dial, worker.is_dialed, worker.is_connecting = worker.report_count > 0, True, True
+            self._budget.hold_link(worker.incarnation, now)
+
+    def _take_followers(self, worker: WorkerState) -> list[WorkerState]:
+        followers, worker.followers = [item for item in worker.followers if item.incarnation in self._followers], []
+        self._followers.difference_update(item.incarnation for item in followers)
+        return followers
 
     def _get_groups(self) -> FailureGroups:
         assert self._epoch is not None
@@ -307,7 +394,10 @@ class FailureDetector:
 
     def _sample_round_trip(self, now: Instant) -> None:
         self._next_sample_time = now.monotonic + SAMPLE_INTERVAL
-        self._sample_queue = self._sample_queue or sorted(self.members or self._workers)
+        if (incarnation := next(iter(self._late_members), None)) is not None:
+            del self._late_members[incarnation]
+            self.sample_worker(incarnation, now)
+        self._sample_queue = self._sample_queue or sorted(self._budget.contacts or self.members or self._workers)
         if self._sample_queue and (worker := self._workers.get(self._sample_queue.pop())):
             worker.is_sampled = True
             self.sample_worker(worker.incarnation, now)
@@ -319,56 +409,85 @@ class FailureDetector:
         for incarnation in current - previous:
             worker = self._workers[incarnation]
             worker.report_count += 1
+            worker.may_dial |= worker.is_dialed
             if worker.is_deferred:
                 worker.is_deferred, worker.probe = False, None
             self._unreported.discard(incarnation)
             self._set_alive(worker, True)
         omitted = [self._workers[incarnation] for incarnation in previous - current]
-        deferred = set() if current else self._select_deferred(link, omitted)
         for worker in omitted:
             worker.report_count -= 1
-            if not worker.report_count:
-                self._unreported.add(worker.incarnation)
-                self._set_cluster_silent(worker, True)
-                if worker.incarnation in deferred:
-                    worker.is_deferred, worker.probe = True, OpenProbe(0, now.monotonic)
-                self._check_worker(worker, now)
+        if omitted := [worker for worker in omitted if not worker.report_count]:
+            self._unreported.update(worker.incarnation for worker in omitted)
+            self._set_cluster_silent(omitted[0], True)
+            if not current:
+                self._defer_probes(link, omitted, now.monotonic)
+            for worker in omitted:
+                if worker.incarnation not in self._followers:
+                    self._check_worker(worker, now)
 
-    def _select_deferred(self, link: Link, omitted: list[WorkerState]) -> set[int]:
-        """Return the workers of the lost report on `link` other than its sender and its random witnesses."""
+    def _defer_probes(self, link: Link, omitted: Iterable[WorkerState], now: float) -> None:
+        """Of the lost report on `link`, only the sender and the witnesses are probed. One stands for the rest."""
         if self._epoch is None or self._epoch.report_interval == MIN_REPORT_INTERVAL:
-            return set()
-        others = [item.incarnation for item in omitted if item.link not in (link, None) and not item.probe]
-        others = [key for key in others if key in self.members and self._workers[key].link not in self._reports]
-        return set(self._random.sample(others, max(len(others) + 1 - WITNESS_COUNT, 0)))
+            return
+        others = [
+            item
+            for item in omitted
+            if (item.link or item.may_dial) and item.link is not link and item.link not in self._reports
+            if not item.probe and item.is_alive and item.incarnation in self.members
+        ]
+        if self._budget.is_active:
+            deferred = [item for item in others if not (item.link and item.incarnation in self._budget.contacts)]
+        else:
+            deferred = self._random.sample(others, max(len(others) + 1 - WITNESS_COUNT, 0))
+        probe = OpenProbe(0, now)
+        for worker in deferred:
+            worker.is_deferred, worker.probe, worker.liveness = True, probe, Liveness.SUSPECT
+        if deferred:
+            deferred[0].followers += deferred[1:]
+            self._followers.update(worker.incarnation for worker in deferred[1:])
 
     def _are_witnesses_silent(self, worker: WorkerState) -> bool:
-        """Whether no member of its cluster answers, and enough of them have a probe on an open link."""
+        """Whether no member of its cluster answers, and enough of them have an open probe, or are failed contacts."""
         neighbors = [self._workers[key] for key in self._list_neighbors(worker.incarnation)]
-        probed_count = sum(item.probe is not None and not item.is_deferred for item in neighbors)
-        return probed_count >= WITNESS_COUNT and all(item.liveness is not Liveness.ALIVE for item in neighbors)
+        count = sum(
+            (item.probe is not None and not item.is_deferred)
+            or (item.liveness is Liveness.FAILED and item.incarnation in self._budget.contacts)
+            for item in neighbors
+        )
+        return count >= WITNESS_COUNT and all(item.liveness is not Liveness.ALIVE for item in neighbors)
 
     def _check_worker(self, worker: WorkerState, now: Instant) -> None:
+        self._followers.discard(worker.incarnation)
         if worker.report_count:
             if worker.incarnation in self.lateness.late and worker.probe is None:
                 self._send_probe(worker, now)
-            return
-        if worker.link is None:
-            if worker.identity is None and now.monotonic < self._grace.end_time:
-                self._schedule_check(worker, self._grace.find_check_time(now.monotonic))
-            else:
-                self._set_alive(worker, False)
-            return
+        elif worker.link is not None or (worker.may_dial and worker.incarnation in self.members):
+            self._check_probe(worker, now)
+        elif worker.identity is None and now.monotonic < self._grace.end_time:
+            self._schedule_check(worker, self._grace.find_check_time(now.monotonic))
+        else:
+            self._set_alive(worker, False)
+        if worker.followers and not (worker.is_deferred and worker.is_alive):
+            for follower in self._take_followers(worker):
+                self._schedule_check(follower, now.monotonic)
+
+    def _check_probe(self, worker: WorkerState, now: Instant) -> None:
+        """Send an unreported worker's probe if it is due, and apply its timeouts."""
+        if worker.link is None and worker.probe is None:  # most omissions end before a handshake would
+            worker.is_deferred, worker.probe = True, OpenProbe(0, now.monotonic)
         sent_time = worker.probe.time if worker.probe else now.monotonic
         is_due = worker.probe is None or (not worker.is_alive and now.monotonic >= sent_time + CONNECT_TIMEOUT)
         if worker.is_deferred and now.monotonic > sent_time:
             is_due = not (worker.is_alive and self._are_witnesses_silent(worker))
         if is_due:
             self._send_probe(worker, now)
-            sent_time = now.monotonic
+            sent_time = worker.probe.time if worker.link and worker.probe else now.monotonic
         least, shared, own = self.lateness.compute_timeouts(worker, sent_time)
         if worker.is_deferred:  # it fails only with its group
             own = MAX_TIMEOUT + now.monotonic - sent_time
+        if worker.link is None:  # if its relays have crashed, it needs this long to reconnect
+            shared = max(shared, 2 * least)
         if not worker.is_alive or now.monotonic >= sent_time + own:
             self._fail_worker(worker, now.monotonic)
             return
@@ -391,6 +510,9 @@ class FailureDetector:
         self._schedule_check(worker, max(retry_time, now))
 
     def _send_probe(self, worker: WorkerState, now: Instant) -> None:
+        self._overdue.pop(worker.incarnation, None)
+        if worker.link is None:
+            self._dial_worker(worker, now.monotonic)
         if worker.link is None or worker.identity is None:
             return
         cluster, epoch = worker.identity.cluster, self._epoch
@@ -398,10 +520,12 @@ class FailureDetector:
             self._relay_addresses[cluster] = epoch.list_relay_addresses(cluster) if epoch else ()
         self._probe_count += 1
         worker.has_timed_out = worker.is_deferred = False
-        self._overdue.pop(worker.incarnation, None)
-        worker.probe, worker.is_outage_probe = OpenProbe(self._probe_count, now.monotonic), not worker.is_alive
+        sent_time = now.monotonic + worker.is_connecting * self.timeouts.network  # TCP and TLS take two round trips
+        worker.probe, worker.is_outage_probe = OpenProbe(self._probe_count, sent_time), not worker.is_alive
         number, addresses = epoch.number if epoch else 0, self._relay_addresses[cluster]
-        worker.link.send(Probe(self._probe_count, number, addresses))
+        worker.link.send(
+            Probe(worker.incarnation, self._probe_count, number, addresses, worker.link not in self._report_deadlines)
+        )
 
     def _schedule_check(self, worker: WorkerState, check_time: float) -> None:
         worker.check_time = check_time
@@ -415,6 +539,7 @@ class FailureDetector:
         if not is_alive and self.suspects == {incarnation}:  # no further vote is expected, so none is worth a delay
             self._next_vote_time = 0.0
         self.suspects.discard(incarnation)
+        self._followers.discard(incarnation)
         self._overdue.pop(incarnation, None)
         for votes, is_voted in ((self._failed, is_member and not is_alive), (self._joined, is_alive and not is_member)):
             if (incarnation in votes) != is_voted:

@@ -55,18 +55,23 @@ class FailureGroups:
         domains = [{index for members in item for index in self._cluster_domains[members]} for item in clusters]
         return not (clusters[0].isdisjoint(clusters[1]) and domains[0].isdisjoint(domains[1]))
 
-    def select_silent(self, failed: Set[int], overdue: Mapping[int, Silence], ceiling: float, now: float) -> set[int]:
-        """Return those of `overdue` whose whole group has failed. Own timeouts delay no domain beyond `ceiling`."""
+    def select_silent(
+        self, failed: Set[int], overdue: Mapping[int, Silence], followers: Set[int], ceiling: float, now: float
+    ) -> set[int]:
+        """Return those of `overdue` whose whole group has failed. Own timeouts delay no domain beyond `ceiling`.
+
+        Other members of their clusters stand for the `followers`.
+        """
 
         def is_silent(members: frozenset[int]) -> bool:
-            return all(key in overdue or key in failed for key in members)
+            return all(key in overdue or key in failed for key in members - followers)
 
         def has_outlasted(members: frozenset[int], share: float) -> bool:
-            silences = filter(None, map(overdue.get, members))
+            silences = filter(None, map(overdue.get, members - followers))
             return all(now - item.start_time >= share * item.shared_timeout for item in silences)
 
         def compute_score(members: frozenset[int], max_timeout: float) -> float:
-            silences = map(overdue.get, members)
+            silences = map(overdue.get, members - followers)
             return max(
                 (now - item.start_time) / min(item.own_timeout, max_timeout) if item else 1.0 for item in silences
             )
@@ -78,7 +83,7 @@ class FailureGroups:
                 score = sum(compute_score(members, count * ceiling) for members in clusters)
                 if score >= 1 and all(has_outlasted(members, 2 / count) for members in clusters):
                     selected.update(clusters)
-        return {key for members in selected for key in members if key in overdue}
+        return {key for members in selected for key in members - followers if key in overdue}
 
 
 def explain_lateness(state: State, slow: frozenset[int], late: frozenset[int]) -> dict[str, frozenset[int]]:

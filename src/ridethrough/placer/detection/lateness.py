@@ -57,7 +57,8 @@ class Lateness:
             shared = timeouts.late_timeout
         elif is_late or worker.incarnation not in self._members or self.is_activating(sent_time):
             shared = timeouts.ceiling
-        is_busy = self.is_busy(worker.incarnation)  # so its removal would only move the overload
+        # The removal of such a worker would only move the overload.
+        is_busy = self.is_busy(worker.incarnation) or (is_late and 2 * len(self.late) > len(self._members) > 1)
         own = MAX_TIMEOUT if is_busy else timeouts.compute_own_timeout(worker.delays, self._time)
         return least, max(least, shared), max(least, shared, own)
 

@@ -34,7 +34,12 @@ class WorkerState:
     accuser: int = 0  # the relay whose accusation caused `probe`
     check_time: float = math.inf
 
+    may_dial: bool = False  # it was dismissed, so that the lack of a link shows no failure
+    is_dialed: bool = False  # this placer opened its last link
+    is_connecting: bool = False  # and has had no reply on it, so the next one includes the handshakes
+
     probe: OpenProbe | None = None
+    followers: list["WorkerState"] = field(default_factory=list)  # deferred too; its checks stand for theirs
     is_deferred: bool = False  # `probe` is not sent while the cluster's witnesses are silent
     is_outage_probe: bool = False  # `probe` was sent after its failure, so the reply measures only the outage
     has_timed_out: bool = False  # `probe` has caused its failure

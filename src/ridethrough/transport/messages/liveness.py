@@ -8,8 +8,10 @@ from ridethrough.model.reports.operator_report import OperatorReport
 from ridethrough.transport.messages.base import Message
 
 MAX_TIMER_DELAY = 0.015  # seconds, of a worker that keeps up with its input
+MIN_LINK_DELAY = 0.25  # that the placers count; longer than an alternate route takes
 PATH_PROBE_TIMEOUT = 1.0
 MAX_PATH_PROBE_BYTES = 1 << 20
+LINK_HOLD_SECONDS = 5.0  # for which a placer of a large fleet keeps a link to a worker after it was last needed
 MONITOR_COUNT = 2  # of each cluster, so that one domain's failure leaves every other cluster monitored
 
 
@@ -38,7 +40,8 @@ class Heartbeat(Message, frozen=True):
     """From a worker to one of its relays, and from a relay to its monitors."""
 
     incarnation: int
-    interval: float = 0.1  # until the next one
+    interval: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 0.1  # until the next one
+    timer_delay: float = 0.0  # as in `ProbeReply`
 
 
 class RelayReport(Message, frozen=True):
@@ -48,6 +51,7 @@ class RelayReport(Message, frozen=True):
     incarnations: tuple[int, ...]  # with a recent heartbeat, and the relay's own
     silent_relays: tuple[int, ...] = ()  # of other clusters, which it monitors
     needs_acknowledgement: bool = False
+    late_members: tuple[int, ...] = ()  # of `incarnations`, which the placers should measure
 
 
 class HeartbeatRequest(Message, frozen=True):
@@ -61,11 +65,13 @@ class ReportAcknowledgement(Message, frozen=True):
 
 
 class Probe(Message, frozen=True):
-    """From a placer to a worker that no relay reports."""
+    """From a placer to a worker that no relay reports. Only the worker whose incarnation is `target` replies."""
 
+    target: int
     sequence: int
     epoch: int
     relay_addresses: tuple[str, ...]  # of the worker's cluster in `epoch`
+    needs_report: bool = False  # the placer has no report of this worker
 
 
 class ProbeReply(Message, frozen=True):
@@ -75,6 +81,14 @@ class ProbeReply(Message, frozen=True):
     byte_rate: Annotated[int, msgspec.Meta(ge=0)] = 0  # per second, sent and received, when it last had operators
     cpu_cores: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 0.0  # the process's recent CPU seconds per second
     core_count: Annotated[int, msgspec.Meta(ge=1)] = 1  # on which it may run
+
+
+class Dismissal(Message, frozen=True):
+    """From a placer of a large fleet to a worker that its relays report. The worker closes the link, if it can."""
+
+
+class Recall(Message, frozen=True):
+    """From a placer, through a relay: its tokens or fleet time may have changed, so dismissed workers reconnect."""
 
 
 class PathProbeRequest(Message, frozen=True):

@@ -36,6 +36,7 @@ from ridethrough.transport.messages.gateways import (
     PartitionReport,
 )
 from ridethrough.transport.messages.liveness import (
+    Dismissal,
     Heartbeat,
     HeartbeatRequest,
     Leave,
@@ -45,6 +46,7 @@ from ridethrough.transport.messages.liveness import (
     PathProbeResult,
     Probe,
     ProbeReply,
+    Recall,
     Register,
     RelayReport,
     ReportAcknowledgement,
@@ -56,7 +58,10 @@ _ENDPOINT_MESSAGES = (Attach, AcknowledgementRequest, Acknowledgement, Envelope)
 _SUBSCRIBER_MESSAGES = (TimeRequest, Watch, CatalogRequest, Subscribe, Ping, LinkReport, *_ENDPOINT_MESSAGES)
 PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.ADMIN: (),
-    Role.PLACER: (Diagnosis, PlacerHeartbeat, EpochUpdate, *_SUBSCRIBER_MESSAGES),  # its dashboard subscribes
+    Role.PLACER: (
+        *(Diagnosis, PlacerHeartbeat, EpochUpdate, Probe, Dismissal),
+        *_SUBSCRIBER_MESSAGES,  # its dashboard subscribes
+    ),
     Role.WORKER: (
         *(TimeRequest, CatalogRequest, PathProbe, PathProbeResult, WorkerLinkReport),
         *_ENDPOINT_MESSAGES,
@@ -87,6 +92,9 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     EpochUpdate,
     CatalogReply,
     Probe,
+    ProbeReply,
+    Dismissal,
+    Recall,
     TimeReply,
     PathProbeRequest,
     PathProbe,
