@@ -40,7 +40,7 @@ class EmulatedWorker:
         self.network, self.stall_end_time, self._heartbeat_time = network, -math.inf, -math.inf
         self.links = PlacerLinks(self.identity.incarnation, network, lambda _, link: link.send(self.identity))
         self.relay = relay.Relay(self.identity.incarnation, network, self.links)
-        self._fleet, self._unread, self._is_started = fleet, [], False
+        self._fleet, self._unread, self.is_started = fleet, [], False
 
     def handle_message(self, link, message, now):
         if now.monotonic < self.stall_end_time:
@@ -86,8 +86,8 @@ class EmulatedWorker:
     def advance(self, now):
         if now.monotonic < self.stall_end_time:
             return self.stall_end_time
-        if not self._is_started:
-            self._is_started = True
+        if not self.is_started:
+            self.is_started = True
             self.links.set_placers(self._fleet.placer_addresses, True, 0, now.monotonic)
         unread, self._unread = self._unread, []
         for link, message in unread:
@@ -111,8 +111,8 @@ class EmulatedFleet:
 
     def __init__(self, config, clusters):
         self.feed, self.placer_addresses = EpochFeed(), [placer.address for placer in config.placers]
-        context = tcp.create_client_context(config)
-        with mock.patch.object(tcp, "create_client_context", return_value=context):  # each one takes a megabyte
+        context = tcp.load_client_certificates(config)
+        with mock.patch.object(tcp, "load_client_certificates", return_value=context):  # each one takes a megabyte
             self._clusters = [
                 [EmulatedWorker(name, *entry, tcp.TcpNetwork(config), self) for entry in enumerate(addresses)]
                 for name, addresses in clusters.items()
@@ -133,7 +133,7 @@ class EmulatedFleet:
         member_slots = dict(zip(epoch.incarnations[slots].tolist(), slots.tolist(), strict=True))
         relay_slots = set(epoch.relay_slots.tolist())
         for cluster in self._clusters:
-            for worker in cluster:
+            for worker in (item for item in cluster if item.is_started):
                 slot = member_slots.get(worker.identity.incarnation)
                 is_relay, was_relay = slot in relay_slots, worker.relay.next_check_time < math.inf
                 is_required = slot is None or is_relay

@@ -94,6 +94,8 @@ class PhaseMeter:
                 ):
                     await asyncio.sleep(SAMPLE_INTERVAL)
                     samples.append(self._sample_placers())
+                    if not multiprocessing.active_children():
+                        raise RuntimeError(f"every process of emulated workers has exited in phase {name!r}")
                     if task.done() and is_expected is None:
                         end_time = time.time()
                         break

@@ -19,7 +19,7 @@ from dataclasses import replace
 from functools import partial
 
 from ridethrough.model.epoch import placement
-from ridethrough.placer.detection import link_budget
+from ridethrough.placer.detection import links
 from ridethrough.worker import placer_links
 from tests.simulation.runner import run_schedule
 from tests.simulation.schedule import (
@@ -100,7 +100,7 @@ def main() -> None:
     if min(arguments.count, arguments.processes) < 1:
         parser.error("--count and --processes must be positive")
     if arguments.dismissals:
-        link_budget.LINK_HOLD_SECONDS = placer_links.LINK_HOLD_SECONDS = 0.2
+        links.LINK_HOLD_SECONDS = placer_links.LINK_HOLD_SECONDS = 0.2
     if arguments.monitors or arguments.dismissals:
         placement.MAX_UNMONITORED_RELAY_COUNT = 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)

@@ -74,7 +74,7 @@ class PlacerCore:
         )
         self.detector = FailureDetector(config.settings, network.connect, config.index)
         self.gateway_detector = GatewayDetector()
-        self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation, self.detector.recall_workers)
+        self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation, self.detector.links.recall_workers)
         self.feed = EpochFeed(defers_updates=True)
         self.is_store_leader = False  # set by the driver, as is `evidence.report`
         self._keychain = network.keychain
@@ -273,7 +273,7 @@ class PlacerCore:
             self._remove_link(replaced, now)
 
     def _remove_link(self, link: Link, now: Instant) -> None:
-        self.time_server.handle_close(link, self.detector.is_dismissed(link))
+        self.time_server.handle_close(link, self.detector.links.is_dismissed(link))
         self.detector.handle_close(link, now)
         self._claims.handle_close(link, now)
         self.gateway_detector.handle_close(link)

@@ -216,8 +216,8 @@ class Reconciler:
         decided, late = agreed.failed, agreed.late & members
         if decided and not late.isdisjoint(self._detector.suspects):  # their longer timeouts are not awaited
             decided = decided.union(*explain_lateness(state, decided & members, late - decided).values())
-        is_settled = bool(decided) and self._detector.is_settled(decided)
         is_prepared = agreed.failed in state.prepared_failures
+        is_settled = bool(decided) and self._detector.is_settled(decided, is_prepared)
         change = self.membership.select_failures(len(members), is_settled, now.monotonic, is_prepared)
         if not isinstance(change, MembershipChange):
             return change

@@ -4,7 +4,7 @@ A worker is alive while a relay's recent report names it. Once none does, the pl
 It has failed if that link is closed, or if the probe times out, alone or with its group. A closed link needs no
 timeout, and dead relays are not a dead cluster. A report counts only for the members of its sender's cluster.
 Another relay's accusation discards a cluster's reports until its relays answer a probe. In a large fleet, most workers
-have no link until a probe needs one; see `link_budget.py`.
+have no link until a probe needs one; see `links.py`.
 """
 
 import heapq
@@ -15,9 +15,10 @@ from collections.abc import Callable, Iterable
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.placer.config import PlacerSettings
+from ridethrough.placer.detection.ballot import Ballot
 from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, FailureGroups, Silence
 from ridethrough.placer.detection.lateness import Lateness
-from ridethrough.placer.detection.link_budget import LinkBudget, read_identities
+from ridethrough.placer.detection.links import WorkerLinks
 from ridethrough.placer.detection.startup import GracePeriod
 from ridethrough.placer.detection.suspicion import SLOW_SCORE
 from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, Timeouts
@@ -25,10 +26,8 @@ from ridethrough.placer.detection.workers import Liveness, OpenProbe, WorkerStat
 from ridethrough.transport.messages import (
     ACTIVATION_PERIOD,
     MONITOR_COUNT,
-    Dismissal,
     Probe,
     ProbeReply,
-    Recall,
     Register,
     RelayReport,
     Votes,
@@ -38,8 +37,6 @@ from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Link
 POLL_INTERVAL = 0.1  # between probes of an unreported or late worker; about a heartbeat's interval
 MAX_POLL_RATE = 400  # probes per second; they add to the load of workers that are late already
 SAMPLE_INTERVAL = 0.025  # between probes of healthy workers, which measure the fleet
-# Sending and counting votes takes time in proportion to their number, so many votes are updated less often.
-MAX_UNDELAYED_VOTES, DELAY_PER_VOTE = 250, 25e-6
 # In a large fleet, only this many of a lost report's workers are probed, unless one of them answers.
 WITNESS_COUNT = 3
 DOMAIN_CHECK_SHARE = 1 / 8  # of a domain's clusters; more than the stall of one host silences
@@ -51,9 +48,6 @@ class FailureDetector:
 
     def __init__(self, settings: PlacerSettings, connect: Callable[[str], Link], seed: int = 0) -> None:
         """Placers with different values of `seed` choose different witnesses."""
-        self._connect = connect
-        self._budget = LinkBudget(settings.max_linked_workers)
-        self._unrecalled: set[int] = set()  # the members whose reports are answered with a `Recall`
         self._followers: set[int] = set()  # of any `WorkerState`
         self._random = random.Random(seed)
         self.members: frozenset[int] = frozenset()
@@ -65,20 +59,16 @@ class FailureDetector:
         self._grace = GracePeriod()
         self._workers: dict[int, WorkerState] = {}
         self.lateness = Lateness(self.timeouts, self._workers)
-        self._workers_by_link: dict[Link, WorkerState] = {}
+        self.links = WorkerLinks(settings.max_linked_workers, connect, self._workers)
+        self.ballot = Ballot()
         self._reports: dict[Link, frozenset[int]] = {}
         self._report_deadlines: dict[Link, float] = {}  # oldest first
         self._report_timeout = 0.1
-        self._lateness_votes: tuple[frozenset[int], frozenset[int]] = (frozenset(), frozenset())
         self._checks: list[tuple[float, int]] = []
         self._unreported: set[int] = set()
-        self._failed: set[int] = set()
         self._overdue: dict[int, Silence] = {}  # the suspects that have passed the network's timeout
         self._groups: FailureGroups | None = None  # of `_epoch`; built on demand
-        self._joined: set[int] = set()
-        self._votes = Votes()
-        self._are_votes_stale = False
-        self._time = self._next_vote_time = self._next_lateness_time = 0.0
+        self._time = self._next_lateness_time = 0.0
         self._relay_addresses: dict[str, tuple[str, ...]] = {}
         self._probe_count = 0
         self._sample_queue: list[int] = []
@@ -95,35 +85,26 @@ class FailureDetector:
     def next_report_deadline(self) -> float:
         return next(iter(self._report_deadlines.values()), math.inf)
 
-    @property
-    def vote_interval(self) -> float:
-        """A join is not urgent, so its votes weigh more."""
-        return max(len(self._votes.failed) + 4 * len(self._votes.joined) - MAX_UNDELAYED_VOTES, 0) * DELAY_PER_VOTE
-
-    def is_settled(self, agreed: frozenset[int]) -> bool:
+    def is_settled(self, agreed: frozenset[int], is_domain: bool = False) -> bool:
         """Whether no further member is likely to fail together with `agreed`.
 
         A large fleet always has a stalled machine, so a few undecided members of unrelated domains are not awaited.
+        With `is_domain`, `agreed` is a whole domain that no other contains, so every other member is unrelated.
         """
-        undecided = self._failed - agreed
+        undecided = self.ballot.failed - agreed
         for cluster in set(map(self._list_neighbors, self.suspects - agreed)):
             if any(map(self.get_link, agreed & cluster)):  # a suspect's neighbor has timed out
                 undecided |= cluster - agreed
         undecided.update(*(self._list_neighbors(key) - agreed for key in self._silent_clusters.values()))
         if len(undecided) > MAX_UNEXPLAINED_SHARE * len(agreed):
             return False
-        return not (undecided and self._get_groups().share_domain(undecided, agreed))
+        return is_domain or not (undecided and self._get_groups().share_domain(undecided, agreed))
 
     def is_fleet_silent(self, now: float) -> bool:
         return now > self._report_time + self._report_timeout + self.timeouts.ceiling
 
     def get_votes(self) -> Votes:
-        """Return the same object until the votes change."""
-        if self._are_votes_stale and self._time >= self._next_vote_time:
-            self._votes = Votes(frozenset(self._failed), frozenset(self._joined), *self._lateness_votes)
-            self._are_votes_stale = False
-            self._next_vote_time = self._time + self.vote_interval
-        return self._votes
+        return self.ballot.get_votes(self._time)
 
     def get_identity(self, incarnation: int) -> Register | None:
         return self._workers[incarnation].identity if incarnation in self._workers else None
@@ -133,14 +114,10 @@ class FailureDetector:
 
     def is_connected(self, incarnation: int) -> bool:
         """Whether it has a link, or was dismissed."""
-        worker = self._workers.get(incarnation)
-        return worker is not None and (worker.link is not None or worker.may_dial)
-
-    def is_dismissed(self, link: Link) -> bool:
-        return link in self._workers_by_link and self._workers_by_link[link].may_dial
+        return incarnation in self._workers and self.links.can_probe(self._workers[incarnation])
 
     def get_incarnation(self, link: Link) -> int | None:
-        return self._workers_by_link[link].incarnation if link in self._workers_by_link else None
+        return worker.incarnation if (worker := self.links.workers_by_link.get(link)) else None
 
     def get_cluster_members(self, link: Link) -> frozenset[int]:
         """Return the incarnations about which the worker on `link` may report: none, unless it is a member."""
@@ -151,7 +128,7 @@ class FailureDetector:
 
     def list_responsive_workers(self) -> list[Register]:
         """Return the workers that keep their links, and are neither suspect nor late."""
-        linked = (item for item in self._workers_by_link.values() if not (item.is_dialed or item.may_dial))
+        linked = (item for item in self.links.workers_by_link.values() if not (item.is_dialed or item.may_dial))
         workers = (item for item in linked if item.liveness is Liveness.ALIVE)
         return [item.identity for item in workers if item.identity and item.incarnation not in self.lateness.late]
 
@@ -160,10 +137,6 @@ class FailureDetector:
         if (worker := self._workers.get(incarnation)) and worker.report_count and worker.probe is None:
             self._send_probe(worker, now)
 
-    def recall_workers(self) -> None:
-        """Make the dismissed workers reconnect."""
-        self._unrecalled = set(self.members if self._budget.is_active else ())
-
     def set_epoch(self, epoch: Epoch, now: Instant) -> None:
         previous, members = self.members, frozenset(epoch.incarnations[epoch.incarnations > 0].tolist())
         self.members = previous if members == previous else members  # caches compare an identical set in constant time
@@ -171,12 +144,7 @@ class FailureDetector:
         self._epoch, self._relay_addresses, self._groups = epoch, {}, None
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
         self.leaving_members &= self.members
-        self._next_vote_time = 0.0
-        was_active, new_contacts = self._budget.is_active, self._budget.set_epoch(epoch, now.monotonic)
-        if not previous:
-            self._grace.extend_period(
-                len(self._budget.contacts or self.members), len(self._workers_by_link), now.monotonic
-            )
+        self.ballot.cancel_delay()
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
         for incarnation in previous ^ self.members:
             if incarnation not in self._workers:
@@ -184,26 +152,19 @@ class FailureDetector:
                 self._unreported.add(incarnation)
             worker = self._workers[incarnation]
             self._set_alive(worker, worker.is_alive)
-        if self._budget.is_active:
-            self._adopt_dismissed(epoch, self.members - previous if was_active else self.members)
-            for incarnation in sorted(new_contacts if was_active else self.members):
-                self._budget.hold_link(incarnation, now.monotonic)
+        self.links.set_epoch(epoch, self.members, now.monotonic)
+        if not previous:
+            self._grace.extend_period(*self._count_links(), now.monotonic)
         for incarnation in self._unreported & self.members:  # the next probe tells them their new relays
             self._schedule_check(self._workers[incarnation], now.monotonic)
 
     def register_worker(self, link: Link, identity: Register, now: Instant) -> None:
         worker = self._workers.setdefault(identity.incarnation, WorkerState(identity.incarnation))
-        if worker.link is not None:
-            self._workers_by_link.pop(worker.link, None)
-        self._workers_by_link[link] = worker
-        may_be_member = self._epoch is None or worker.incarnation in self.members
-        if worker.identity is None and may_be_member:
-            expected = self._budget.contacts or self.members
-            self._grace.record_registration(len(expected), len(self._workers_by_link), now.monotonic)
-        worker.identity, worker.link, worker.probe = worker.identity or identity, link, None
-        worker.is_accused = worker.is_deferred = worker.may_dial = worker.is_dialed = worker.is_connecting = False
-        self._unrecalled.discard(worker.incarnation)
-        self._budget.hold_link(worker.incarnation, now.monotonic)
+        self.links.register_link(worker, link, now.monotonic)
+        if worker.identity is None and (self._epoch is None or worker.incarnation in self.members):
+            self._grace.record_registration(*self._count_links(), now.monotonic)
+        worker.identity, worker.probe = worker.identity or identity, None
+        worker.is_accused = worker.is_deferred = False
         if not worker.report_count:
             self._unreported.add(worker.incarnation)
             self._schedule_check(worker, now.monotonic)
@@ -214,7 +175,7 @@ class FailureDetector:
                 self._schedule_check(self._workers[incarnation], now)
 
     def record_leave(self, link: Link) -> None:
-        if worker := self._workers_by_link.get(link):
+        if worker := self.links.workers_by_link.get(link):
             worker.liveness = Liveness.LEAVING
             self.leaving_members.add(worker.incarnation)
             self._set_alive(worker, False)
@@ -222,7 +183,7 @@ class FailureDetector:
     def record_report(self, link: Link, report: RelayReport, now: Instant) -> None:
         is_activating = self.lateness.is_activating(now.monotonic)  # probes would add to the workers' load
         extension = min(self._report_timeout, POLL_INTERVAL) if is_activating else 0
-        self._report_time, sender = now.monotonic, self._workers_by_link.get(link)
+        self._report_time, sender = now.monotonic, self.links.workers_by_link.get(link)
         if sender is None or sender.is_accused:
             return
         for incarnation in report.silent_relays[:MONITOR_COUNT] if sender.incarnation in self.members else ():
@@ -239,12 +200,10 @@ class FailureDetector:
         if incarnations:
             self._set_cluster_silent(sender, False)
         self._late_members.update(dict.fromkeys(sorted(incarnations.intersection(report.late_members))))
-        if self._unrecalled and not self._unrecalled.isdisjoint(incarnations):
-            self._unrecalled -= incarnations
-            link.send(Recall())
+        self.links.record_report(link, incarnations)
 
     def record_probe_reply(self, link: Link, reply: ProbeReply, now: Instant) -> None:
-        worker = self._workers_by_link.get(link)
+        worker = self.links.workers_by_link.get(link)
         if worker is None or worker.probe is None or worker.probe.sequence != reply.sequence:
             return
         sent_time, worker.probe, worker.is_accused = worker.probe.time, None, False
@@ -269,10 +228,8 @@ class FailureDetector:
     def handle_close(self, link: Link, now: Instant) -> None:
         if self._report_deadlines.pop(link, None) is not None:
             self._replace_report(link, frozenset(), now)
-        if worker := self._workers_by_link.pop(link, None):
-            worker.link, worker.probe, worker.is_deferred = None, None, False
-            if worker.incarnation in self._budget.contacts:  # a witness that it has dialed does not reconnect
-                self._budget.hold_link(worker.incarnation, now.monotonic)
+        if worker := self.links.remove_link(link, now.monotonic):
+            worker.probe, worker.is_deferred = None, False
             self.lateness.handle_close(worker)
             self._check_worker(worker, now)
 
@@ -290,51 +247,21 @@ class FailureDetector:
                 self._check_worker(worker, now)
         if self._overdue:
             groups, ceiling = self._get_groups(), self.timeouts.ceiling
-            silent = groups.select_silent(self._failed, self._overdue, self._followers, ceiling, now.monotonic)
+            silent = groups.select_silent(self.ballot.failed, self._overdue, self._followers, ceiling, now.monotonic)
             for worker in map(self._workers.__getitem__, sorted(silent)):
                 for item in (*self._take_followers(worker), worker):
                     self._fail_worker(item, now.monotonic)
-        for worker in filter(None, map(self._workers.get, self._budget.take_reviews(now.monotonic))):
-            self._review_link(worker, now)
+        for incarnation in self.links.review_links(self.lateness.late, self.lateness.examined, now.monotonic):
+            self.sample_worker(incarnation, now)
         if now.monotonic >= self._next_sample_time:
             self._sample_round_trip(now)
         if now.monotonic >= self._next_lateness_time:
             self._next_lateness_time = now.monotonic + POLL_INTERVAL
             self._update_lateness(now)
 
-    def _adopt_dismissed(self, epoch: Epoch, added: frozenset[int]) -> None:
-        """The `added` members that have not registered may have been dismissed by this placer's predecessor."""
-        unregistered = frozenset(key for key in added if self._workers[key].identity is None)
-        unregistered = unregistered.difference(epoch.incarnations[epoch.relay_slots].tolist())
-        for identity in read_identities(epoch, unregistered) if unregistered else ():
-            worker = self._workers[identity.incarnation]
-            worker.identity, worker.may_dial = identity, True
-        self._unrecalled = (self._unrecalled & self.members) | unregistered
-
-    def _review_link(self, worker: WorkerState, now: Instant) -> None:
-        """Dial a contact that has no link, and dismiss any other worker that needs none."""
-        if worker.incarnation in self._budget.contacts:
-            self.sample_worker(worker.incarnation, now)
-            if worker.link is None and worker.may_dial:
-                self._budget.hold_link(worker.incarnation, now.monotonic)
-        elif worker.link is not None and self._budget.is_active:
-            self._budget.hold_link(worker.incarnation, now.monotonic)  # the worker may refuse
-            is_healthy = worker.liveness is Liveness.ALIVE and worker.incarnation not in self.lateness.late
-            if worker.report_count and is_healthy and worker.incarnation not in self.lateness.examined:
-                worker.may_dial = True
-                worker.link.send(Dismissal())
-
-    def _dial_worker(self, worker: WorkerState, now: float) -> None:
-        if (
-            worker.may_dial
-            and worker.identity
-            and worker.incarnation in self.members
-            and self._budget.reserve_dial(now)
-        ):
-            worker.link = self._connect(worker.identity.address)
-            self._workers_by_link[worker.link] = worker
-            worker.may_dial, worker.is_dialed, worker.is_connecting = worker.report_count > 0, True, True
-            self._budget.hold_link(worker.incarnation, now)
+    def _count_links(self) -> tuple[int, int]:
+        """Return the numbers of workers that are expected to connect, and that are connected."""
+        return len(self.links.contacts or self.members), len(self.links.workers_by_link)
 
     def _take_followers(self, worker: WorkerState) -> list[WorkerState]:
         followers, worker.followers = [item for item in worker.followers if item.incarnation in self._followers], []
@@ -371,7 +298,7 @@ class FailureDetector:
                         self._check_cluster(members, now)
 
     def _compute_poll_interval(self, worker: WorkerState) -> float:
-        polled_count = max(len(self._unreported) - len(self._failed), len(self.lateness.late))
+        polled_count = max(len(self._unreported) - len(self.ballot.failed), len(self.lateness.late))
         interval = POLL_INTERVAL if worker.incarnation in self.members else 2 * POLL_INTERVAL
         if worker.report_count and self.lateness.is_busy(worker.incarnation):  # no reply could lead to its eviction
             interval = SLOW_SCORE
@@ -379,9 +306,7 @@ class FailureDetector:
 
     def _update_lateness(self, now: Instant) -> None:
         """Also probe the neighbors of late workers, to learn the extent of a fault before its first worker is slow."""
-        votes = self.lateness.update_scores(self._list_neighbors, now.monotonic)
-        if votes != self._lateness_votes:
-            self._lateness_votes, self._are_votes_stale = votes, True
+        self.ballot.set_lateness(*self.lateness.update_scores(self._list_neighbors, now.monotonic))
         others = sorted(self.lateness.examined.difference(self.lateness.late))
         for incarnation in self._random.sample(others, min(len(others), int(MAX_POLL_RATE * POLL_INTERVAL / 2))):
             self.sample_worker(incarnation, now)
@@ -397,7 +322,7 @@ class FailureDetector:
         if (incarnation := next(iter(self._late_members), None)) is not None:
             del self._late_members[incarnation]
             self.sample_worker(incarnation, now)
-        self._sample_queue = self._sample_queue or sorted(self._budget.contacts or self.members or self._workers)
+        self._sample_queue = self._sample_queue or sorted(self.links.contacts or self.members or self._workers)
         if self._sample_queue and (worker := self._workers.get(self._sample_queue.pop())):
             worker.is_sampled = True
             self.sample_worker(worker.incarnation, now)
@@ -436,8 +361,8 @@ class FailureDetector:
             if (item.link or item.may_dial) and item.link is not link and item.link not in self._reports
             if not item.probe and item.is_alive and item.incarnation in self.members
         ]
-        if self._budget.is_active:
-            deferred = [item for item in others if not (item.link and item.incarnation in self._budget.contacts)]
+        if self.links.is_limited:
+            deferred = [item for item in others if not (item.link and item.incarnation in self.links.contacts)]
         else:
             deferred = self._random.sample(others, max(len(others) + 1 - WITNESS_COUNT, 0))
         probe = OpenProbe(0, now)
@@ -452,7 +377,7 @@ class FailureDetector:
         neighbors = [self._workers[key] for key in self._list_neighbors(worker.incarnation)]
         count = sum(
             (item.probe is not None and not item.is_deferred)
-            or (item.liveness is Liveness.FAILED and item.incarnation in self._budget.contacts)
+            or (item.liveness is Liveness.FAILED and item.incarnation in self.links.contacts)
             for item in neighbors
         )
         return count >= WITNESS_COUNT and all(item.liveness is not Liveness.ALIVE for item in neighbors)
@@ -462,7 +387,7 @@ class FailureDetector:
         if worker.report_count:
             if worker.incarnation in self.lateness.late and worker.probe is None:
                 self._send_probe(worker, now)
-        elif worker.link is not None or (worker.may_dial and worker.incarnation in self.members):
+        elif self.links.can_probe(worker):
             self._check_probe(worker, now)
         elif worker.identity is None and now.monotonic < self._grace.end_time:
             self._schedule_check(worker, self._grace.find_check_time(now.monotonic))
@@ -511,8 +436,7 @@ class FailureDetector:
 
     def _send_probe(self, worker: WorkerState, now: Instant) -> None:
         self._overdue.pop(worker.incarnation, None)
-        if worker.link is None:
-            self._dial_worker(worker, now.monotonic)
+        self.links.dial_worker(worker, now.monotonic)
         if worker.link is None or worker.identity is None:
             return
         cluster, epoch = worker.identity.cluster, self._epoch
@@ -537,14 +461,11 @@ class FailureDetector:
             worker.liveness = Liveness.ALIVE if is_alive else Liveness.FAILED
         is_alive, is_member = worker.is_alive, incarnation in self.members
         if not is_alive and self.suspects == {incarnation}:  # no further vote is expected, so none is worth a delay
-            self._next_vote_time = 0.0
+            self.ballot.cancel_delay()
         self.suspects.discard(incarnation)
         self._followers.discard(incarnation)
         self._overdue.pop(incarnation, None)
-        for votes, is_voted in ((self._failed, is_member and not is_alive), (self._joined, is_alive and not is_member)):
-            if (incarnation in votes) != is_voted:
-                votes.symmetric_difference_update((incarnation,))
-                self._are_votes_stale = True
+        self.ballot.set_liveness(incarnation, is_member, is_alive)
         if not (is_member or is_alive or worker.link or worker.report_count):
             self._workers.pop(incarnation, None)
             self._unreported.discard(incarnation)

@@ -38,7 +38,7 @@ class HeartbeatSender:
             is_unheard = any(
                 heartbeat.index not in peer.heartbeat.heard_placers for peer in self._election.peers.values()
             )
-            if has_new_votes or (is_unheard and now >= self._vote_time + self._detector.vote_interval):
+            if has_new_votes or (is_unheard and now >= self._vote_time + self._detector.ballot.update_interval):
                 self._sent_votes, self._vote_time = votes, now
                 heartbeat = msgspec.structs.replace(heartbeat, votes=votes)
             self.links.broadcast(heartbeat)
