@@ -11,6 +11,7 @@ from ridethrough.worker.heartbeat_timer import HeartbeatTimer
 from ridethrough.worker.relay_monitor import DELAY_TOLERANCE, RelayMonitor, select_targets
 
 MIN_TOLERANCE_SHARE = 0.4  # of a member's heartbeat interval; a miss only makes the placers probe
+REPORT_PHASE_COUNT = 32  # reports that arrive together share a wake-up, but a thousand would delay a detection
 # An administrator waits for the relays to confirm these epochs. After others, reports would only delay the activation.
 _CONFIRMED_CAUSES = (CauseKind.REQUEST, CauseKind.RESTORE)
 
@@ -108,8 +109,8 @@ class Relay:
         incarnations = () if self._is_isolated else (self._incarnation, *members)
         accusations = self.monitor.collect_accusations(is_due, self._placement_time, now.monotonic)
         change_time = math.inf if incarnations == self._incarnations else self._change_time + MIN_REPORT_INTERVAL
-        if is_due:  # the phases differ, or a thousand reports would arrive together
-            phase = self._incarnation % 1024 / 1024 if self.is_monitored else 0.0
+        if is_due:
+            phase = self._incarnation % REPORT_PHASE_COUNT / REPORT_PHASE_COUNT if self.is_monitored else 0.0
             self._next_report_time = now.find_next_multiple(self._interval, phase * self._interval)
         if is_due or accusations or now.monotonic >= change_time:
             self._change_time = self._change_time if change_time == math.inf else now.monotonic

@@ -286,12 +286,14 @@ class FailureDetector:
                 self.sample_worker(worker.incarnation, now)
 
     def _check_domains(self, accused: frozenset[int], now: Instant) -> None:
-        """Check a whole domain once several of its clusters are silent, without awaiting the others' heartbeats."""
+        """Check a whole domain once it has several silent clusters, and most of the fleet's. That saves a heartbeat."""
         groups = self._get_groups()
         for domain, clusters in groups.list_domains(accused):
             if now.monotonic >= self._domain_check_times.get(domain, 0.0):
                 silent = {groups.clusters[key] for key in self._silent_clusters.values() if key in self.members}
-                if len(silent.intersection(clusters)) >= max(DOMAIN_CHECK_SHARE * len(clusters), 2):
+                if len(silent.intersection(clusters)) >= max(
+                    DOMAIN_CHECK_SHARE * len(clusters), len(silent) // 2 + 1, 2
+                ):
                     probe_count = len(self._reports) * WITNESS_COUNT  # if every domain is checked
                     self._domain_check_times[domain] = now.monotonic + probe_count / MAX_POLL_RATE
                     for members in clusters:
