@@ -102,3 +102,28 @@ def test_a_long_period_of_which_the_log_observes_less_than_the_horizon_is_refuse
         estimate_failures(INVENTORY, [], OPTIONS, [Outage(name, -math.inf, OPTIONS.until - 7200) for name in names])
     estimates = estimate_failures(INVENTORY, [], OPTIONS, [Outage("e", -math.inf, OPTIONS.until - 7200)])
     assert max(estimate.probability for estimate in estimates) < 0.01
+
+
+def test_the_interval_is_the_exact_one_of_a_poisson_count():
+    outages = [Outage("a", day * DAY, day * DAY) for day in range(5, 95, 9)]
+    estimates = estimate_by_name(outages)
+    for name, counts in (("a", (4.795, 18.39)), ("b", (0.0, 3.689))):  # tabulated for 10 events and for none
+        assert estimates[name].interval == pytest.approx([-math.expm1(-count / 100) for count in counts], rel=1e-3)
+    assert [name for name, estimate in estimates.items() if estimate.is_contradicted] == ["a"]
+
+
+@pytest.mark.parametrize(("rate_factor", "min_count", "max_count"), [(1, 0, 10), (4, 190, 200), (0, 200, 200)])
+def test_only_a_wrong_declared_probability_is_contradicted_in_most_logs(rate_factor, min_count, max_count):
+    generator, rate, count = random.Random(1), 0.1, 0
+    clusters = [
+        Cluster(name=f"c{index}", machines=1, capacity=1, failure_probability=-math.expm1(-rate)) for index in range(20)
+    ]
+    for _ in range(200):
+        outages = []
+        for index, cluster in enumerate(clusters):
+            cluster_rate, day = rate * (1 if index else rate_factor), 0.0
+            while cluster_rate and (day := day + generator.expovariate(cluster_rate)) < 100:
+                outages.append(Outage(cluster.name, day * DAY, day * DAY + 1))
+        estimates = estimate_failures(Inventory(clusters=tuple(clusters)), outages, OPTIONS)
+        count += any(estimate.is_contradicted for estimate in estimates)
+    assert min_count <= count <= max_count

@@ -314,12 +314,21 @@ def _report_import(table: "SubstationTable", pipeline: "Pipeline") -> None:
 def _report_estimates(estimates: "list[FailureEstimate]", title: str, horizon_hours: float) -> None:
     from ridethrough.cli.views.terminal import create_table, error_console
 
-    headers = ("Failures", "Days up", f"P(failure in {horizon_hours:g} h)")
+    headers = ("Failures", "Days up", f"P(failure in {horizon_hours:g} h)", "95% interval", "Declared")
     table = create_table("Name", "Kind", *headers, numeric=slice(2, None))
     table.title = title
-    for estimate in sorted(estimates, key=lambda estimate: -estimate.probability)[:_MAX_LISTED_ESTIMATES]:
-        days = f"{estimate.uptime_seconds / 86_400:,.1f}"
-        table.add_row(estimate.name, estimate.kind, f"{estimate.failure_count:,}", days, f"{estimate.probability:.3%}")
+    for item in sorted(estimates, key=lambda item: (not item.is_contradicted, -item.probability))[
+        :_MAX_LISTED_ESTIMATES
+    ]:
+        observed = f"{item.failure_count:,}", f"{item.uptime_seconds / 86_400:,.1f}", f"{item.probability:.3%}"
+        declared = f"{item.declared_probability:.3%}{' !' if item.is_contradicted else ''}"
+        table.add_row(item.name, item.kind, *observed, "{:.2%}-{:.2%}".format(*item.interval), declared)
     if len(estimates) > _MAX_LISTED_ESTIMATES:
-        table.caption = f"The {_MAX_LISTED_ESTIMATES} highest of {len(estimates):,}"
+        table.caption = f"{_MAX_LISTED_ESTIMATES} of {len(estimates):,}: the contradicted ones, then the highest"
     error_console.print(table)
+    if names := [item.name for item in estimates if item.is_contradicted]:
+        typer.echo(
+            f"warning: the outages contradict the declared failure_probability, taken as within {horizon_hours:g} h, "
+            f"of {', '.join(names)}",
+            err=True,
+        )

@@ -16,6 +16,7 @@ from itertools import chain
 from operator import attrgetter
 
 from msgspec.structs import replace
+from scipy.special import gammaincinv
 
 from ridethrough.importers.outages import Outage
 from ridethrough.model.errors import InvalidInputError
@@ -25,6 +26,7 @@ from ridethrough.model.inventory import Inventory
 # failures. The pooled rate has the Jeffreys prior. See journal/failure-probabilities.md.
 _PRIOR_FAILURE_COUNT = 1.0
 _POOLED_PRIOR_FAILURE_COUNT = 0.5
+ERROR_RATE = 0.05  # of one entry's interval, and of a false contradiction anywhere in an inventory
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -42,6 +44,9 @@ class FailureEstimate:
     failure_count: int
     uptime_seconds: float
     probability: float
+    declared_probability: float
+    interval: tuple[float, float]  # of the probability, from this entry's own failures and without the prior
+    is_contradicted: bool  # the failures are too many or too few for `declared_probability`
 
 
 def estimate_failures(
@@ -63,6 +68,8 @@ def estimate_failures(
     domains_by_kind = defaultdict(list)
     for domain in inventory.failure_domains:
         domains_by_kind[domain.kind].append(domain.name)
+    declared = {item.name: item.failure_probability for item in inventory.failure_domains}
+    declared |= {item.name: item.failure_probability for item in inventory.clusters}
     estimates = []
     for kind, names in [*domains_by_kind.items(), ("cluster", [cluster.name for cluster in inventory.clusters])]:
         _check_observation(kind, [_compute_uptime(gaps[name], options) for name in names], options)
@@ -77,8 +84,21 @@ def estimate_failures(
                 else math.inf
             )
             probability = float(f"{-math.expm1(-rate * options.horizon_seconds):.3g}")
-            estimates.append(FailureEstimate(name, kind, failure_counts[name], uptime, probability))
+            count, horizon_count = failure_counts[name], uptime / options.horizon_seconds
+            interval = _compute_interval(count, horizon_count, ERROR_RATE)
+            low, high = _compute_interval(count, horizon_count, ERROR_RATE / len(declared))  # Bonferroni's correction
+            comparison = declared[name], interval, not low <= declared[name] <= high
+            estimates.append(FailureEstimate(name, kind, count, uptime, probability, *comparison))
     return estimates
+
+
+def _compute_interval(failure_count: int, horizon_count: float, error_rate: float) -> tuple[float, float]:
+    """Return the exact two-sided interval of a Poisson rate, as probabilities of a failure within one horizon."""
+    if not horizon_count:
+        return 0.0, 1.0
+    low = gammaincinv(failure_count, error_rate / 2) if failure_count else 0.0
+    high = gammaincinv(failure_count + 1, 1 - error_rate / 2)
+    return -math.expm1(-low / horizon_count), -math.expm1(-high / horizon_count)
 
 
 def apply_estimates(inventory: Inventory, estimates: list[FailureEstimate]) -> Inventory:

@@ -194,11 +194,8 @@ def test_one_stall_extends_a_timeout_only_as_far_as_the_deadline_permits(deadlin
     assert stall_assigned_worker(deadline_ms, [0.4, 0.4]) == [True, has_failed]
 
 
-OPEN_H17 = pytest.mark.xfail(reason="H17: stalls over 10 s apart do not recur", raises=AssertionError, strict=True)
-
-
 @pytest.mark.parametrize(
-    ("window_ms", "interval"), [(1000, 0.6), (1000, 4.0), (20_000, 19.6), pytest.param(1000, 20.0, marks=OPEN_H17)]
+    ("window_ms", "interval"), [(1000, 0.6), (1000, 4.0), (20_000, 19.6), (1000, 20.0), (1000, 150.0)]
 )
 def test_a_worker_that_keeps_stalling_fails_only_twice_despite_a_short_deadline(window_ms, interval):
     failures = stall_assigned_worker(500, [0.4] * 8, window_ms, interval)

@@ -25,6 +25,7 @@ class Lateness:
         self._loading = LoadingPeriods()
         self._epoch: Epoch | None = None
         self._members: frozenset[int] = frozenset()
+        self._are_most_stalled = False
         self._time = 0.0  # of the last `update_scores`
         self._epoch_time = self._move_time = -math.inf  # of the last change of workers or operators, and of operators
 
@@ -58,7 +59,7 @@ class Lateness:
         elif is_late or worker.incarnation not in self._members or self.is_activating(sent_time):
             shared = timeouts.ceiling
         # The removal of such a worker would only move the overload.
-        is_busy = self.is_busy(worker.incarnation) or (is_late and 2 * len(self.late) > len(self._members) > 1)
+        is_busy = self.is_busy(worker.incarnation) or (is_late and self._are_most_stalled)
         own = MAX_TIMEOUT if is_busy else timeouts.compute_own_timeout(worker.delays, self._time)
         return least, max(least, shared), max(least, shared, own)
 
@@ -117,6 +118,7 @@ class Lateness:
             key: score for key, item in self.late.items() if item.link and (score := item.suspicion.get_score(now))
         }
         self.late = {key: self.late[key] for key in scores}
+        self._are_most_stalled = 2 * sum(map(self.is_stalled, self.late)) > len(self._members) > 1
         half_slow = (key for key, score in scores.items() if score > SLOW_SCORE / 2 and not self.is_busy(key))
         self.examined = set().union(*set(map(list_neighbors, half_slow)))
         return frozenset(scores), frozenset(key for key, score in scores.items() if score >= SLOW_SCORE)

@@ -4,8 +4,8 @@ A *delay* is the part of a probe's round trip above that worker's shortest. Ther
 
 - The *network's* follows the longest round trip.
 - The *shared* one also follows the fleet's median delay, which no minority of workers can raise.
-- A worker's *own* outlasts the stalls that recur in the fleet. While a repair can meet the deadline, it also outlasts
-  that worker's earlier stalls, as far as the deadline permits.
+- A worker's *own* outlasts the stalls that recur in the fleet, and a periodic one of its own when that is due. While
+  a repair can meet the deadline, it also outlasts that worker's earlier stalls, as far as the deadline permits.
 
 `groups.py` says which of them applies. See journal/detection.md.
 """
@@ -44,11 +44,20 @@ class Sample(NamedTuple):
 class WorkerDelays:
     peak: DecayingValue = field(default_factory=lambda: DecayingValue(HISTORY_HALF_LIFE))
     _min_round_trip: float = math.inf
+    _stall: float = 0.0  # the latest that was late
+    _stall_time: float = -math.inf  # of its end
+    _predicted_time: float = math.inf  # one period later
+
+    def predict_stall(self, now: float) -> float:
+        """Return the length of a stall that is due now, if the last two have a period, as those of a timed job do."""
+        return self._stall if abs(now - self._predicted_time) < SAFETY_FACTOR * self._stall else 0.0
 
     def record_reply(self, round_trip: float, timer_delay: float, now: float) -> Sample:
         self._min_round_trip = min(self._min_round_trip, round_trip)
         delay = max(round_trip - self._min_round_trip, timer_delay)
         self.peak.record_peak(delay, now)
+        if delay > LATE_DELAY:
+            self._stall, self._stall_time, self._predicted_time = delay, now, 2 * now - self._stall_time
         return Sample(self._min_round_trip, delay, timer_delay)
 
 
@@ -86,7 +95,8 @@ class Timeouts:
         else:
             expected = max(SAFETY_FACTOR * delays.peak.get_value(now), OUTLIER_FACTOR * self.recurring_stall)
         optional = min(expected, self.late_timeout, self._deadline_limit)
-        return max(self.shared, optional, min(SAFETY_FACTOR * self.recurring_stall, MAX_TIMEOUT))
+        stall = max(self.recurring_stall, delays.predict_stall(now))
+        return max(self.shared, optional, min(SAFETY_FACTOR * stall, MAX_TIMEOUT))
 
     def set_graphs(self, graphs: Collection[CompiledGraph]) -> None:
         self._schedules = {(graph.window_ms, graph.deadline_ms, graph.depth) for graph in graphs}

@@ -59,7 +59,7 @@ _SUBSCRIBER_MESSAGES = (TimeRequest, Watch, CatalogRequest, Subscribe, Ping, Lin
 PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.ADMIN: (),
     Role.PLACER: (
-        *(Diagnosis, PlacerHeartbeat, EpochUpdate, Probe, Dismissal),
+        *(Diagnosis, PlacerHeartbeat, EpochUpdate, Probe, PathProbeRequest, Dismissal),
         *_SUBSCRIBER_MESSAGES,  # its dashboard subscribes
     ),
     Role.WORKER: (
