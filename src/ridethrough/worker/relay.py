@@ -7,8 +7,8 @@ from ridethrough.model.epoch.placement import MIN_REPORT_INTERVAL
 from ridethrough.transport.messages import ACTIVATION_PERIOD, Heartbeat, Recall, RelayReport
 from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import LinkPool
-from ridethrough.worker.heartbeat_timer import HeartbeatTimer
-from ridethrough.worker.relay_monitor import DELAY_TOLERANCE, RelayMonitor, select_targets
+from ridethrough.worker.heartbeat_timer import DELAY_TOLERANCE, HeartbeatTimer
+from ridethrough.worker.relay_monitor import RelayMonitor, select_targets
 
 MIN_TOLERANCE_SHARE = 0.4  # of a member's heartbeat interval; a miss only makes the placers probe
 REPORT_PHASE_COUNT = 32  # reports that arrive together share a wake-up, but a thousand would delay a detection

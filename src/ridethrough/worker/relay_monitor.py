@@ -15,9 +15,7 @@ from ridethrough.model.epoch import Epoch
 from ridethrough.transport.messages import MONITOR_COUNT, Heartbeat, HeartbeatRequest
 from ridethrough.transport.node import CONNECT_TIMEOUT, Link, Network
 from ridethrough.transport.pool import STEEP_BACKOFF_FACTOR, LinkPool
-from ridethrough.worker.heartbeat_timer import HeartbeatTimer
-
-DELAY_TOLERANCE = 0.045  # of a monitored relay's heartbeat or a placer's answer; a miss only makes the placers probe
+from ridethrough.worker.heartbeat_timer import DELAY_TOLERANCE, HeartbeatTimer
 
 
 @lru_cache(maxsize=1)

@@ -401,6 +401,7 @@ class FailureDetector:
 
     def _check_probe(self, worker: WorkerState, now: Instant) -> None:
         """Send an unreported worker's probe if it is due, and apply its timeouts."""
+        contacts = self.links.contacts
         if worker.link is None and worker.probe is None:  # most omissions end before a handshake would
             worker.is_deferred, worker.probe = True, OpenProbe(0, now.monotonic)
         sent_time = worker.probe.time if worker.probe else now.monotonic
@@ -413,8 +414,8 @@ class FailureDetector:
         least, shared, own = self.lateness.compute_timeouts(worker, sent_time)
         if worker.is_deferred:  # it fails only with its group
             own = MAX_TIMEOUT + now.monotonic - sent_time
-        if worker.link is None:  # if its relays have crashed, it needs this long to reconnect
-            shared = max(shared, 2 * least)
+        if worker.link is None and not all(map(self.get_link, self._list_neighbors(worker.incarnation) & contacts)):
+            shared = max(shared, 2 * least)  # it reconnects if it has survived the crash of its relays
         if not worker.is_alive or now.monotonic >= sent_time + own:
             self._fail_worker(worker, now.monotonic)
             return
